@@ -13,7 +13,7 @@ Salvage chose the voter, whose log was newer, and kept 327 fragments. However lo
 
 **Wrong guess.** The lead blamed the choice of the heir. But the learner would have lost the newer entries.
 
-**Left.** A node that is no member in the heir's log isn't asked. One whose move was just called off may still have its copies, which it frees on learning that.
+**Left.** A node that is no member in the heir's log wasn't asked. [A later fix](salvage-drops-what-a-running-node-holds.md) asks it.
 
 **Cost.** During an election, a fetch may go to a learner in vain, and the next follows 50 ms later.
 

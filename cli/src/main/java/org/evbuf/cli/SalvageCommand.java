@@ -1,7 +1,9 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,6 +17,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.client.NodeSurvey;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -96,17 +99,28 @@ final class SalvageCommand extends ClientCommand {
     return outcome.exitCode();
   }
 
-  /** Each group is salvaged by itself, so one refusal neither stops nor undoes the others. */
+  /**
+   * Each group is salvaged by itself, so one refusal neither stops nor undoes the others. One whose
+   * heir is still fetching is ordered again after them.
+   */
   static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<Void>> order) {
     List<Loss> salvaged = new ArrayList<>();
     List<Refused> refused = new ArrayList<>();
-    for (Loss loss : losses) {
+    Deque<Loss> left = new ArrayDeque<>(losses);
+    while (!left.isEmpty()) {
+      Loss loss = left.remove();
       try {
         order.apply(loss).join();
         salvaged.add(loss);
       } catch (CompletionException failure) {
         EvbufException refusal = EvbufException.of(failure);
-        refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
+        if (refusal.answer() == Answer.NO_MAJORITY
+            && refusal.detail().startsWith(Request.Salvage.FETCHING)) {
+          Output.note("group " + loss.group() + " waits: " + refusal.detail());
+          left.add(loss);
+        } else {
+          refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
+        }
       }
     }
     return new Outcome(salvaged, refused);

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -79,6 +81,25 @@ class NodeCommandsTest {
       assertThat(LongStream.range(0, EVENTS))
           .allMatch(event -> client.get(1, event, 0).join().isPresent());
     }
+  }
+
+  @Test
+  void salvageReturnsToAGroupWhoseHeirIsStillFetching() {
+    List<Loss> losses =
+        IntStream.range(0, 3).mapToObj(id -> new Loss(id, List.of(), "n", true, 1, 1)).toList();
+    AtomicBoolean fetching = new AtomicBoolean(true);
+
+    SalvageCommand.Outcome outcome =
+        SalvageCommand.salvage(
+            losses,
+            loss ->
+                loss.group() == 1 && fetching.getAndSet(false)
+                    ? CompletableFuture.failedFuture(
+                        new EvbufException(Answer.NO_MAJORITY, Request.Salvage.FETCHING))
+                    : CompletableFuture.completedFuture(null));
+
+    assertThat(outcome.salvaged()).extracting(Loss::group).containsExactly(0, 2, 1);
+    assertThat(outcome.exitCode()).isEqualTo(Exit.OK);
   }
 
   @Test

@@ -132,7 +132,10 @@ public sealed interface Request {
    * @param voteless nodes that run, but that the caller has found unable to vote in the group
    */
   @Tag(5)
-  record Salvage(int group, List<Long> voteless) implements Order {}
+  record Salvage(int group, List<Long> voteless) implements Order {
+    /** How the refusal begins while the node gathers payloads. The order is then to be repeated. */
+    public static final String FETCHING = "the node is fetching the payloads that it lacks";
+  }
 
   /**
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:

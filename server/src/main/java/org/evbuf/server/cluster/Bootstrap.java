@@ -16,6 +16,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.maintenance.Checkpointer;
+import org.evbuf.server.maintenance.SalvageSearch;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Generation;
@@ -43,6 +44,7 @@ public final class Bootstrap {
   private final SeedAddresses seedAddresses;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
+  private final SalvageSearch search;
   private final long startMs;
   private final Map<Integer, Long> askingSinceMs = new HashMap<>();
 
@@ -54,7 +56,8 @@ public final class Bootstrap {
       PeerTable peers,
       SeedAddresses seedAddresses,
       Replicas replicas,
-      Checkpointer checkpointer) {
+      Checkpointer checkpointer,
+      SalvageSearch search) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.random = random;
@@ -63,6 +66,7 @@ public final class Bootstrap {
     this.seedAddresses = seedAddresses;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
+    this.search = search;
     startMs = clockMs.getAsLong();
   }
 
@@ -116,14 +120,18 @@ public final class Bootstrap {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {
-      LOG.warn("giving up the lost replicas of group {}, on an operator's order", group);
-      replica.salvage(
-          1
-              + Math.max(
-                  Generation.ofTerm(replica.term()), Generation.ofIndex(record.members().index())));
-      replicas.relist();
-      checkpointer.request(() -> caller.accept(new Reply.Done()));
+      search.obstacle(replica).ifPresentOrElse(caller, () -> carryOnAlone(replica, record, caller));
     }
+  }
+
+  private void carryOnAlone(Replica replica, ClusterMap.Group record, Consumer<Reply> caller) {
+    LOG.warn("giving up the lost replicas of group {}, on an operator's order", replica.group);
+    replica.salvage(
+        1
+            + Math.max(
+                Generation.ofTerm(replica.term()), Generation.ofIndex(record.members().index())));
+    replicas.relist();
+    checkpointer.request(() -> caller.accept(new Reply.Done()));
   }
 
   /**

@@ -33,6 +33,7 @@ import org.evbuf.server.maintenance.Checkpointer;
 import org.evbuf.server.maintenance.Compactor;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.Rereader;
+import org.evbuf.server.maintenance.SalvageSearch;
 import org.evbuf.server.maintenance.Scrubber;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.Stats;
@@ -103,6 +104,7 @@ final class ActiveNode implements NodeState {
   private final Rereader rereader;
   private final SnapshotTransfers transfers;
   private final PayloadRepair repair;
+  private final SalvageSearch salvageSearch;
   private final MembershipReconciler reconciler;
   private final ControllerService controller;
   private final Reporter reporter;
@@ -191,7 +193,8 @@ final class ActiveNode implements NodeState {
     scrubber = new Scrubber(clockMs, store, load, replicas);
     rereader = new Rereader(clockMs, store, space, replicas);
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
-    repair = new PayloadRepair(clockMs, store, space, peers, load, stats, replicas);
+    repair = new PayloadRepair(boot, clockMs, store, space, peers, load, stats, replicas);
+    salvageSearch = new SalvageSearch(boot, store, space, cachedMap, peers, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
     controller =
         new ControllerService(
@@ -230,6 +233,7 @@ final class ActiveNode implements NodeState {
             cachedMap,
             replicas,
             repair,
+            salvageSearch,
             transfers,
             controllerClient,
             seedAddresses,
@@ -289,7 +293,15 @@ final class ActiveNode implements NodeState {
         replicas,
         controller,
         new Bootstrap(
-            settings, clockMs, random, cachedMap, peers, seedAddresses, replicas, checkpointer),
+            settings,
+            clockMs,
+            random,
+            cachedMap,
+            peers,
+            seedAddresses,
+            replicas,
+            checkpointer,
+            salvageSearch),
         new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
@@ -365,6 +377,7 @@ final class ActiveNode implements NodeState {
     controller.tick();
     transfers.tick();
     repair.tick();
+    salvageSearch.tick();
     scrubber.tick();
     rereader.tick();
     if (surveyDue) {

@@ -9,6 +9,7 @@ import org.evbuf.server.cluster.GroupCensus;
 import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
+import org.evbuf.server.maintenance.SalvageSearch;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
@@ -21,6 +22,7 @@ final class MessageDispatcher {
   private final MapMachine cachedMap;
   private final Replicas replicas;
   private final PayloadRepair repair;
+  private final SalvageSearch salvageSearch;
   private final SnapshotTransfers transfers;
   private final ControllerClient controllerClient;
   private final SeedAddresses seedAddresses;
@@ -34,6 +36,7 @@ final class MessageDispatcher {
       MapMachine cachedMap,
       Replicas replicas,
       PayloadRepair repair,
+      SalvageSearch salvageSearch,
       SnapshotTransfers transfers,
       ControllerClient controllerClient,
       SeedAddresses seedAddresses,
@@ -45,6 +48,7 @@ final class MessageDispatcher {
     this.cachedMap = cachedMap;
     this.replicas = replicas;
     this.repair = repair;
+    this.salvageSearch = salvageSearch;
     this.transfers = transfers;
     this.controllerClient = controllerClient;
     this.seedAddresses = seedAddresses;
@@ -77,7 +81,9 @@ final class MessageDispatcher {
     } else if (message instanceof PeerMessage.HavePayloads have) {
       repair.onHave(from, have);
     } else if (message instanceof PeerMessage.WantPayloadsLater later) {
-      repair.onPutOff(later.group());
+      repair.onPutOff(later);
+    } else if (message instanceof PeerMessage.OfSalvage ofSalvage) {
+      salvageSearch.onMessage(from, ofSalvage);
     } else if (message instanceof PeerMessage.AskIfMember ask) {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {

@@ -147,22 +147,28 @@ public final class EventMachine implements StateMachine {
    * replica may have acknowledged them, as one of only two holders.
    */
   public void keepPayloadsOf(byte[] encoded, long valuesPosition) {
-    Command command = Stamped.commandOf(encoded);
-    if (command instanceof Command.Put put) {
-      FragmentTable rows = new FragmentTable(put.table());
-      long position = valuesPosition;
-      for (int row = 0; row < rows.count(); position += rows.length(row++)) {
-        Event event = index.find(put.run(), rows.event(row));
-        int subdetector = rows.subdetector(row);
-        if (event != null
-            && event.lacks(subdetector)
-            && event.length(subdetector) == rows.length(row)
-            && event.hash(subdetector) == rows.hash(row)) {
-          CoverageMark.UNAPPLIED_PAYLOAD_KEPT.reached();
-          index.payloads.move(event, subdetector, position);
-        }
+    long position = valuesPosition;
+    for (PayloadKey key : PayloadKey.ofEntry(encoded)) {
+      Event event = eventLacking(key);
+      if (event != null) {
+        CoverageMark.UNAPPLIED_PAYLOAD_KEPT.reached();
+        index.payloads.move(event, key.subdetector(), position);
       }
+      position += key.length();
     }
+  }
+
+  public boolean lacks(PayloadKey key) {
+    return eventLacking(key) != null;
+  }
+
+  private @Nullable Event eventLacking(PayloadKey key) {
+    Event event = index.find(key.run(), key.event());
+    return event != null
+            && event.lacks(key.subdetector())
+            && PayloadKey.of(event, key.subdetector()).equals(key)
+        ? event
+        : null;
   }
 
   /**

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -115,6 +116,17 @@ public final class Payloads {
             Comparator.comparingLong(NodeReport.EventId::run)
                 .thenComparing(NodeReport.EventId::event, Long::compareUnsigned))
         .toList();
+  }
+
+  /** Goes through the events that lack a payload now, and looks at each as it gets there. */
+  public Iterator<PayloadKey> lackingKeys() {
+    return lacking.events().toList().stream()
+        .flatMap(
+            event ->
+                IntStream.range(0, event.subdetectors)
+                    .filter(event::lacks)
+                    .mapToObj(subdetector -> PayloadKey.of(event, subdetector)))
+        .iterator();
   }
 
   /** How long the oldest payload has been lacking. */

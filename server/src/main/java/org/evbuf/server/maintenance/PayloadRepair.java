@@ -66,6 +66,9 @@ public final class PayloadRepair {
     /** Null unless a request is under way. */
     Payloads.@Nullable Wanted wanted;
 
+    /** The number of the latest request. */
+    long request;
+
     /** Whether that is for {@link Unpinning}. */
     boolean unpins;
 
@@ -79,6 +82,10 @@ public final class PayloadRepair {
 
     boolean underWay() {
       return wanted != null;
+    }
+
+    boolean awaits(long answered) {
+      return underWay() && answered == request;
     }
 
     void end(EventMachine events, boolean denied) {
@@ -99,8 +106,11 @@ public final class PayloadRepair {
   private final Map<Integer, Fetch> fetches = new TreeMap<>();
   private final Unpinning unpinning;
   private final PayloadCaches caches = new PayloadCaches();
+  private long lastRequest;
 
+  /** Requests are numbered from {@code boot}, so that no answer to an earlier boot fits one. */
   public PayloadRepair(
+      long boot,
       LongSupplier clockMs,
       Store store,
       Space space,
@@ -108,6 +118,7 @@ public final class PayloadRepair {
       Load load,
       Stats stats,
       Replicas replicas) {
+    lastRequest = boot;
     this.clockMs = clockMs;
     this.store = store;
     this.space = space;
@@ -247,7 +258,9 @@ public final class PayloadRepair {
       boolean bulk = !peers.dataLinkStalled(source);
       fetch.wanted = bulk ? wanted : wanted.first(MAX_KEYS_ON_CONTROL_LINK);
       fetch.nextMs = clockMs.getAsLong() + patienceMs(replica, source);
-      PeerMessage request = new PeerMessage.WantPayloads(replica.group, fetch.wanted);
+      fetch.request = ++lastRequest;
+      PeerMessage request =
+          new PeerMessage.WantPayloads(replica.group, fetch.request, fetch.wanted);
       peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
     }
   }
@@ -311,8 +324,9 @@ public final class PayloadRepair {
             peers.sendBulk(
                 from,
                 fragments == null
-                    ? new PeerMessage.WantPayloadsLater(want.group())
-                    : new PeerMessage.HavePayloads(want.group(), want.wanted().run(), fragments));
+                    ? new PeerMessage.WantPayloadsLater(want.group(), want.request())
+                    : new PeerMessage.HavePayloads(
+                        want.group(), want.request(), want.wanted().run(), fragments));
     if (!(replicas.get(want.group()) instanceof EventReplica replica)) {
       answer.accept(Fragments.NONE);
       return;
@@ -349,14 +363,17 @@ public final class PayloadRepair {
       caches.onFilled(events.payloads());
     }
     load.onCopy(peers.transitMsOf(from), have.fragments().values().readableBytes());
-    fetch.end(events, have.fragments().rows().count() == 0);
-    goOn(fetch, bytes == 0);
+    // A late answer that brings nothing says nothing of the source or the keys that are asked now.
+    if (bytes > 0 || fetch.awaits(have.request())) {
+      fetch.end(events, have.fragments().rows().count() == 0);
+      goOn(fetch, bytes == 0);
+    }
   }
 
-  public void onPutOff(int group) {
-    Fetch fetch = fetches.get(group);
-    if (fetch != null) {
-      fetch.end(replicas.ofEvents(group).events(), false);
+  public void onPutOff(PeerMessage.WantPayloadsLater later) {
+    Fetch fetch = fetches.get(later.group());
+    if (fetch != null && fetch.awaits(later.request())) {
+      fetch.end(replicas.ofEvents(later.group()).events(), false);
       goOn(fetch, true);
     }
   }

@@ -70,16 +70,39 @@ public sealed interface PeerMessage {
       byte[] items)
       implements OfGroup {}
 
+  /** Its answer names the same {@code request}. */
   @Tag(4)
-  record WantPayloads(int group, Payloads.Wanted wanted) implements PeerMessage {}
+  record WantPayloads(int group, long request, Payloads.Wanted wanted) implements PeerMessage {}
 
   /** Those of the wanted payloads that the sender has. */
   @Tag(5)
-  record HavePayloads(int group, long run, Fragments fragments) implements PeerMessage {}
+  record HavePayloads(int group, long request, long run, Fragments fragments)
+      implements PeerMessage {}
 
   /** The sender may have some of the wanted payloads, but can't read them just now. */
   @Tag(45)
-  record WantPayloadsLater(int group) implements PeerMessage {}
+  record WantPayloadsLater(int group, long request) implements PeerMessage {}
+
+  /** Between a replica that is about to be salvaged and the nodes that may have what it lacks. */
+  interface OfSalvage {
+    int group();
+  }
+
+  /** Only a node with a replica of the group answers. */
+  @Tag(46)
+  record AskIfHolder(int group) implements PeerMessage, OfSalvage {}
+
+  @Tag(47)
+  record Holder(int group) implements PeerMessage, OfSalvage {}
+
+  @Tag(48)
+  record WantLastCopies(int group, long request, Payloads.Wanted wanted)
+      implements PeerMessage, OfSalvage {}
+
+  /** Some of the wanted payloads, if the sender has any, in its state or in its log. */
+  @Tag(49)
+  record LastCopies(int group, long request, Fragments fragments)
+      implements PeerMessage, OfSalvage {}
 
   /** The receiver began this boot with less on its disk than it had once promised. */
   @Tag(6)

@@ -19,12 +19,7 @@ class CongestedHolderScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {256 << 10, 4 << 20})
   void aPayloadThatAPeerIsSlowToReadIsNotCalledDamaged(int bytes) {
-    Layout usual = Layout.of(3, 1);
-    StoreSizes sizes = new StoreSizes(17 << 18, 4, 8 << 10, 8, 16 << 20, 4 << 10);
-    Scenario scenario =
-        new Scenario(
-            new Simulation(1, new Layout(usual.shape(), 1, 20, sizes, usual.indexBytes()), null),
-            RunSettings.of(1));
+    Scenario scenario = withLargeSegments();
     byte[] value = new byte[bytes];
     System.arraycopy(MARK, 0, value, bytes / 2, MARK.length);
     assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
@@ -42,6 +37,14 @@ class CongestedHolderScenarioTest {
 
     holders.forEach(holder -> holder.disk().resumeReads());
     assertThat(read(scenario)).isEqualTo(Answer.OK);
+  }
+
+  static Scenario withLargeSegments() {
+    Layout usual = Layout.of(3, 1);
+    StoreSizes sizes = new StoreSizes(17 << 18, 4, 8 << 10, 8, 16 << 20, 4 << 10);
+    return new Scenario(
+        new Simulation(1, new Layout(usual.shape(), 1, 20, sizes, usual.indexBytes()), null),
+        RunSettings.of(1));
   }
 
   private static Answer read(Scenario scenario) {

@@ -261,7 +261,7 @@ class SalvageScenarioTest {
     return gone;
   }
 
-  private static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {
+  static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {
     List<Long> ids = Stream.of(voteless).map(each -> each.report().id()).toList();
     Simulation simulation = scenario.simulation;
     simulation.checker().onSalvage();
@@ -308,7 +308,7 @@ class SalvageScenarioTest {
     return replicaAt(node, group).findFirst().orElseThrow().term();
   }
 
-  private static Stream<NodeReport.Replica> replicaAt(SimNode node, int group) {
+  static Stream<NodeReport.Replica> replicaAt(SimNode node, int group) {
     return node.report().replicas().stream().filter(replica -> replica.group() == group);
   }
 }

@@ -116,6 +116,15 @@ public final class Network {
     this.weather = weather;
   }
 
+  /** Has a frame between nodes arrive again. */
+  public void repeat(Host from, Host to, byte[] frame) {
+    to.links().stream()
+        .filter(link -> link.acceptedFrom(from))
+        .findFirst()
+        .orElseThrow()
+        .deliver(frame.clone());
+  }
+
   public void tap(Tap tap) {
     taps.add(tap);
   }

@@ -176,7 +176,11 @@ final class SimLink implements Link {
     }
   }
 
-  private void deliver(byte[] frame) {
+  boolean acceptedFrom(Host other) {
+    return role == Role.NODE && target == other && listener == host.acceptor();
+  }
+
+  void deliver(byte[] frame) {
     program.accept(
         number,
         () -> {

@@ -236,7 +236,7 @@ class CheckerTest {
     checker
         .refusals()
         .fetches
-        .onSupplied(owner, new PeerMessage.HavePayloads(1, KEY.run(), fragments));
+        .onSupplied(owner, new PeerMessage.HavePayloads(1, 1, KEY.run(), fragments));
   }
 
   private void save() {

@@ -1,0 +1,188 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.SalvageScenarioTest.replicaAt;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A salvage's heir lacks payloads that another running node holds. */
+class SalvageSearchScenarioTest {
+  private static final int EVENTS = 40;
+  private static final int BYTES = 12_000;
+
+  private Scenario scenario;
+  private int group;
+  private SimNode heir;
+  private SimNode holder;
+
+  @Test
+  void aLearnerWhoseMoveWasCalledOffIsAsked() {
+    Runnable rejoin = leaveToALearner(true);
+    rejoin.run();
+    scenario.pass(5_000);
+    assertThat(replicaAt(holder, group)).anyMatch(each -> each.storedBytes() == EVENTS * BYTES);
+
+    assertThat(salvage()).isEqualTo(Answer.OK);
+
+    assertKept(EVENTS);
+  }
+
+  @Test
+  void salvageWaitsForAHolderThatIsSlowToAnswer() {
+    Runnable rejoin = leaveToALearner(false);
+    Runnable mend = scenario.simulation.network().cutDataLinks((from, to) -> from == holder.host());
+    rejoin.run();
+    scenario.pass(5_000);
+
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+
+    mend.run();
+    scenario.pass(10_000);
+    assertThat(salvage()).isEqualTo(Answer.OK);
+    assertKept(EVENTS);
+  }
+
+  @Test
+  void aHolderThatIsStoppedHoldsItUpNoLonger() {
+    Runnable rejoin = leaveToALearner(false);
+    scenario.simulation.network().cutDataLinks((from, to) -> from == holder.host());
+    rejoin.run();
+    scenario.pass(5_000);
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+
+    holder.kill();
+    scenario.pass(11_000);
+
+    assertThat(salvage()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The heir takes a node that it can't hear for stopped",
+      withExceptions = AssertionError.class)
+  void salvageWaitsForAHolderThatOnlyTheOperatorReaches() {
+    Runnable rejoin = leaveToALearner(false);
+    scenario.simulation.network().cut((from, to) -> from == holder.host() && to == heir.host());
+    rejoin.run();
+
+    assertThat(salvage()).isNotEqualTo(Answer.OK);
+  }
+
+  /** Of five, a spare survives, and a holder that never heard that the put was committed. */
+  @Test
+  void aPayloadInAHoldersUnappliedEntryIsKept() {
+    Layout usual = Layout.of(5, 1);
+    form(new Layout(new ClusterMap.Shape(5, 5, 1), 1, 40, usual.sizes(), usual.indexBytes()));
+    List<SimNode> followers = scenario.followersOf(0);
+    assertThat(scenario.put(0, 0, valueOf(0))).isEqualTo(Answer.SAVED);
+    List<SimNode> holders = scenario.simulation.majorityRule().holdersOf(Scenario.key(0, 0));
+    holder = followers.stream().filter(holders::contains).findAny().orElseThrow();
+    heir = followers.stream().filter(node -> !holders.contains(node)).findAny().orElseThrow();
+    Runnable rejoin = isolate(holder);
+    scenario.passUntil(() -> replicaAt(heir, group).anyMatch(each -> each.lackingBytes() > 0));
+    scenario.cluster.nodes().stream()
+        .filter(node -> node != heir && node != holder)
+        .forEach(SimNode::kill);
+    holder.kill();
+    rejoin.run();
+    holder.start();
+    scenario.pass(3_000);
+    assertThat(hasUnapplied(holder)).isTrue();
+
+    assertThat(salvage()).isEqualTo(Answer.OK);
+
+    assertKept(1);
+  }
+
+  private boolean hasUnapplied(SimNode node) {
+    return node.replicas().stream()
+        .anyMatch(each -> each.group == group && !each.unapplied().isEmpty());
+  }
+
+  private void form(Layout layout) {
+    scenario =
+        new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(4096));
+    scenario.pass(3_000);
+    group = scenario.groupOf(0);
+  }
+
+  /**
+   * The last voter has the log, and only a learner the payloads. That is cut off until the result
+   * is run.
+   */
+  private Runnable leaveToALearner(boolean callOff) {
+    form(Layout.of(4, 1));
+    List<SimNode> voters = scenario.cluster.holdersOf(group);
+    heir = scenario.followersOf(0).get(0);
+    holder =
+        scenario.cluster.nodes().stream()
+            .filter(node -> !voters.contains(node))
+            .findAny()
+            .orElseThrow();
+    long learner = holder.report().id();
+    long leaver = scenario.followersOf(0).get(1).report().id();
+    Runnable rejoin = isolate(heir);
+    for (int event = 0; event < EVENTS; event++) {
+      assertThat(scenario.put(event, 0, valueOf(event))).isEqualTo(Answer.SAVED);
+    }
+    heir.kill();
+    rejoin.run();
+    drain(leaver, true);
+    scenario.passUntil(
+        () -> replicaAt(holder, group).anyMatch(each -> each.storedBytes() == EVENTS * BYTES));
+    rejoin = isolate(holder);
+    assertThat(scenario.put(EVENTS, 0, new byte[0])).isEqualTo(Answer.SAVED);
+    List<SimNode> doomed = voters.stream().filter(node -> node != heir).toList();
+    heir.start();
+    scenario.passUntil(() -> replicaAt(heir, group).anyMatch(each -> each.heldEvents() > EVENTS));
+    if (callOff) {
+      doomed.forEach(node -> node.disk().stallReads());
+      drain(leaver, false);
+      drain(learner, true);
+      scenario.passUntil(
+          () -> replicaAt(heir, group).noneMatch(each -> each.members().includes(learner)));
+    }
+    doomed.forEach(SimNode::kill);
+    scenario.pass(3_000);
+    assertThat(replicaAt(heir, group))
+        .anyMatch(each -> each.lackingBytes() > 0 && each.members().includes(learner) != callOff);
+    return rejoin;
+  }
+
+  private Runnable isolate(SimNode node) {
+    return scenario.simulation.network().isolate(List.of(node.host()));
+  }
+
+  private void drain(long node, boolean draining) {
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(node, draining)));
+  }
+
+  private Answer salvage() {
+    return SalvageScenarioTest.salvage(scenario, group, heir);
+  }
+
+  private void assertKept(int events) {
+    IntStream.range(0, events)
+        .forEach(
+            event ->
+                assertThat(scenario.await(scenario.worker.unchecked().get(RUN, event, 0)))
+                    .hasValueSatisfying(value -> assertThat(value).isEqualTo(valueOf(event))));
+  }
+
+  private static byte[] valueOf(int event) {
+    byte[] value = new byte[BYTES];
+    Arrays.fill(value, (byte) (event + 1));
+    return value;
+  }
+}
