@@ -33,10 +33,11 @@ record Orders(ClientContext context, Router router, @Nullable Requester requeste
     if (requester == null) {
       return CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
+    // A composed future would end on the requester's thread whenever the loop was quicker.
     return requester
         .stillWaitsMs()
         .exceptionally(unknown -> 0L)
-        .thenCompose(waitsMs -> context.start(result -> result.complete(positive(waitsMs))));
+        .thenApplyAsync(waitsMs -> positive(context.closed() ? 0 : waitsMs), context.loop::execute);
   }
 
   private static long positive(long waitsMs) {
