@@ -92,6 +92,15 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   }
 
   @Override
+  public long meanHalfBuiltBytes(long run) {
+    long bytes = 0;
+    for (EventReplica replica : replicas.ofEvents()) {
+      bytes += replica.queries().halfBuiltBytes(run);
+    }
+    return bytes / Math.max(1, replicas.ofEvents().size());
+  }
+
+  @Override
   public boolean blocked(long run, int forMs, long leastAgeMs) {
     Spell spell = spells.get(run);
     return spell != null

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.FragmentTable;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +159,12 @@ final class Front {
         debts.keySet().removeIf(debtor -> Long.compareUnsigned(debtor, number) > 0);
         owedBytes = owedBytes();
       }
-      boolean begins = !event.lent && !run.events.containsKey(number);
+      boolean begun = run.events.containsKey(number);
+      boolean begins = !event.lent && !begun;
+      if (!begun && reserve.heapBytes() < 0) {
+        // Even with a loan: one that has had to wait for credit is in no survey of the heap.
+        continue;
+      }
       if (begins && (run.ready.size > 0 || Long.compareUnsigned(number, lastNew) > 0)) {
         // The filters can make room. If they have stopped, it would only be used up.
         continue;
@@ -168,7 +174,7 @@ final class Front {
               || owedBytes < reserve.diskBytes()
               || event.insistent()
               || debts.containsKey(number);
-      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw(reserve));
+      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw(run, number, event));
       if (fitsDisk && fitsHeap) {
         admitted.add(number);
         event.lent = true;
@@ -182,8 +188,20 @@ final class Front {
     }
   }
 
-  private boolean mayOverdraw(Reserve reserve) {
-    return reserve.heapBytes() >= 0 && debts.size() < LEAST_DEBTORS;
+  /** Lower events that wait have the first call, and higher ones keep no insistent one out. */
+  private boolean mayOverdraw(Run run, long number, Wanted event) {
+    LongStream debtors =
+        debts
+            .keySet()
+            .longStream()
+            .filter(debtor -> !event.insistent() || Long.compareUnsigned(debtor, number) < 0);
+    LongStream waiting =
+        wanted.entrySet().stream()
+            .takeWhile(lower -> lower.getKey() != number)
+            .filter(lower -> !lower.getValue().lent)
+            .mapToLong(Map.Entry::getKey)
+            .filter(lower -> !run.events.containsKey(lower));
+    return LongStream.concat(debtors, waiting).limit(LEAST_DEBTORS).count() < LEAST_DEBTORS;
   }
 
   private long owedBytes() {

@@ -26,6 +26,9 @@ public final class Fronts {
     /** By subdetector, the highest event of the run that has its fragment. */
     long[] reach(long run, int subdetectors);
 
+    /** The room that the run's half-built events take in an average group. */
+    long meanHalfBuiltBytes(long run);
+
     /**
      * Whether abandoned events have held up a readout of the run for so long, and its filters have
      * had no event that is now at least this old.
@@ -155,7 +158,9 @@ public final class Fronts {
       List<Event> events = run.filling.size == 0 ? List.of() : abandoned(run, readouts).toList();
       long indexBytes = Footprint.ofEvent(run.subdetectors());
       long bytes = events.stream().mapToLong(event -> event.payloadBytes() + indexBytes).sum();
-      if (2 * bytes > run.fillingBytes + run.filling.size * indexBytes) {
+      // In a group that the clog has missed, a single event would be most of them.
+      if (bytes > 0
+          && 2 * bytes > Math.max(run.halfBuiltBytes(), readouts.meanHalfBuiltBytes(run.number))) {
         clogEnds.put(
             run.number,
             events.stream().map(event -> event.number).max(Long::compareUnsigned).orElseThrow());

@@ -253,6 +253,11 @@ public final class Queries {
     return new HalfBuilt(events, payloadBytes, indexBytes);
   }
 
+  public long halfBuiltBytes(long run) {
+    Run found = index.runs.active(run);
+    return found == null ? 0 : found.halfBuiltBytes();
+  }
+
   /** Changes with each new fragment, even one that is empty or whose event is soon deleted. */
   public long appliedFragments() {
     return index.appliedFragments;

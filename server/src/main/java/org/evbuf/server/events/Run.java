@@ -317,4 +317,9 @@ final class Run extends Item {
     discarding = saved.discarding;
     discarded = saved.discarded;
   }
+
+  /** The payloads and the index of the events that are still filling. */
+  long halfBuiltBytes() {
+    return fillingBytes + filling.size * Footprint.ofEvent(subdetectors());
+  }
 }

@@ -176,6 +176,20 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isNotEmpty().isSubsetOf(events);
   }
 
+  @Test
+  void oneDroppedFragmentDoesNotStopThemInAGroupThatTheClogMissed() {
+    start(3, RunSettings.of(2).withRangeWidth(1_024));
+    assertThat(scenario.groupOf(0)).isNotEqualTo(scenario.groupOf(1_024));
+    clog(RUN, 1_024);
+    new Readout(0, ids(RUN, 0, 1_024), 4, 100);
+    Readout late = new Readout(1, ids(RUN, 1, 1_023), 4, 100);
+    goOnFor(15_000, 1_000);
+    int unsent = late.unsent.size();
+
+    goOnFor(10_000, 1_000);
+    assertThat(late.unsent.size()).isLessThan(unsent - 16);
+  }
+
   private void assertThatTheClogIsGivenUpBeside(long run, long first) {
     new Readout(0, ids(run, first, 10_000), 8, 100);
     new Readout(1, ids(run, first, 10_000), 8, 100);
