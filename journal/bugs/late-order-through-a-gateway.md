@@ -27,6 +27,6 @@ by another way, and got `OK`. Then the leave-out arrived, and the subdetector's 
 **Not chosen.** A deadline by the gateway's clock, sent with the order, does nothing for a program that is interrupted or killed within its 30 s.
 
 **Cost.** A bare order takes 5 ms longer, and a close or discard a few times that. One whose client hangs up without waiting for the reply is no longer carried out.
-A library's order takes one more round trip to the gateway, and a close or discard two or more. Those count against the gateway's `--timeout`. Puts and claims are untouched.
+A library's order takes one more round trip to the gateway, and a close or discard two or more. Those counted against the gateway's `--timeout`, [at first](ready-without-end.md). Puts and claims are untouched.
 
 **Test.** `LateOrdersTest`.

@@ -15,7 +15,7 @@ record OpenConnection(Channel channel) implements Requester {
   public CompletableFuture<Long> stillWaitsMs() {
     // A gateway that is short of memory would not read by itself.
     return CompletableFuture.runAsync(channel::read, channel.eventLoop())
-        .thenApplyAsync(reading -> channel.isActive() ? Long.MAX_VALUE : 0, this::afterHangUp);
+        .thenApplyAsync(reading -> channel.isActive() ? NO_DEADLINE : 0, this::afterHangUp);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task completes a future of its own.

@@ -2,7 +2,9 @@ package org.evbuf.gateway;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.Requester;
+import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,9 @@ final class OrderDialogue implements Requester {
     arguments.end();
     OrderDialogue dialogue = session.dialogue();
     if (dialogue == null || dialogue.asked == null) {
-      throw arguments.invalid("no order of this connection is READY");
+      // Redis clients resend on another connection, and the first send may have acted.
+      throw new EvbufException(
+          Answer.UNKNOWN, "No order of this connection is READY. Send EV.ORDER again.");
     }
     dialogue.asked.complete(waitsMs);
     dialogue.asked = null;

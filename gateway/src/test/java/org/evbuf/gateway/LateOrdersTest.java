@@ -129,14 +129,24 @@ class LateOrdersTest {
   @Test
   void aNewOrderGivesUpTheOneBeforeAndMistakesAreRefused() throws Exception {
     try (Wire wire = Wire.to(gateway)) {
-      assertThat(wire.ask("EV.PROCEED 1")).startsWith("-INVALID ");
+      assertThat(wire.ask("EV.PROCEED soon")).startsWith("-INVALID ");
       assertThat(wire.ask("EV.ORDER EV.ORDER EV.CLOSE 1")).startsWith("-INVALID ");
       assertThat(wire.ask("EV.ORDER EV.CLOSE")).endsWith("Usage: EV.CLOSE run");
       assertThat(wire.call("EV.ORDER", "EV.CLOSE", run)).isEqualTo("READY");
       assertThat(order(wire, "EV.EXPECT " + run + " 1 0 NO")).isEqualTo("+OK");
-      assertThat(wire.ask("EV.PROCEED " + LONG_MS)).startsWith("-INVALID ");
+      assertThat(wire.ask("EV.PROCEED " + LONG_MS)).startsWith("-UNKNOWN ");
     }
     assertThat(record().state()).isEqualTo(RunRecord.State.OPEN);
+  }
+
+  @Test
+  void aProceedThatIsResentOnANewConnectionIsNotRefused() throws Exception {
+    try (Wire lost = Wire.to(gateway);
+        Wire next = Wire.to(gateway)) {
+      assertThat(order(lost, "EV.EXPECT " + run + " 1 0 NO")).isEqualTo("+OK");
+      assertThat(next.ask("EV.PROCEED " + LONG_MS)).startsWith("-UNKNOWN ");
+    }
+    assertThat(record().leftOut()).isNotEmpty();
   }
 
   @Test

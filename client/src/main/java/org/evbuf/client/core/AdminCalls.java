@@ -76,12 +76,12 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<RunRecord> openRun(long run, RunSettings settings) {
-    return context.call(() -> orderOnRun(run, new Request.OpenRun(run, settings)));
+    return context.call(() -> askController(orderOnRun(run, new Request.OpenRun(run, settings))));
   }
 
   @Override
   public CompletableFuture<RunRecord> closeRun(long run) {
-    return context.call(() -> orderOnRun(run, new Request.CloseRun(run)));
+    return context.call(() -> askController(orderOnRun(run, new Request.CloseRun(run))));
   }
 
   @Override
@@ -324,18 +324,21 @@ final class AdminCalls implements Admin {
     return changeNode(address, new Request.Salvage(group, List.copyOf(voteless)));
   }
 
-  private CompletableFuture<RunRecord> orderOnRun(long run, Request.Order request) {
+  private SingleCall<RunRecord> orderOnRun(long run, Request.Order request) {
     ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
-    return changeAtController(
-        request, context.deadlineMs(), reply -> RetryingCall.expect(Reply.Run.class, reply).run());
+    return orders.call(
+        ClusterMap.CONTROLLER,
+        request,
+        context.deadlineMs(),
+        reply -> RetryingCall.expect(Reply.Run.class, reply).run());
   }
 
   private CompletableFuture<RunRecord> revise(long run, Request.Order request) {
     return context.call(
         () -> {
-          long deadlineMs = context.deadlineMs();
-          return orderOnRun(run, request)
-              .thenCompose(record -> bookkeeping.confirm(record, deadlineMs));
+          SingleCall<RunRecord> call = orderOnRun(run, request);
+          return askController(call)
+              .thenCompose(record -> bookkeeping.confirm(record, call.deadlineMs));
         });
   }
 
@@ -354,13 +357,13 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<ClusterMap> changeMap(Request.Order request, long deadlineMs) {
-    return changeAtController(request, deadlineMs, reply -> maps.install(reply).map);
+    return askController(
+        orders.call(ClusterMap.CONTROLLER, request, deadlineMs, reply -> maps.install(reply).map));
   }
 
-  private <T> CompletableFuture<T> changeAtController(
-      Request.Order request, long deadlineMs, Function<Reply, T> reader) {
-    SingleCall<T> call = orders.call(ClusterMap.CONTROLLER, request, deadlineMs, reader);
-    return maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
+  private <T> CompletableFuture<T> askController(SingleCall<T> call) {
+    return maps.known(call.deadlineMs)
+        .thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
   }
 
   private CompletableFuture<Void> changeNode(String address, Request.Order request) {

@@ -31,7 +31,7 @@ record Orders(ClientContext context, Router router, @Nullable Requester requeste
   /** Ends on the loop, and fails if the requester has given up. */
   private CompletableFuture<Long> stillWaitsMs() {
     if (requester == null) {
-      return CompletableFuture.completedFuture(Long.MAX_VALUE);
+      return CompletableFuture.completedFuture(Requester.NO_DEADLINE);
     }
     // A composed future would end on the requester's thread whenever the loop was quicker.
     return requester

@@ -16,6 +16,7 @@ public final class FakeLoop implements Loop {
   private long nowMs = -7_000;
 
   private long taskCount;
+  private Runnable afterExecute = () -> {};
 
   @Override
   public long nowMs() {
@@ -25,6 +26,16 @@ public final class FakeLoop implements Loop {
   @Override
   public void execute(Runnable task) {
     schedule(0, task);
+    Runnable once = afterExecute;
+    afterExecute = () -> {};
+    once.run();
+  }
+
+  /**
+   * Runs before the next {@link #execute} returns, as if its caller's thread were held up there.
+   */
+  public void duringNextExecute(Runnable action) {
+    afterExecute = action;
   }
 
   @Override

@@ -5,8 +5,8 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /** A call of a {@link Request.Order}. Each send carries the last ticket that a node has given. */
-final class OrderCall<T> extends SingleCall<T> {
-  private final ClientContext context;
+sealed class OrderCall<T> extends SingleCall<T> permits RelayedOrderCall {
+  final ClientContext context;
   private final Request.Order order;
   private Request nextSend;
   private boolean hasNewTicket;
@@ -27,11 +27,15 @@ final class OrderCall<T> extends SingleCall<T> {
   @Override
   public boolean accept(Reply reply) {
     if (reply instanceof Reply.Ticket ticket) {
-      nextSend = new Request.Ticketed(order, ticket, deadlineMs - context.nowMs());
+      use(ticket, deadlineMs - context.nowMs());
       hasNewTicket = true;
       return false;
     }
     return super.accept(reply);
+  }
+
+  final void use(Reply.Ticket ticket, long leftMs) {
+    nextSend = new Request.Ticketed(order, ticket, leftMs);
   }
 
   /** Another order on the same subject would void a ticket that waited. */

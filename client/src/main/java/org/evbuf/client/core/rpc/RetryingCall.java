@@ -18,9 +18,12 @@ public abstract class RetryingCall {
   /** Well within a failover, and long enough that a refused payload is not sent in a loop. */
   private static final int MAX_BACKOFF_MS = 128;
 
-  public final long deadlineMs;
+  /** It may move only while no sender has the call. */
+  public long deadlineMs;
+
   private final boolean changesState;
   private boolean inDoubt;
+  private boolean begun;
   private Answer answerAtDeadline = Answer.NO_MAJORITY;
   private String delayReason = "";
   private int backoffMs = MIN_BACKOFF_MS;
@@ -69,6 +72,7 @@ public abstract class RetryingCall {
   public final boolean onReply(Reply reply) {
     if (reply instanceof Reply.Busy busy) {
       if (busy.ifItLasts() == Answer.UNKNOWN) {
+        begun = true;
         doubt();
       }
       delayedBy(busy.ifItLasts(), busy.message());
@@ -101,6 +105,11 @@ public abstract class RetryingCall {
 
   public final boolean inDoubt() {
     return inDoubt;
+  }
+
+  /** Whether a node has said that the change has begun, and will end by itself. */
+  final boolean begun() {
+    return begun;
   }
 
   /** Whether one more unanswered send would turn a clean refusal into {@code UNKNOWN}. */

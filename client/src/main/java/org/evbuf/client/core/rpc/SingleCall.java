@@ -8,7 +8,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /** A call with one result. */
-public sealed class SingleCall<T> extends RetryingCall permits OrderCall, RelayedOrderCall {
+public sealed class SingleCall<T> extends RetryingCall permits OrderCall {
   public final CompletableFuture<T> result = new CompletableFuture<>();
   private final Request request;
   private final Function<Reply, T> reader;
