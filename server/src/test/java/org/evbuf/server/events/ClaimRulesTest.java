@@ -188,6 +188,18 @@ class ClaimRulesTest extends GroupFixture {
   }
 
   @Test
+  void farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt() {
+    fill(0, 1);
+    assertThat(claim(1, 2)).containsExactly(0L, 1L);
+    act(1, DELETE);
+    act(0, RELEASE);
+    for (int failures = 1; failures < 100; failures++) {
+      failOn(0, 1 + failures % 3);
+      assertThat(event(0).quarantined).isFalse();
+    }
+  }
+
+  @Test
   void archiversBackOffButNeverGiveUp() {
     fill(0);
     claim(1, 1);
