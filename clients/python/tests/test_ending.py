@@ -33,6 +33,26 @@ def terminate(read_out, after_s=0):
     print("ended with", child.exitcode, file=sys.stderr)
 """
 
+DRIVER = """
+import faulthandler
+libc, older = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+@ctypes.CFUNCTYPE(None, ctypes.c_int)
+def pass_on(number):
+    libc.sigaction(number, older, None)
+    getattr(libc, "raise")(number)
+def read_out():
+    libc.sigaction(signal.SIGTERM, None, older)
+    libc.signal(signal.SIGTERM, pass_on)
+    put()
+    signal.raise_signal(signal.SIGTERM)
+    time.sleep(20)
+def open_driver_after(step):
+    child = context.Process(target=lambda: (step(), read_out()))
+    child.start()
+    child.join()
+    print("ended with", child.exitcode, file=sys.stderr)
+"""
+
 needs_threads_at_exit = unittest.skipIf(
     sys.version_info[:2] == (3, 12), "it starts no thread in an exit function"
 )
@@ -376,6 +396,60 @@ terminate(read_out)
         self.assert_child_closes_without_a_concurrency_level(
             "put(); faulthandler.register(signal.SIGTERM, chain=True)"
         )
+
+    def test_a_child_whose_native_handler_passes_the_signal_to_faulthandler(self) -> None:
+        for handler, code in (("lambda *_: sys.exit(7)", 7), ("signal.SIG_DFL", -15)):
+            program = f"""
+def set_handlers():
+    signal.signal(signal.SIGTERM, {handler})
+    faulthandler.register(signal.SIGTERM, chain=True)
+open_driver_after(set_handlers)
+"""
+            with self.subTest(handler):
+                self.assert_child_closes(DRIVER + program, f"CONFLICT event 5.*ended with {code}")
+
+    @unittest.expectedFailure  # It has kept the real default, where the library can't reach it.
+    def test_a_child_whose_older_native_handler_passes_the_signal_to_the_default(self) -> None:
+        self.assert_child_closes(DRIVER + "open_driver_after(int)")
+
+    def test_a_child_whose_threads_make_its_first_writers_at_once(self) -> None:
+        program = """
+import evbuf
+def register_slowly(register=os.register_at_fork, **hooks):
+    time.sleep(0.3)  # So that the threads meet while they prepare the child.
+    register(**hooks)
+def read_out():
+    os.register_at_fork = register_slowly
+    threads = [threading.Thread(target=lambda: new_writer().close()) for _ in range(8)]
+    [thread.start() for thread in threads]
+    [thread.join() for thread in threads]
+    names = [thread.name for thread in threading.enumerate()]
+    print("watchers:", names.count("evbuf-sigterm"), file=sys.stderr)
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+"""
+        self.assert_child_closes(program, "watchers: 1.*CONFLICT event 5.*ended with -15")
+
+    def test_a_child_can_pickle_the_functions_that_its_writer_wraps(self) -> None:
+        program = """
+import faulthandler, pickle, subprocess
+def read_out():
+    older = faulthandler.register
+    writer = new_writer()
+    try:
+        sent = pickle.dumps([older, faulthandler.register, os._exit])
+        load = "import pickle, sys; print(pickle.load(sys.stdin.buffer), file=sys.stderr)"
+        subprocess.run([sys.executable, "-c", load], input=sent)
+        put(writer)
+    finally:
+        ready.set()
+    time.sleep(20)
+terminate(read_out)
+"""
+        loaded = "(<built-in function register>, ){2}<built-in function _exit>"
+        self.assert_child_closes(program, loaded + ".*CONFLICT event 5.*ended with -15")
 
     def test_a_loss_that_was_raised_is_not_printed_again(self) -> None:
         program = """

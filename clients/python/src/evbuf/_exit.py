@@ -19,6 +19,7 @@ from evbuf._threads import start_daemon
 from evbuf._wakeup import Wakeup
 
 _PASSED = threading.Event()
+_PREPARING: dict[int, threading.RLock] = {}  # By process, as a fork may copy a lock that is held.
 
 
 class Closer:
@@ -36,7 +37,8 @@ class Closer:
         if not _BACKSTOPS:
             atexit.register(id, _Backstop())  # Any function will do that holds it.
         if _child.is_child():
-            _prepare_child(os.getpid())
+            with _PREPARING.setdefault(os.getpid(), threading.RLock()):
+                _prepare_child(os.getpid())
 
     def dismiss(self) -> None:
         """The writer has been closed."""

@@ -11,6 +11,7 @@ import contextlib
 import faulthandler
 import signal
 import sys
+from faulthandler import register
 from typing import IO, Any
 
 from evbuf import _sigaction
@@ -28,7 +29,14 @@ class StackDump:
 
     def take_over(self) -> None:
         """Nothing tells the file of one that is already registered, so it gets standard error."""
-        vars(faulthandler)["register"] = self._register
+
+        def wrapper(*args: Any, **options: Any) -> None:
+            self._register(*args, **options)
+
+        # `pickle` must find each function under its name, so the real one moves to this module.
+        wrapper.__module__, wrapper.__qualname__ = "faulthandler", "register"
+        register.__module__ = __name__
+        vars(faulthandler)["register"] = wrapper
         found = _sigaction.current()
         if _unregister():
             self._owes_all_threads = True
@@ -60,9 +68,13 @@ class StackDump:
             self._file, self._owes_all_threads = file, all_threads
 
     def _register_again(self, found: Action, all_threads: bool) -> None:
-        """It chains to the action that it finds now. Another may have been set over its own."""
-        chain = bool(found.flags & SA_NODEFER)
-        self._real_register(signal.SIGTERM, self._descriptor(), all_threads, chain)
+        """It chains to the action that it finds now, unless its own action shows that it didn't.
+
+        Another may have been set over its own, and that one's flags tell nothing.
+        """
+        self._real_register(signal.SIGTERM, self._descriptor(), all_threads, chain=True)
+        if _sigaction.current().handler == found.handler and not found.flags & SA_NODEFER:
+            self._real_register(signal.SIGTERM, self._descriptor(), all_threads, chain=False)
         _sigaction.swap(found)
 
     def _descriptor(self) -> int:

@@ -66,6 +66,7 @@ class _Guard:
                 step()
             self._exit(status)
 
+        _exit.__module__, _exit.__qualname__ = "os", "_exit"  # For `pickle`.
         vars(os)["_exit"] = _exit
 
     def die_if_terminated(self) -> None:
