@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 class LostPayloadScenarioTest {
@@ -238,6 +239,35 @@ class LostPayloadScenarioTest {
         .containsExactly(new NodeReport.EventId(Scenario.RUN, 0));
     hung.disk().resumeReads();
     assertThatItMendsTheOthers(hung);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log marks them as lost, so their holder denies them",
+      withExceptions = AssertionError.class)
+  void intactCopiesOnAHungDiskAreNotCalledDamaged() {
+    saveEventsOnDiskOnly(3);
+    SimNode behind = scenario.followersOf(0).get(0);
+    SimNode emptied = scenario.followersOf(0).get(1);
+    SimNode hung = scenario.ownerOf(0);
+    behind.kill();
+    scenario.save(EVENTS);
+    scenario.pass(10_000);
+    List.of(emptied, hung).forEach(SimNode::kill);
+    List.of(emptied, hung).forEach(SimNode::start);
+    scenario.pass(10_000);
+    behind.start();
+    scenario.passUntil(
+        () ->
+            SalvageScenarioTest.replicaAt(behind, group())
+                .anyMatch(each -> each.lackingBytes() > 0));
+    hung.disk().stallReads();
+    emptied.kill();
+    emptied.disk().wipe();
+    emptied.start();
+    scenario.pass(60_000);
+
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
   }
 
   @ParameterizedTest

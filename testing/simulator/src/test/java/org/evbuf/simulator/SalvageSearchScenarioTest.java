@@ -78,6 +78,28 @@ class SalvageSearchScenarioTest {
     assertThat(salvage()).isNotEqualTo(Answer.OK);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The holder answers as one that has no copy",
+      withExceptions = AssertionError.class)
+  void aCopyThatItsHolderCannotReadJustNowIsKept() {
+    Runnable rejoin = leaveToALearner(false);
+    scenario.pass(10_000);
+    holder.kill();
+    Runnable mend = holder.disk().failReadsOf(Arrays.copyOf(valueOf(20), 64));
+    holder.start();
+    rejoin.run();
+    scenario.pass(10_000);
+
+    Answer first = salvage();
+    scenario.pass(10_000);
+    mend.run();
+    scenario.pass(10_000);
+
+    assertThat(first == Answer.OK ? first : salvage()).isEqualTo(Answer.OK);
+    assertKept(EVENTS);
+  }
+
   /** Of five, a spare survives, and a holder that never heard that the put was committed. */
   @Test
   void aPayloadInAHoldersUnappliedEntryIsKept() {
