@@ -19,7 +19,9 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowLinkTest {
   private final FakeCluster cluster = new FakeCluster(3);
@@ -155,6 +157,68 @@ class SlowLinkTest {
 
     assertThat(owner.received(Request.Claim.class)).hasSize(4);
     assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/large-put-taken-for-silence.md",
+      withExceptions = AssertionError.class)
+  void aPutThatIsStillLeavingIsNoSilence() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    cluster.loop.await(client.put(FakeCluster.RUN, event, 0, new byte[1]));
+    int dials = owner.dials;
+
+    owner.uplinkBytesPerMs = 1_250;
+    PutResult result =
+        cluster.loop.await(client.put(FakeCluster.RUN, event + 1, 0, new byte[4 << 20]));
+
+    assertThat(result.answer()).isEqualTo(Answer.SAVED);
+    assertThat(owner.dials).isEqualTo(dials);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/small-reply-opens-the-claim-window.md",
+      withExceptions = AssertionError.class)
+  void aSmallReplyLetsNoMoreLargeOnesOntoTheLink() {
+    FakeNode owner = withBacklog(100, 1, 0);
+    EvbufClient client = cluster.client();
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withWait(Duration.ZERO);
+    cluster.loop.await(client.claim(options.withSelection(Selection.NONE)));
+    owner.received.clear();
+
+    owner.eventBytes = 4_000_000;
+    owner.carryMs = 8_000;
+    for (int worker = 1; worker <= 8; worker++) {
+      var unused = client.claim(options.withWorker(worker));
+    }
+    for (int ms = 0; ms < 3_000; ms += 10) {
+      owner.sentBytes++;
+      cluster.loop.pass(10);
+    }
+
+    assertThat(owner.received(Request.Claim.class).size()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/short-leases-on-a-slow-link.md",
+      withExceptions = AssertionError.class)
+  void claimsShrinkUntilTheirRepliesComeWithinTheLease() {
+    FakeNode owner = withBacklog(10_000, 80_000, 14);
+    EvbufClient client = cluster.client();
+    ClaimOptions options =
+        ClaimOptions.of(Queue.READY).withMax(48).withLease(Duration.ofMillis(500));
+
+    CompletableFuture<List<Claim>> call = client.claim(options.withWait(Duration.ZERO));
+    for (int ms = 0; ms < 7_000; ms += 10) {
+      owner.sentBytes++;
+      cluster.loop.pass(10);
+    }
+
+    assertThat(call.getNow(List.of())).isNotEmpty();
   }
 
   private FakeNode withBacklog(int events, int eventBytes, long carryMs) {
