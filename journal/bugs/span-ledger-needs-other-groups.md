@@ -1,6 +1,6 @@
 # A span's ledger fails for a group that has no share of it
 
-Status: open
+Status: fixed
 
 **Found by** the links' tester, a model. It is the cost of [another fix](span-ledger-stops-short.md); the code before that answers.
 
@@ -9,6 +9,8 @@ Status: open
 
 **Cause.** For a finished span whose last number its groups have not reached, `Bookkeeping.ledger` asks all the run's groups, and fails if one does.
 
-**Left to try.** No fix has been tried. The first round's answer keeps the promise `LEDGER`, and could stand if the second fails.
+**Fix.** The first round's answer keeps the promise `LEDGER`, and stands if the second fails.
 
-**Test.** `SpanLedgerScenarioTest.aSpanIsCountedWhileAGroupWithNoShareOfItIsStopped` is expected to fail.
+**Cost.** That answer comes only at the call's deadline, and `finished-through` then stops at the last event that began.
+
+**Test.** `SpanLedgerScenarioTest.aSpanIsCountedWhileAGroupWithNoShareOfItIsStopped`.

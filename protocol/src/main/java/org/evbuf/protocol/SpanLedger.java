@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *     total of a wider span, in which some numbers never began
  * @param firstUnfinished the span's lowest event that is still held
  * @param reached the run's highest event that began, or the span's last if that is lower; nothing
- *     if the run has not come to the span
+ *     if the run has not come to the span. While a group is stopped, only the span's own are asked
  */
 public record SpanLedger(
     long firstEvent,

@@ -100,7 +100,8 @@ final class Bookkeeping {
               }
               // The run may have skipped the span's end, and gone on in other groups.
               return inGroups(run, 0, -1L, deadlineMs, count)
-                  .thenCompose(shares -> sumOfSpan(firstEvent, shares));
+                  .thenCompose(shares -> sumOfSpan(firstEvent, shares))
+                  .exceptionally(someGroupIsStopped -> span);
             });
   }
 

@@ -11,7 +11,6 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run skips the end of a span, and goes on in a group that has no share of that span. */
 class SpanLedgerScenarioTest {
@@ -31,9 +30,6 @@ class SpanLedgerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/span-ledger-needs-other-groups.md",
-      withExceptions = AssertionError.class)
   void aSpanIsCountedWhileAGroupWithNoShareOfItIsStopped() {
     Scenario wide = new Scenario(6, RunSettings.of(1).withRangeWidth(10));
     List<SimNode> lost = wide.followersOf(0);
