@@ -131,3 +131,20 @@ It ran the cases whose rows give figures of its own, and only read the rest. Wha
 | `ArchitectureTest`, `SecuredClusterTest` | `capacity` may use `support`. Every role may call `Probe` | The fixes | **Looser by one edge and one call,** and left so. Neither is a fault test |
 | `RunTableTest`, `StoredDataTest`, `WideRunsTest`, `PlantedBugTest`, `Network`, `SimDisk`, `Caller`, `LoneNode`, the other fakes and scenarios | New signatures, cases and faults, shared steps, and marks of expected failure removed | The fixes | As strict or stricter. The new faults are off unless a test asks for them |
 | `LostPayloadScenarioTest.loseAllCopiesButOneThatIsAway` and its two tests (0.9.0) | The node that is away must still be a member. It had to be a voter. Once declared lost it must be no member, where it had to be no voter | [It demanded the stalled repair](bugs/death-before-damage-stalls-repair.md) | Not checked yet. Times and faults are the same, and its return must still mend the others |
+
+## From a355837b to 1139151e
+
+Another checker, a model that wrote none of them, read every change to an existing test in that span. No rule of the simulator or the audit changed. It ran only the cases whose rows say so.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SkewedReadoutsScenarioTest.filter` | An event counts as given up if its claim lists missing fragments, not if it has any reason to be incomplete | As strict for the old cases, which leave no subdetector out. The two differ for `LEFT_OUT`, which gives nothing up |
+| The same: `norWhileThoseThatWereDeletedTakeAllTheReserves`, new | It was narrowed to 12 late events, and claims that don't wait, after [its drafts failed with the fix](bugs/deleted-events-use-up-the-reserves.md) | A fair test of that rule: it fails with the rule taken out, and passes with five other seeds, windows of 1 to 12, and 20 events. **It shows less than its drafts asked for,** and they are not kept as expected failures. It misses [the rule's cost](bugs/deleted-events-put-off-the-last-resort.md) |
+| The same: `aSkippedEventDoesNotKeepLargeOnesOut`, new | | **Weaker than its name:** it asks only that nothing is given up. On real nodes they are kept out for 15 s, and [longer in a restart](bugs/restart-renews-a-skipped-events-turn.md) |
+| `FailedClaimScenarioTest.workerThatBreaksWithTwoEventsLeftQuarantinesNeither` | All 20 seeds must pass. The test that asked for one seed in 40 is gone | Stricter: the same seeds and steps, and it implies the test that is gone |
+| Python's `test_ending.py` | Two marks of expected failure are gone, and cases are new | Stricter: the old cases' steps are the same. The new expected failures are new cases |
+| `LostPayloadScenarioTest`, `PassingReadErrorScenarioTest`, `SalvageScenarioTest`, `SegmentEndsScenarioTest`, `ZoneLossScenarioTest`, `CongestedHolderScenarioTest` | Shared steps, and new cases | As strict: the same faults, times and assertions |
+| `ClaimScenarioTest.quarantineNeedsThreeWorkers` | The worker finishes the healthy event after its first two claims of the other, not during the first | The claims' number and the assertions are the same. **Less is quarantined, as the rule now says:** an earlier finish no longer proves a worker |
+| `LateOrdersTest.aNewOrderGivesUpTheOneBeforeAndMistakesAreRefused` | An `EV.PROCEED` with no order gets `UNKNOWN`, not `INVALID` | The old test was wrong: it demanded a refusal that a resent order made false. The run must still be open |
+| `FakeNode` | A link counts its unflushed frames as queued, where it said 0. It can be slowed | As strict, and nearer to a real link |
+| The other tests and fakes, `Network`, `SimLink` | New signatures, cases and faults, and marks of expected failure removed | As strict or stricter |

@@ -1,0 +1,22 @@
+# A restart gives a skipped event a new turn, and completable events are given up
+
+Status: open
+
+**Found by** the checker of the last fixes, a model. It is new with [the turns at the last reserve](groups-together-use-up-the-reserve.md) (2470dc7c).
+
+**How it shows.** Three nodes of 128M, and a run of four subdetectors with the default settings.
+
+1. A writer fills the buffer with fragments of 30 KB. A second one takes the first reserve with its own.
+2. After 4 s, two more put fragments of 60 KB in order, from event 1. They missed event 0.
+3. One node is restarted 7 s after the buffer filled, and another after 18 s.
+
+No event is completed, and after 30 s events are marked `SPACE`: about 200 of 2,500 when the trial ends. That breaks the promise that in-order readouts drain the buffer, and that only abandoned events are given up for them.
+It did so in 3 of 6 trials. In two others a few events got through, which put off the last resort, and the readouts stood still for about 15 s after the second restart.
+It passed with no restart, with no skipped event, and twice on a355837b.
+
+**Cause.** Event 0 has the first call on the last reserve for half of `--full-after`. Each node times that in memory (`NextEvents`), so a restart begins it again,
+and a group obeys all its replicas (`Reserve.worst`). A readout that is refused for that event's sake doesn't count as held up, so the node that wasn't restarted reaches the last resort.
+
+**What is left to try.** No fix was tried. Time the turn by the group's longest `stuckMs`, as the last resort does.
+
+**Test.** `LastReserveScenarioTest.norDoesItInARollingRestart` is expected to fail.
