@@ -55,3 +55,25 @@ In the same way, against 0.6.0. Every run was `ok`, with no false election.
 
 So the nodes now take 9 to 11% more CPU than 0.6.0, and a put 1.7 to 2.5 ms more at p99. The likeliest new share is each round's second superblock (bug 21), which was not timed alone in a cluster.
 Python's three more system calls for each request were not timed.
+
+## With the fixes of 0.9.0
+
+In the same way, but other tenants took some of the machine's CPU, most in 0.6.0's second run of `steady.json`. Every run was `ok`, with no false election.
+
+| `steady.json` | 0.6.0 | `e0b4c1ab` |
+|---|---|---|
+| Server CPU, ms an event | 1.113, 1.336, 1.201 | 1.176, 1.230, 1.322 |
+| Client CPU, ms an event | 0.986, 1.292, 1.084 | 0.999, 1.042, 1.145 |
+| Ready to claim p99, ms | 8.6, 10.7, 9.4 | 8.8, 9.9, 10.6 |
+
+On `main.json` that commit's nodes took 2.086, 1.850 and 2.010 ms an event, against 1.699, 1.959 and 1.680. A later one also paces puts and claims by their link:
+
+| `main.json` | 0.6.0 | `3c977f93` |
+|---|---|---|
+| Server CPU, ms an event | 1.787, 1.612, 1.770 | 1.879, 1.850, 1.922 |
+| Client CPU, ms an event | 1.467, 1.328, 1.473 | 1.447, 1.422, 1.472 |
+| Put wait p99, ms | 19.2, 16.8, 19.7 | 21.7, 22.0, 22.6 |
+| Longest put, ms | 59, 62, 85 | 70, 63, 71 |
+| Repair, s | 10.7, 10.7, 10.1 | 10.8, 10.8, 10.9 |
+
+By those medians the nodes take 6% more CPU than 0.6.0, and a put 2.8 ms more at p99. The runs differ too much to tell that from 0.8.0's cost.

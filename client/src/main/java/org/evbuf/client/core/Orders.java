@@ -1,6 +1,7 @@
 package org.evbuf.client.core;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Requester;
@@ -34,10 +35,13 @@ record Orders(ClientContext context, Router router, @Nullable Requester requeste
       return CompletableFuture.completedFuture(Requester.NO_DEADLINE);
     }
     // A composed future would end on the requester's thread whenever the loop was quicker.
-    return requester
-        .stillWaitsMs()
-        .exceptionally(unknown -> 0L)
-        .thenApplyAsync(waitsMs -> positive(context.closed() ? 0 : waitsMs), context.loop::execute);
+    CompletableFuture<Long> onLoop = new CompletableFuture<>();
+    Consumer<Long> pass =
+        waitsMs ->
+            context.post(
+                () -> onLoop.complete(context.closed() ? 0 : waitsMs), () -> onLoop.complete(0L));
+    ClientContext.when(requester.stillWaitsMs(), pass, unknown -> pass.accept(0L));
+    return onLoop.thenApply(Orders::positive);
   }
 
   private static long positive(long waitsMs) {
