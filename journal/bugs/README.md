@@ -16,14 +16,26 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
 | | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
+| | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
 | | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
+| | [Intact fragments on a hung disk are called damaged](hung-holder-taken-for-damage.md) |
+| | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
+| | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
+| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
 | | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) |
+| | [A restart gives a skipped event a new turn, and completable events are given up](restart-renews-a-skipped-events-turn.md) |
+| | [Salvage drops copies that a running node can't read just then](salvage-drops-copies-behind-a-read-error.md) |
+| | [Salvage drops what a node holds that its heir can't hear](salvage-misses-a-holder-behind-a-cut.md) |
+| | [Short leases run out while their replies queue on a slow link](short-leases-on-a-slow-link.md) |
+| | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) |
+| | [One small reply lets filters' claims pile up on a slow link](small-reply-opens-the-claim-window.md) |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) |
+| | [A group in a swap stays stopped beside two half-dead voters and a rebooted one](swap-beside-two-sick-nodes.md) |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) |
 
 ## Fixed
@@ -130,13 +142,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A read gets `DAMAGED` while a peer has the good copy in its log](damaged-beside-an-unapplied-copy.md) |
 | | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
 | | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
+| | [Deleted events used up the disk's reserves, and half-built ones were given up](deleted-events-use-up-the-reserves.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
+| | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
 | | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
+| | [Filters' claims pile up on a slow link](filters-claims-on-a-slow-link.md) |
 | | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
+| | [A child survives `terminate` if threads make its first writers at once](first-writers-on-several-threads.md) |
 | | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
 | | [A page that is frozen in a stall stretches the stall over the freeze](frozen-page-invents-an-outage.md) |
@@ -148,11 +164,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [The manual's way to give up a kept event fails while an archiver runs](giving-up-beside-an-archiver.md) |
 | | [A new group can be laid out on two emptied disks](group-laid-out-on-emptied-disks.md) |
 | | [On 500 nodes, 240 different lists of groups fill the map, and then no run opens](group-lists-fill-the-map.md) |
+| | [A node's groups together used up its last reserve, and no event was completed](groups-together-use-up-the-reserve.md) |
 | | [A controller that was cut from some nodes took them for dead](half-cut-controller.md) |
+| | [Out of direct memory, a gateway neither saves nor exits](half-dead-without-direct-memory.md) |
 | | [A node that gets no large packets tells triggers that an empty buffer is full](half-deaf-node-keeps-busy-up.md) |
 | | [Python printed a loss at the exit that the program had handled](handled-loss-printed-again.md) |
 | | [An owner offers its group, for ever, to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
 | | [A healthy run kept a clogged one from being given up](healthy-run-stops-the-last-resort.md) |
+| | [In a full index, higher events took the loans that the lowest needed](higher-loans-keep-the-lowest-out.md) |
 | | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
 | | [`cluster init` fails if it can't resolve the seeds' names, or if nodes spell them differently](init-knows-seeds-by-name.md) |
 | | [Two `cluster init` that reach different seeds form two clusters](inits-across-a-cut.md) |
@@ -164,6 +183,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [Java: two threads in `close` dropped refusals from the run's summary](java-two-closes.md) |
 | | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
 | | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
+| | [A late denial counts as the answer of a peer that has the payload](late-denial-taken-for-anothers.md) |
 | | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
 | | [A full buffer gave up events while their late readout was at work on distant nodes](late-readout-on-distant-nodes.md) |
 | | [An emptied node's late report made the controller take its successor for dead](late-report-ousts-a-successor.md) |
@@ -172,20 +192,25 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [With a subdetector left out, a full buffer didn't wait for a late readout](leave-out-hides-a-late-readout.md) |
 | | [Many leave-outs wait in a full buffer, and hold up their run's changes](leave-outs-wait-in-a-full-buffer.md) |
 | | [Events were marked `SPACE` while one waited for a paused farm](lent-event-waits-unseen.md) |
+| | [Loans that were granted at once ran a node out of heap](loans-granted-at-once-overdraw-the-index.md) |
 | | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
 | | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 | | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
+| | [With 2,000 runs in a full buffer, the last resort's check stalled the nodes](many-runs-stall-a-full-node.md) |
 | | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
 | | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
 | | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
 | | [A node that can't send data never fetches what it lacks](mute-node-never-fetches.md) |
+| | [A child's first writer cuts SIGTERM's chain under a native handler](native-handler-over-faulthandler.md) |
 | | [A client that repeated orders on a run kept a distant operator's order out](near-orders-starve-a-distant-one.md) |
 | | [A new controller accepts a drain that leaves too few zones](new-controller-drains-too-far.md) |
 | | [New events borrow a full index without end](new-events-overdraw-the-index.md) |
+| | [A new owner didn't know that a waiting event had been lent room](new-owner-forgets-loans.md) |
 | | [The log's newest entries can leave memory first](newest-entries-leave-memory.md) |
 | | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
 | | [An order that was answered `OK` was carried out again, and undid later ones](old-order-comes-back.md) |
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
+| | [One dropped fragment stopped a late readout for all of `--full-after`](one-dropped-fragment-ends-loans.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
 | | [An order that waited at the controller acted after its deadline](order-acts-after-waiting.md) |
 | | [Ordinary events stall an archiver on a slow link](ordinary-events-over-a-slow-link.md) |
@@ -196,27 +221,35 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [One run's long `--full-after` held for later runs too](patient-run-holds-others.md) |
 | | [A pool's child with its own handler for SIGTERM loses fragments in silence](pool-child-with-a-handler.md) |
 | | [The end of a `multiprocessing.Pool` loses its writers' fragments in silence](pool-ends-writers.md) |
+| | [A readout's backlog on a slow link never drains](put-backlog-on-a-slow-link.md) |
 | | [A writer never connects on a Python that was built for old systems](python-built-for-old-systems.md) |
 | | [A Python exit function that is the first to import the library loses its puts in silence](python-first-import-at-exit.md) |
 | | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
 | | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
+| | [A distant client's close got `READY` without end](ready-without-end.md) |
 | | [A group that was founded anew was served by its first founders too](refounded-group-has-two-lives.md) |
 | | [A refused `run open` showed the very retry window that was asked for](refused-open-showed-the-same-window.md) |
 | | [C++ misses a new password after a change of folder](relative-password-file.md) |
+| | [Marks through a gateway were off by one, or were never answered](relayed-order-leaves-the-loop.md) |
 | | [A removed owner that reboots keeps its old copy for ever](removed-owner-keeps-its-copy.md) |
 | | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
+| | [A mark that was sent again gave too low a count](resent-mark-counts-too-few.md) |
+| | [An order that was in force got `INVALID`](resent-proceed-is-refused.md) |
+| | [A restart just after a repair drops the last good copy of a fragment](restart-drops-the-last-copy.md) |
 | | [After a restart, a full buffer of large fragments drops the busy signal](restart-takes-segment-ends-for-room.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
 | | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |
 | | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
 | | [Salvage drops fragments that a running learner has](salvage-drops-a-learners-copies.md) |
+| | [Salvage drops fragments that a running node holds](salvage-drops-what-a-running-node-holds.md) |
 | | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
 | | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
 | | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
 | | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
 | | [A node that gets no data is replaced only if it shares a group with the controller](sick-node-far-from-the-controller.md) |
+| | [Beside an unreadable fragment, a voter whose reads hang is never replaced](sick-voter-stalls-repair.md) |
 | | [The busy signal stayed up beside a fill level of 84%](signal-held-under-85-percent.md) |
 | | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
 | | [Terminating a freshly forked helper kills the readout, and a paused child outlives SIGTERM](sigterm-of-a-helper-kills-the-readout.md) |
@@ -227,6 +260,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
 | | [A readout that tried every 20 s kept a full buffer from giving anything up](slow-resends-stop-the-last-resort.md) |
 | | [Small built events hide a clog from the last resort](small-built-events-hide-a-clog.md) |
+| | [A span's ledger fails for a group that has no share of it](span-ledger-needs-other-groups.md) |
+| | [A span whose last numbers were skipped was never finished through its end](span-ledger-stops-short.md) |
 | | [An action with an old token waits for another claim's keep, and gets `FULL`](stale-delete-waits-for-a-keep.md) |
 | | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
 | | [A stalled reader of the log turns one node's crash into a stop of all groups](stalled-log-freezes-nodes.md) |
@@ -237,12 +272,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [The status doesn't name the node that a stopped group awaits](status-hides-an-awaited-node.md) |
 | | [Events with wild numbers kept a clogged run from being given up](strays-stop-the-last-resort.md) |
 | | [A follower that takes nothing stays chosen beside a slow spare](stuck-follower-stays-chosen.md) |
+| | [An owner that could commit nothing hid the node that its group awaited](stuck-owner-hides-the-awaited-node.md) |
 | | [A run's summary counted no refusals while 16 lower runs had some](summary-misses-a-high-runs-refusals.md) |
+| | [A take-back that ended in `UNKNOWN` acted long after its deadline](take-back-acts-after-its-deadline.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
 | | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 | | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
 | | [One fragment with no intact copy blocks every rolling restart](unreadable-fragment-blocks-restarts.md) |
 | | [One unreadable fragment keeps two votes in one zone](unreadable-fragment-doubles-a-zone.md) |
+| | [Beside an unreadable fragment, a restored disk never rejoins](unreadable-fragment-keeps-a-disk-out.md) |
 | | [A fragment that is found unreadable during a swap stalls its group's repair](unreadable-fragment-stalls-a-swap.md) |
 | | [An event above 20 MiB that can't be read holds an archiver's files up once](unreadable-giant-delays-files.md) |
 | | [`cluster wait` returned before the late copies were on disk](wait-ends-before-copies-are-saved.md) |
@@ -250,6 +288,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [New events used up the room that was kept for completing others](whole-events-use-up-the-last-room.md) |
 | | [A worker that knows only nodes that serve nothing never finds the others](worker-keeps-a-stale-map.md) |
 | | [In a full buffer, workers yielded to puts that were refused](workers-yield-to-refused-puts.md) |
+| | [`faulthandler.register` can't be pickled after a child's first writer](wrapped-functions-cannot-be-pickled.md) |
 | | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
 | | [A C++ writer that is made during the exit loses fragments in silence](writer-made-during-exit.md) |
 | | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
