@@ -19,7 +19,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
 | | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
-| | [Intact fragments on a hung disk are called damaged](hung-holder-taken-for-damage.md) |
 | | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
 | | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
@@ -172,6 +171,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [An owner offers its group, for ever, to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
 | | [A healthy run kept a clogged one from being given up](healthy-run-stops-the-last-resort.md) |
 | | [In a full index, higher events took the loans that the lowest needed](higher-loans-keep-the-lowest-out.md) |
+| | [Intact fragments on a hung disk are called damaged](hung-holder-taken-for-damage.md) |
 | | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
 | | [`cluster init` fails if it can't resolve the seeds' names, or if nodes spell them differently](init-knows-seeds-by-name.md) |
 | | [Two `cluster init` that reach different seeds form two clusters](inits-across-a-cut.md) |

@@ -15,6 +15,6 @@ It was late in 3 of 3 such trials, and in 2 of 2 with three subdetectors, but no
 **Cause.** `Space.reservesUsedUpBy` compares the deleted events with what is left of the reserves, not with what took them. Once half-built events have left next to nothing, a few deleted ones make the node `OVERDRAWN`.
 The refused readout then counts as held up, which stops the last resort. No event is abandoned, as the dead readouts have passed none. The deleted events are within their budget, so they stay for their whole window.
 
-**What is left to try.** No fix was tried. Forget deleted events after the shortest window while the node is overdrawn, or count only those deleted since it became full.
+**What is left to try.** That fix stays, as its bug lost events. No fix was tried. Forget deleted events after the shortest window while the node is overdrawn, or count only those deleted since it became full.
 
 **Test.** `LastReserveScenarioTest.soAreTheyIfOthersWereDeletedBefore` is expected to fail. It passes without that rule.

@@ -1,6 +1,6 @@
 # Intact fragments on a hung disk are called damaged
 
-Status: open
+Status: fixed
 
 **Found by** the repair tester, a model. It came with [the fix for a sick voter](sick-voter-stalls-repair.md), and is in no release.
 
@@ -11,6 +11,8 @@ All are served once the disk answers. Before that fix, reads got `NO_MAJORITY`, 
 **Cause,** from reading. `PayloadHolders.findLostPayloads` leaves the emptied voter out, and counts the hung one as silent. So the owner alone decides that all that it has yet to fetch is lost, and the log marks it.
 The holder applies the mark, which [turns its copies into damaged ones](restart-drops-the-last-copy.md), and denies having them.
 
-**Not done.** No fix was tried, for lack of time.
+**Fix.** While a voter is silent, those that are gone for good count with it. So at least half of the voters must say that they lack a payload before it is marked.
 
-**Test.** `LostPayloadScenarioTest.intactCopiesOnAHungDiskAreNotCalledDamaged`, expected to fail.
+**Cost.** With one voter of three gone and another hung, a fragment that really is unreadable holds up the repair until the hung one answers or is given up.
+
+**Test.** `LostPayloadScenarioTest.intactCopiesOnAHungDiskAreNotCalledDamaged`.

@@ -17,6 +17,6 @@ It passed with no restart, with no skipped event, and twice on a355837b.
 **Cause.** Event 0 has the first call on the last reserve for half of `--full-after`. Each node times that in memory (`NextEvents`), so a restart begins it again,
 and a group obeys all its replicas (`Reserve.worst`). A readout that is refused for that event's sake doesn't count as held up, so the node that wasn't restarted reaches the last resort.
 
-**What is left to try.** No fix was tried. Time the turn by the group's longest `stuckMs`, as the last resort does.
+**What is left to try.** The turns stay, as the bug before them lost events with no fault. No fix was tried. Time the turn by the group's longest `stuckMs`, as the last resort does.
 
 **Test.** `LastReserveScenarioTest.norDoesItInARollingRestart` is expected to fail.

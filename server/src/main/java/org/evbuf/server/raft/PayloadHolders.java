@@ -60,8 +60,9 @@ public final class PayloadHolders {
             .filter(each -> voters.contains(each.node) && !goneForGood.test(each.node))
             .toList();
     long silent = others.stream().filter(isSilent).count();
+    long gone = voters.stream().filter(goneForGood::test).count();
     boolean allLack =
-        silent * 2 <= voters.size()
+        (silent == 0 || (silent + gone) * 2 <= voters.size())
             && others.stream().allMatch(isSilent.or(each -> each.lackingDigest == digest));
     lostOnAll = followers.stream().noneMatch(isSilent.or(each -> each.lackingDigest != digest));
     outOfReachDigest = allLack ? digest : 0;

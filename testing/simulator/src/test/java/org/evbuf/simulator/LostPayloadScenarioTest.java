@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 class LostPayloadScenarioTest {
@@ -242,9 +241,6 @@ class LostPayloadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log marks them as lost, so their holder denies them",
-      withExceptions = AssertionError.class)
   void intactCopiesOnAHungDiskAreNotCalledDamaged() {
     saveEventsOnDiskOnly(3);
     SimNode behind = scenario.followersOf(0).get(0);
