@@ -144,7 +144,7 @@ Another checker, a model that wrote none of them, read every change to an existi
 | `FailedClaimScenarioTest.workerThatBreaksWithTwoEventsLeftQuarantinesNeither` | All 20 seeds must pass. The test that asked for one seed in 40 is gone | Stricter: the same seeds and steps, and it implies the test that is gone |
 | Python's `test_ending.py` | Two marks of expected failure are gone, and cases are new | Stricter: the old cases' steps are the same. The new expected failures are new cases |
 | `LostPayloadScenarioTest`, `PassingReadErrorScenarioTest`, `SalvageScenarioTest`, `SegmentEndsScenarioTest`, `ZoneLossScenarioTest`, `CongestedHolderScenarioTest` | Shared steps, and new cases | As strict: the same faults, times and assertions |
-| `ClaimScenarioTest.quarantineNeedsThreeWorkers` | The worker finishes the healthy event after its first two claims of the other, not during the first | The claims' number and the assertions are the same. **Less is quarantined, as the rule now says:** an earlier finish no longer proves a worker |
+| `ClaimScenarioTest.quarantineNeedsThreeWorkers` | The worker finishes the healthy event after its first two claims of the other, not during the first | The claims' number and the assertions are the same. It was restored when [that fix was undone](bugs/farm-breaks-while-it-holds-events.md) |
 | `LateOrdersTest.aNewOrderGivesUpTheOneBeforeAndMistakesAreRefused` | An `EV.PROCEED` with no order gets `UNKNOWN`, not `INVALID` | The old test was wrong: it demanded a refusal that a resent order made false. The run must still be open |
 | `FakeNode` | A link counts its unflushed frames as queued, where it said 0. It can be slowed | As strict, and nearer to a real link |
 | The other tests and fakes, `Network`, `SimLink` | New signatures, cases and faults, and marks of expected failure removed | As strict or stricter |

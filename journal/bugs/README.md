@@ -18,6 +18,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
 | | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
+| | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
 | | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
 | | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
@@ -146,7 +147,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
-| | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
 | | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
 | | [Filters' claims pile up on a slow link](filters-claims-on-a-slow-link.md) |

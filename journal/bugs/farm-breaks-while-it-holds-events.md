@@ -1,6 +1,6 @@
 # A farm that breaks mid-run quarantines the healthy events that it held
 
-Status: fixed
+Status: open
 
 **Found by** a tester of the fixes, a model.
 
@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** A worker counted as proven if it had finished an event since the suspect's first failed claim was *granted*. A busy loop nearly always has. The manual asks for a finish since that claim *failed*.
 
-**Fix.** An event records its group's newest token at its first failure, and a finish must have seen a newer one. The stored field keeps its place and size. An event that first failed under an older release keeps its claim's token there.
+**What was tried.** `24a8e0cd` recorded the group's newest token at an event's first failure, and asked that a finish had seen a newer one. The tester's script then quarantined nothing.
+But a deadly event whose group had nothing left to finish had to wait for the rule of the sole failure, and two of them for about an hour. Cases of `ArchiverTest` timed out, so it was undone.
 
-**Cost.** A finish between the failure and the group's next claim doesn't count. A deadly event whose group has nothing left to finish waits for the rule of the sole failure. Two of them at a run's end wait about an hour.
+**What is left to try.** Order finishes and failures by their place in the log, so that a finish before the group's next claim counts too.
 
-**Tests.** `ClaimRulesTest.farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt`. `ClaimScenarioTest.quarantineNeedsThreeWorkers` had relied on the bug: its healthy event is now finished after the first failure, with the same workers and assertions.
+**Test.** `ClaimRulesTest.farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt` is expected to fail.

@@ -153,8 +153,7 @@ final class Claims {
     index.count(RecentCounts.Count.FAILED_CLAIMS, filtering ? 1 : 0);
     event.failures =
         filtering
-            ? event.failures.plus(
-                event.worker, index.counters.newestToken(group), event.workerProven)
+            ? event.failures.plus(event.worker, event.token, event.workerProven)
             : event.failures.plusArchiver();
     if (filtering) {
       index.lastFailure.onFailed(event, quarantineAfter(event), index.clockMs.localMs());

@@ -9,11 +9,11 @@ import org.evbuf.protocol.wire.Codec;
  * An event's claims that were released or ran out, in its present queue. Few events have any.
  *
  * @param workers the distinct filters that held those claims, the most recent last
- * @param tokenAtFirst the group's newest token when the first of them failed
+ * @param firstToken the token of the first of them
  * @param confirmed whether a {@link ProvenWorkers proven} filter failed on it while it was a
  *     suspect, or it was the only event to fail
  */
-record Failures(int count, List<Long> workers, long tokenAtFirst, boolean confirmed) {
+record Failures(int count, List<Long> workers, long firstToken, boolean confirmed) {
   static final Failures NONE = new Failures(0, List.of(), 0, false);
 
   private static final Codec<Failures> CODEC = Codec.of(Failures.class);
@@ -41,7 +41,7 @@ record Failures(int count, List<Long> workers, long tokenAtFirst, boolean confir
     return count >= SUSPECT_AFTER;
   }
 
-  Failures plus(long worker, long newestToken, boolean byProvenWorker) {
+  Failures plus(long worker, long token, boolean byProvenWorker) {
     List<Long> recent = new ArrayList<>(workers);
     recent.removeIf(other -> other == worker);
     if (recent.size() == MAX_WORKERS) {
@@ -51,7 +51,7 @@ record Failures(int count, List<Long> workers, long tokenAtFirst, boolean confir
     return new Failures(
         count + 1,
         List.copyOf(recent),
-        count == 0 ? newestToken : tokenAtFirst,
+        count == 0 ? token : firstToken,
         confirmed || byProvenWorker);
   }
 
@@ -62,7 +62,7 @@ record Failures(int count, List<Long> workers, long tokenAtFirst, boolean confir
 
   /** An archiver's failure, which only lengthens the back-off. */
   Failures plusArchiver() {
-    return new Failures(count + 1, workers, tokenAtFirst, confirmed);
+    return new Failures(count + 1, workers, firstToken, confirmed);
   }
 
   /**

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
  * The filters that have lately finished an event of this group. A filter is <em>proven</em> for a
- * suspect if it has finished another event since that one first failed. A broken worker never is,
- * however often it reconnects, and nor is a farm that broke before that failure. Tokens tell the
- * order, so finishes count from the group's next claim on.
+ * suspect if it has finished another event since that one's first failed claim was granted. A
+ * broken worker never is, however often it reconnects, and nor is a farm that broke before that
+ * claim.
  *
  * <p>This is each replica's own knowledge, so the owner's verdict goes into the log with the claim.
  */
@@ -34,7 +34,7 @@ final class ProvenWorkers {
 
   boolean provenFor(Event suspect, long worker) {
     Finish finish = finishes.get(worker);
-    return finish != null && finish.newestToken > suspect.failures.tokenAtFirst();
+    return finish != null && finish.newestToken >= suspect.failures.firstToken();
   }
 
   long finishedMs(long worker) {

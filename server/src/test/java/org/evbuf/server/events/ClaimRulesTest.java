@@ -13,6 +13,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group's timers and failed claims, under owners that commit at once. */
 class ClaimRulesTest extends GroupFixture {
@@ -188,6 +189,9 @@ class ClaimRulesTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/farm-breaks-while-it-holds-events.md",
+      withExceptions = AssertionError.class)
   void farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt() {
     fill(0, 1);
     assertThat(claim(1, 2)).containsExactly(0L, 1L);
