@@ -23,6 +23,6 @@ And it reads the stacks of running threads without a lock, as a writer's are.
 
 **Cost.** An older registration dumps to standard error, whatever its file was. A child that survives SIGTERM dumps one thread. Native code that sets the concurrency level to 15 after the first writer is taken for the signal.
 
-[Two cases remain](faulthandler-by-name-or-on-musl.md).
+[The fix of two more cases](faulthandler-by-name-or-on-musl.md) has replaced that handler.
 
 **Tests.** In `test_ending.py`, those with `faulthandler` in their names, and `test_a_child_whose_c_library_stores_no_concurrency_level`.

@@ -15,6 +15,15 @@ It dies at once: 0 of 50 fragments were saved, and none was reported. None had b
 - The library's handler could go over the driver's, close the writers, and then call it. But nothing tells that handler from one after which the program runs on and needs its writers.
 - Standing in from the import on would change SIGTERM for programs with no writer, and still miss an older driver.
 
-**What is left to try.** Go over the driver's handler, and only flush before calling it. That delays every native handler, and misses puts that come meanwhile.
+**What was tried.** A second mark went over the driver's handler. On that mark the watching thread flushed the writers, made later puts wait for their outcomes, and then raised the signal under the driver's handler.
+On a cluster it only moved the loss, in 4 of 4 children each:
+
+| The driver | Today | With the attempt |
+|---|---|---|
+| Passes the signal on | Dies, 0 of 50 saved | Dies, 50 saved |
+| Keeps the interpreter's lock until its handler has set a flag | Ends well, 50 saved | Hangs until it is killed, 0 saved |
+
+**Why no order serves both.** The first handler must run after the writers, which need the interpreter's lock. The second must run before they can have it. Their actions look alike, so only running them tells them apart,
+and the first doesn't come back. That leaves a sender outside the interpreter or the process, which is a new design for a library in pure Python.
 
 **Test.** `test_a_child_whose_older_native_handler_passes_the_signal_to_the_default` in `test_ending.py` is expected to fail.

@@ -330,11 +330,28 @@ print("ended with", child.exitcode, dump.read_text(), file=sys.stderr)
             with self.subTest(steps):
                 self.assert_dumps_other_threads_after_the_handler(steps)
 
-    @unittest.expectedFailure  # The name still means Python's own function.
     def test_so_does_one_that_is_registered_by_a_name_older_than_the_writer(self) -> None:
         self.assert_dumps_other_threads_after_the_handler(
             "imported = faulthandler.register; put(); register(sys.stderr, imported)"
         )
+
+    def test_a_childs_register_still_raises_and_serves_other_signals(self) -> None:
+        program = """
+from faulthandler import register
+def read_out():
+    writer = new_writer()
+    try:
+        register(signal.SIGTERM, file=-1)
+    except ValueError:
+        print("refused", file=sys.stderr, flush=True)
+    register(signum=signal.SIGUSR1)
+    getattr(ctypes.PyDLL(None), "raise")(signal.SIGUSR1)
+    put(writer)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+"""
+        self.assert_child_closes(program, "refused.*Thread.*CONFLICT event 5.*ended with -15")
 
     def test_a_child_whose_faulthandler_does_not_lead_to_the_default_lives_on(self) -> None:
         for setup in (
@@ -391,7 +408,6 @@ terminate(read_out)
     def test_a_child_whose_c_library_stores_no_concurrency_level(self) -> None:
         self.assert_child_closes_without_a_concurrency_level("put()")
 
-    @unittest.expectedFailure  # It sets its own handler again, which wipes out the mark.
     def test_such_a_child_whose_faulthandler_passes_the_signal_on(self) -> None:
         self.assert_child_closes_without_a_concurrency_level(
             "put(); faulthandler.register(signal.SIGTERM, chain=True)"

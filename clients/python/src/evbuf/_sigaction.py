@@ -6,7 +6,6 @@ import ctypes
 import functools
 import signal
 
-SA_ONSTACK = 0x08000000
 SA_RESTART = 0x10000000
 SA_NODEFER = 0x40000000
 

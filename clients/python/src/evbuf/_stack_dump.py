@@ -14,7 +14,7 @@ import sys
 from faulthandler import register
 from typing import IO, Any
 
-from evbuf import _sigaction
+from evbuf import _diversion, _sigaction
 from evbuf._sigaction import DEFAULT, SA_NODEFER, Action
 
 _STDERR = 2
@@ -23,20 +23,14 @@ _STDERR = 2
 class StackDump:
     def __init__(self, stand_in: Action) -> None:
         self._stand_in = stand_in
-        self._real_register = faulthandler.register
         self._file: IO[Any] | int = _STDERR  # Kept open for its descriptor.
-        self._owes_all_threads = False
+        self._taken_over = self._owes_all_threads = False
+        self._real_register = _diversion.copy(register)
+        _diversion.divert(register, to=self._register)
 
     def take_over(self) -> None:
         """Nothing tells the file of one that is already registered, so it gets standard error."""
-
-        def wrapper(*args: Any, **options: Any) -> None:
-            self._register(*args, **options)
-
-        # `pickle` must find each function under its name, so the real one moves to this module.
-        wrapper.__module__, wrapper.__qualname__ = "faulthandler", "register"
-        register.__module__ = __name__
-        vars(faulthandler)["register"] = wrapper
+        self._taken_over = True
         found = _sigaction.current()
         if _unregister():
             self._owes_all_threads = True
@@ -44,7 +38,7 @@ class StackDump:
             self._register_again(found, all_threads=False)
 
     def hand_back(self) -> None:
-        vars(faulthandler)["register"] = self._real_register
+        self._taken_over = False
         found = _sigaction.current()
         if _unregister():
             _sigaction.replace(self._stand_in, DEFAULT)
@@ -63,8 +57,9 @@ class StackDump:
         chain: bool = False,
     ) -> None:
         file = sys.stderr if file is None else file
-        self._real_register(signum, file, all_threads and signum != signal.SIGTERM, chain)
-        if signum == signal.SIGTERM:
+        guarded = self._taken_over and signum == signal.SIGTERM
+        self._real_register(signum, file, all_threads and not guarded, chain)
+        if guarded:
             self._file, self._owes_all_threads = file, all_threads
 
     def _register_again(self, found: Action, all_threads: bool) -> None:

@@ -15,7 +15,8 @@ import threading
 import time
 from collections.abc import Callable
 
-from evbuf import _mark, _sigaction
+from evbuf import _sigaction
+from evbuf._mark import Mark
 from evbuf._sigaction import DEFAULT
 from evbuf._stack_dump import StackDump
 from evbuf._threads import start_daemon
@@ -41,7 +42,7 @@ class _Guard:
     """A forked child inherits it, and it is idle there until it is started again."""
 
     def __init__(self) -> None:
-        self._mark = _mark.choose()
+        self._mark = Mark()
         self._dump = StackDump(self._mark.action)
         self._guarded = self._terminated = 0  # Process ids.
 
