@@ -133,7 +133,9 @@ record DiskFaults(Testbed bed) {
       }
     } finally {
       tracers.forEach(Process::destroy);
-      tracers.forEach(tracer -> tracer.onExit().join());
+      for (Process tracer : tracers) {
+        tracer.waitFor();
+      }
     }
   }
 

@@ -43,7 +43,7 @@ record HalfDeadFaults(Testbed bed) {
       }
     } finally {
       tracer.destroy();
-      tracer.onExit().join();
+      tracer.waitFor();
     }
   }
 

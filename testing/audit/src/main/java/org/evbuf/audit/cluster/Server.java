@@ -58,7 +58,8 @@ final class Server {
   void kill() {
     Process victim = process;
     process = null;
-    if (victim != null) {
+    // The id of one that has ended may be another's by now, and onExit would wait for that.
+    if (victim != null && victim.isAlive()) {
       victim.destroyForcibly().onExit().join();
     }
   }

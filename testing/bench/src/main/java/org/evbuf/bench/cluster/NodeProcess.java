@@ -127,7 +127,7 @@ public final class NodeProcess {
     } catch (IOException closedByKill) {
       life.process.destroyForcibly();
     }
-    int status = life.process.onExit().join().exitValue();
+    int status = Processes.exitOf(life.process).join().exitValue();
     life.signaller.close();
     if (!life.endedByUs.get()) {
       onDeath.accept(
@@ -178,7 +178,7 @@ public final class NodeProcess {
   void kill() {
     Life life = life();
     life.endedByUs.set(true);
-    life.process.destroyForcibly().onExit().join();
+    Processes.exitOf(life.process.destroyForcibly()).join();
   }
 
   /** Asks it to exit for good, which lets a profiler write its output. */
@@ -195,13 +195,10 @@ public final class NodeProcess {
    */
   public void awaitExit(long deadlineNanos) {
     for (Life life : lives) {
-      life.process
-          .onExit()
+      Processes.exitOf(life.process)
           .completeOnTimeout(life.process, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-          .join()
-          .destroyForcibly()
-          .onExit()
           .join();
+      Processes.exitOf(life.process.destroyForcibly()).join();
       life.signaller.close();
     }
   }

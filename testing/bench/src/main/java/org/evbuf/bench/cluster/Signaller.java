@@ -97,6 +97,6 @@ final class Signaller implements AutoCloseable {
   @Override
   public void close() {
     speedUp();
-    shell.destroyForcibly().onExit().join();
+    Processes.exitOf(shell.destroyForcibly()).join();
   }
 }

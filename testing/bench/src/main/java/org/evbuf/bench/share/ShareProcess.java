@@ -15,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.evbuf.bench.cluster.Jvm;
+import org.evbuf.bench.cluster.Processes;
 import org.evbuf.bench.load.Clients;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ShareRecord;
@@ -154,7 +155,7 @@ public final class ShareProcess implements AutoCloseable {
     } catch (IOException closed) {
       close();
     }
-    int status = process.onExit().join().exitValue();
+    int status = Processes.exitOf(process).join().exitValue();
     if (status == 0) {
       ended.complete(null);
     } else {
@@ -218,6 +219,6 @@ public final class ShareProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    Processes.exitOf(process.destroyForcibly()).join();
   }
 }
