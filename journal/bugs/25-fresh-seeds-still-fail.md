@@ -12,7 +12,7 @@ Status: fixed
 | `9e758a8b`, with half-dead nodes | 20,000 from 8040000 | 24 | Five bugs of the product, and one rule |
 | `db5e9e5e` | 12,000 from 8060000 | 6 | The four bugs below |
 | `e0b4c1ab` | 4,000 from 7000000 | 0 | |
-| `3c977f93` | 6,000 from 8000000 | 1 | [A stall that is still open](swap-beside-two-sick-nodes.md) |
+| `3c977f93` | 6,000 from 8000000 | 1 | [A stall that the simulator's operator ignored](swap-beside-two-sick-nodes.md) |
 
 **The six of `db5e9e5e`.** No check found a loss or a changed value in them. Each cause has its own file, and tests that build the fault.
 

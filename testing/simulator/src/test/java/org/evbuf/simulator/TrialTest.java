@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.evbuf.server.support.CoverageMark;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrialTest {
   private static final int SEEDS = 300;
@@ -32,14 +31,6 @@ class TrialTest {
       missed.removeAll(Trial.run(seed, null).reached());
     }
     assertThat(missed).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/swap-beside-two-sick-nodes.md",
-      withExceptions = Trial.Failure.class)
-  void aGroupInASwapRecoversFromTwoHalfDeadVotersAndAReboot() {
-    assertThat(Trial.run(8004285, null).savedEvents()).isPositive();
   }
 
   @Test

@@ -44,8 +44,7 @@ class YoungGroupScenarioTest {
     SimNode dead = founders.get(2);
     long deadId = dead.report().id();
     late.cutPower();
-    scenario.simulation.insist(
-        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(deadId, true)));
+    drain(deadId, true);
     passUntil(() -> !record().members().learners().isEmpty());
 
     dead.cutPower();
@@ -75,13 +74,39 @@ class YoungGroupScenarioTest {
     SimNode late = founders.get(1);
     late.cutPower();
     long added = founders.get(0).report().id();
-    scenario.simulation.insist(
-        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(added, true)));
+    drain(added, true);
     passUntil(() -> !record().members().learners().isEmpty());
     founders.get(0).cutPower();
     late.start();
     scenario.pass(15_000);
     assertThat(scenario.awaited()).containsExactly(added);
+
+    new OperatorOnCall(scenario.simulation);
+    scenario.simulation.awaitFullCopies();
+  }
+
+  /** All its witnesses answer, but the one with the longest log can't send it. */
+  @Test
+  void aTrialsOperatorHelpsSuchAVoterThatAHalfDeadWitnessBinds() {
+    start(1);
+    scenario.cluster.addNodes(1);
+    passUntil(() -> scenario.cluster.map().groups().size() > group);
+    List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
+    SimNode mute = founders.get(0);
+    SimNode late = founders.get(1);
+    SimNode behind = founders.get(2);
+    late.cutPower();
+    drain(behind.report().id(), true);
+    passUntil(() -> !record().members().learners().isEmpty());
+    mute.onHalfDead(Sickness.DATA_LINKS_FROM.afflict(mute, scenario.simulation.network()), true);
+    drain(behind.report().id(), false);
+    passUntil(() -> replicaAt(mute).lastIndex() > replicaAt(behind).lastIndex());
+
+    late.start();
+    scenario.pass(30_000);
+    assertThat(replicaAt(late).lastIndex()).isZero();
+    assertThat(replicaAt(late).trust()).isEqualTo(NodeReport.Trust.FULL);
+    assertThat(scenario.awaited()).containsExactly(mute.report().id());
 
     new OperatorOnCall(scenario.simulation);
     scenario.simulation.awaitFullCopies();
@@ -187,6 +212,18 @@ class YoungGroupScenarioTest {
 
   private long generationOf(int id) {
     return Generation.ofIndex(scenario.cluster.map().groups().get(id).members().index());
+  }
+
+  private NodeReport.Replica replicaAt(SimNode node) {
+    return node.report().replicas().stream()
+        .filter(replica -> replica.group() == group)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void drain(long id, boolean draining) {
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, draining)));
   }
 
   private Answer declareLost(long id) {

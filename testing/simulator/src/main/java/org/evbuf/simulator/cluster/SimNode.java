@@ -154,17 +154,16 @@ public final class SimNode {
   void noteTrust() {
     if (!host.program().running()
         || !replicas().stream().allMatch(SimNode::serves)
-        || blankVoterWaits()) {
+        || votesBlank()) {
       unsettledMs = timeline.nowMs();
     } else if (timeline.nowMs() - unsettledMs > SETTLED_MS) {
       hasCauseToWait = false;
     }
   }
 
-  /** It holds nothing of that group, so only its report shows the wait. */
-  private boolean blankVoterWaits() {
-    return report().replicas().stream()
-        .anyMatch(replica -> replica.trust() == NodeReport.Trust.WAITING);
+  /** Only the report shows such a voter. Its witnesses bind it until it has their state. */
+  private boolean votesBlank() {
+    return report().replicas().stream().anyMatch(replica -> replica.lastIndex() == 0);
   }
 
   private static boolean serves(Replica replica) {
