@@ -19,6 +19,6 @@ It puts the order off until that is over, and the command repeats it. On real pr
 
 **Cost.** At least 2 s for each group whose heir lacks something. A holder that answers but can't deliver holds its group's salvage up until it has been stopped for 10 s. Four more kinds of message between nodes.
 
-**Left.** [A holder that the heir can't hear](salvage-misses-a-holder-behind-a-cut.md).
+**Missed,** and fixed since: [a holder that the heir can't hear](salvage-misses-a-holder-behind-a-cut.md), and [one that can't read](salvage-drops-copies-behind-a-read-error.md).
 
 **Tests.** `SalvageSearchScenarioTest`, `NodeCommandsTest.salvageReturnsToAGroupWhoseHeirIsStillFetching`.

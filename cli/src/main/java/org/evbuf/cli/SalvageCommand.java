@@ -74,8 +74,8 @@ final class SalvageCommand extends ClientCommand {
   @Override
   int run(EvbufClient client) throws IOException, InterruptedException {
     Admin admin = client.admin();
-    Losses first = survey(admin);
-    List<Loss> losses = chosen(first);
+    NodeSurvey first = survey(admin);
+    List<Loss> losses = chosen(new Losses(first.map(), first.reports()));
     if (losses.isEmpty()) {
       output.print(
           "every group has a majority: nothing to salvage", new Outcome(List.of(), List.of()));
@@ -85,13 +85,15 @@ final class SalvageCommand extends ClientCommand {
     if (!confirmed) {
       Confirmation.require("salvage");
     }
-    Losses last = confirmed ? first : survey(admin);
+    NodeSurvey survey = confirmed ? first : survey(admin);
+    Losses last = new Losses(survey.map(), survey.reports());
     if (!chosen(last).equals(losses)) {
       throw new Failure("the cluster changed meanwhile, so nothing was done. Look again");
     }
     Outcome outcome =
         salvage(
-            losses, loss -> admin.salvage(loss.heir(), loss.group(), last.voteless(loss.group())));
+            losses,
+            loss -> admin.salvage(loss.heir(), loss.group(), last.voteless(loss.group()), survey));
     output.print(outcome.text(), outcome);
     if (!outcome.refused.isEmpty()) {
       Output.note("run it again, to see what is left to salvage");
@@ -143,7 +145,7 @@ final class SalvageCommand extends ClientCommand {
   }
 
   /** Any node that runs may have the best copy of a group, so all of them must have answered. */
-  private static Losses survey(Admin admin) throws InterruptedException {
+  private static NodeSurvey survey(Admin admin) throws InterruptedException {
     NodeSurvey survey = admin.survey().join();
     if (!survey.unreached().isEmpty()) {
       Thread.sleep(JUST_STOPPED_MS);
@@ -156,7 +158,7 @@ final class SalvageCommand extends ClientCommand {
     } else if (survey.reports().isEmpty()) {
       throw new Failure("no node of the cluster answers");
     }
-    return new Losses(survey.map(), survey.reports());
+    return survey;
   }
 
   private static String warning(List<Loss> losses) {

@@ -172,7 +172,10 @@ public interface Admin {
   /** Ends a zone's time out. Any of its nodes that is still down is then repaired. */
   CompletableFuture<ClusterMap> bringBack(String zone);
 
-  /** Makes that node's replica the whole of a group whose majority is gone for good. */
+  /**
+   * Makes that node's replica the whole of a group whose majority is gone for good. It fails with
+   * {@code NO_MAJORITY} while that replica lacks payloads which another that runs may have.
+   */
   default CompletableFuture<Void> salvage(String address, int group) {
     return salvage(address, group, List.of());
   }
@@ -182,4 +185,8 @@ public interface Admin {
    * in the group. The node would otherwise count them toward a majority, and refuse.
    */
   CompletableFuture<Void> salvage(String address, int group, List<Long> voteless);
+
+  /** The same, but it takes this survey's word on which replicas run. */
+  CompletableFuture<Void> salvage(
+      String address, int group, List<Long> voteless, NodeSurvey survey);
 }

@@ -130,9 +130,11 @@ public sealed interface Request {
    * majority.
    *
    * @param voteless nodes that run, but that the caller has found unable to vote in the group
+   * @param holders nodes that the caller has found running with a replica of the group. No payload
+   *     is given up before each of them has said that it has no copy
    */
   @Tag(5)
-  record Salvage(int group, List<Long> voteless) implements Order {
+  record Salvage(int group, List<Long> voteless, List<Long> holders) implements Order {
     /** How the refusal begins while the node gathers payloads. The order is then to be repeated. */
     public static final String FETCHING = "the node is fetching the payloads that it lacks";
   }

@@ -26,6 +26,7 @@ import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
@@ -316,12 +317,33 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<Void> form(String address, ClusterMap.Shape shape) {
-    return changeNode(address, new Request.Form(shape));
+    return context.call(() -> changeNode(address, new Request.Form(shape), context.deadlineMs()));
   }
 
   @Override
   public CompletableFuture<Void> salvage(String address, int group, List<Long> voteless) {
-    return changeNode(address, new Request.Salvage(group, List.copyOf(voteless)));
+    List<Long> fixed = List.copyOf(voteless);
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return maps.known(deadlineMs)
+              .thenCompose(known -> briefSurvey(deadlineMs))
+              .thenCompose(
+                  survey -> changeNode(address, salvageOrder(group, fixed, survey), deadlineMs));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> salvage(
+      String address, int group, List<Long> voteless, NodeSurvey survey) {
+    Request.Salvage order = salvageOrder(group, List.copyOf(voteless), survey);
+    return context.call(() -> changeNode(address, order, context.deadlineMs()));
+  }
+
+  private static Request.Salvage salvageOrder(int group, List<Long> voteless, NodeSurvey survey) {
+    List<Long> holders =
+        new GroupLogs(survey.reports()).of(group).stream().map(log -> log.node().id()).toList();
+    return new Request.Salvage(group, voteless, holders);
   }
 
   private SingleCall<RunRecord> orderOnRun(long run, Request.Order request) {
@@ -366,17 +388,12 @@ final class AdminCalls implements Admin {
         .thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
   }
 
-  private CompletableFuture<Void> changeNode(String address, Request.Order request) {
-    return context.call(
-        () -> {
-          SingleCall<Reply.Done> call =
-              SingleCall.order(
-                  context,
-                  request,
-                  context.deadlineMs(),
-                  reply -> RetryingCall.expect(Reply.Done.class, reply));
-          return NodeCall.start(context, connections.at(address), call).thenRun(() -> {});
-        });
+  private CompletableFuture<Void> changeNode(
+      String address, Request.Order request, long deadlineMs) {
+    SingleCall<Reply.Done> call =
+        SingleCall.order(
+            context, request, deadlineMs, reply -> RetryingCall.expect(Reply.Done.class, reply));
+    return NodeCall.start(context, connections.at(address), call).thenRun(() -> {});
   }
 
   private CompletableFuture<Reply.Description> describe(String address, long deadlineMs) {
@@ -427,14 +444,19 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<ClusterStatus> statusFromNodes(long deadlineMs) {
-    return maps.fetch(shareOf(deadlineMs))
-        .thenCompose(mapIndex -> search(mapIndex.map, () -> shareOf(deadlineMs)))
+    return briefSurvey(deadlineMs)
         .thenApply(
             survey ->
                 new ClusterStatus(
                     survey.map(),
                     0,
                     survey.reports().stream().map(report -> new Reply.Heard(report, 0)).toList()));
+  }
+
+  /** Silent nodes take only a part of the deadline. */
+  private CompletableFuture<NodeSurvey> briefSurvey(long deadlineMs) {
+    return maps.fetch(shareOf(deadlineMs))
+        .thenCompose(mapIndex -> search(mapIndex.map, () -> shareOf(deadlineMs)));
   }
 
   private CompletableFuture<NodeSurvey> search(ClusterMap map, LongSupplier deadlineMs) {

@@ -1,7 +1,6 @@
 package org.evbuf.server.cluster;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -12,6 +11,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.Planner;
@@ -91,7 +91,8 @@ public final class Bootstrap {
     return new Reply.Description(report, settings.seeds(), seedAddresses.all(), peers.contacts());
   }
 
-  public void salvage(int group, List<Long> voteless, Consumer<Reply> caller) {
+  public void salvage(Request.Salvage order, Consumer<Reply> caller) {
+    int group = order.group();
     ClusterMap.Group record = group < 0 ? null : cachedMap.group(group);
     if (record == null) {
       caller.accept(Refusals.invalid("the cluster has no group " + group));
@@ -102,7 +103,7 @@ public final class Bootstrap {
     LongPredicate votes =
         voter ->
             (voter == peers.selfId() || peers.live(voter))
-                && !voteless.contains(voter)
+                && !order.voteless().contains(voter)
                 && !replica.rollbackGuard().diverged(voter);
     boolean electable = members.voters().contains(peers.selfId()) && members.isQuorum(votes);
     boolean diverged = replica.rollbackGuard().trust() == NodeReport.Trust.DIVERGED;
@@ -120,7 +121,9 @@ public final class Bootstrap {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {
-      search.obstacle(replica).ifPresentOrElse(caller, () -> carryOnAlone(replica, record, caller));
+      search
+          .obstacle(replica, order.holders())
+          .ifPresentOrElse(caller, () -> carryOnAlone(replica, record, caller));
     }
   }
 

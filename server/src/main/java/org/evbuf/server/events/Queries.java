@@ -164,6 +164,18 @@ public final class Queries {
     return found;
   }
 
+  /** Whether its copy of any of these payloads has failed a read. */
+  public boolean hasDamaged(Payloads.Wanted wanted) {
+    FragmentTable rows = new FragmentTable(wanted.table());
+    for (int row = 0; row < rows.count(); row++) {
+      Event event = index.find(wanted.run(), rows.event(row));
+      if (event != null && event.hasDamaged(rows.subdetector(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether it knows of all these fragments, with their payloads or without. */
   public boolean knowsAll(Payloads.Wanted wanted) {
     FragmentTable rows = new FragmentTable(wanted.table());

@@ -5,10 +5,10 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.evbuf.protocol.FragmentTable;
-import org.evbuf.protocol.Fragments;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.PayloadKey;
 import org.evbuf.server.events.Payloads;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +20,7 @@ final class MissingPayloads {
   private long askedRun;
   private Iterator<PayloadKey> unasked = Collections.emptyIterator();
   private @Nullable PayloadKey next;
+  private boolean skippedDamaged;
 
   MissingPayloads(EventMachine events, Store store) {
     this.events = events;
@@ -29,6 +30,7 @@ final class MissingPayloads {
   /** Starts from the first again, for another holder. */
   void rewind() {
     asked.clear();
+    skippedDamaged = false;
     unasked = events.payloads().lackingKeys();
     advance();
   }
@@ -55,13 +57,25 @@ final class MissingPayloads {
     return asked.isEmpty() ? null : new Payloads.Wanted(askedRun, PayloadKey.table(asked));
   }
 
-  /** An answer may have been cut short, so only one that brings nothing settles the rest. */
-  void onAnswer(Fragments answer) {
-    events.fill(askedRun, answer, store);
-    int before = asked.size();
-    asked.removeIf(key -> !events.lacks(key));
-    if (asked.size() == before) {
-      asked.clear();
+  /**
+   * Returns whether the answer has brought anything. It may have been cut short, so only one that
+   * hasn't settles the rest.
+   */
+  boolean onAnswer(PeerMessage.LastCopies answer) {
+    events.fill(askedRun, answer.fragments(), store);
+    if (asked.removeIf(key -> !events.lacks(key))) {
+      return true;
     }
+    // What was sent and is still lacking has failed its hash.
+    FragmentTable sent = new FragmentTable(answer.fragments().table());
+    skippedDamaged |=
+        answer.damaged() || PayloadKey.ofRows(askedRun, sent).stream().anyMatch(asked::contains);
+    asked.clear();
+    return false;
+  }
+
+  /** Whether the holder has a copy that it was asked for and couldn't read. */
+  boolean skippedDamaged() {
+    return skippedDamaged;
   }
 }

@@ -28,6 +28,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.store.Reader;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Ticks;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A salvage drops the payloads that its heir lacks, and ends all other replicas. So the heir first
  * asks every node of the map, member or not, whether it has a replica, and each that has for every
- * such payload. Unlike {@link PayloadRepair}, this comes to an end.
+ * such payload. Unlike {@link PayloadRepair}, this comes to an end: once each has stopped, or has
+ * no copy left to give, readable or not.
  */
 public final class SalvageSearch {
   private static final int ASK_TICKS = Ticks.PER_SECOND / 4;
@@ -78,13 +80,17 @@ public final class SalvageSearch {
     this.replicas = replicas;
   }
 
-  /** Begins or continues the search, and says why the replica can't be salvaged yet. */
-  public Optional<Reply> obstacle(Replica replica) {
+  /**
+   * Begins or continues the search, and says why the replica can't be salvaged yet.
+   *
+   * @param running the holders that the operator reaches. This node can't tell a cut from a death
+   */
+  public Optional<Reply> obstacle(Replica replica, List<Long> running) {
     if (!(replica instanceof EventReplica heir)) {
       return Optional.empty();
     }
     endOutdated();
-    return searches.computeIfAbsent(heir.group, group -> new Search(heir)).obstacle();
+    return searches.computeIfAbsent(heir.group, group -> new Search(heir)).obstacle(running);
   }
 
   private void endOutdated() {
@@ -116,16 +122,17 @@ public final class SalvageSearch {
     }
   }
 
-  /** A holder that can't read just now says nothing, and is asked again. */
+  /** A holder that is busy, or whose read fails, says nothing, and is asked again. */
   private void supply(long heir, EventReplica replica, PeerMessage.WantLastCopies want) {
     if (store.reader().congested()) {
       return;
     }
+    boolean damaged = replica.queries().hasDamaged(want.wanted());
     Consumer<@Nullable Fragments> answer =
         fragments -> {
           if (fragments != null) {
             peers.sendBulk(
-                heir, new PeerMessage.LastCopies(want.group(), want.request(), fragments));
+                heir, new PeerMessage.LastCopies(want.group(), want.request(), fragments, damaged));
           }
         };
     FragmentSet stored = replica.queries().select(want.wanted());
@@ -157,13 +164,22 @@ public final class SalvageSearch {
     }
     if (found.isEmpty()) {
       then.accept(Fragments.NONE);
-    } else {
-      byte[] table = PayloadKey.table(found);
-      store
-          .reader()
-          .gather(
-              positions, lengths, (values, fromDisk) -> then.accept(new Fragments(table, values)));
+      return;
     }
+    Reader reader = store.reader();
+    Reader.Sink answer =
+        (values, fromDisk) -> then.accept(new Fragments(PayloadKey.table(found), values));
+    reader.gather(
+        positions,
+        lengths,
+        (values, fromDisk) -> {
+          if (fromDisk) {
+            // The cache may hold what a failed read has left.
+            reader.gatherFromDisk(positions, lengths, answer);
+          } else {
+            answer.accept(values, false);
+          }
+        });
   }
 
   private final class Search {
@@ -177,6 +193,10 @@ public final class SalvageSearch {
     private final Map<Long, Long> holders = new LinkedHashMap<>();
 
     private final Set<Long> exhausted = new HashSet<>();
+
+    /** Those that have given all that they could read, and hold more. */
+    private final Set<Long> failingReads = new HashSet<>();
+
     private long usedTick = ticks;
 
     /** The holder whose turn it is, or 0. */
@@ -200,22 +220,50 @@ public final class SalvageSearch {
           || ticks - usedTick > IDLE_TICKS;
     }
 
-    Optional<Reply> obstacle() {
+    Optional<Reply> obstacle(List<Long> running) {
       usedTick = ticks;
-      if (state.payloads().lackingBytes() == 0
-          || (holders.isEmpty() && ticks - beganTick >= LISTEN_TICKS)) {
+      if (state.payloads().lackingBytes() == 0) {
         return Optional.empty();
+      } else if (lacksRoom) {
+        return Optional.of(
+            refusal(
+                Answer.FULL,
+                "the node has no room for payloads that %s holds. Give it more capacity",
+                source));
+      } else if (!holders.isEmpty() && failingReads.containsAll(holders.keySet())) {
+        return Optional.of(
+            refusal(
+                Answer.NO_MAJORITY,
+                "%s can't read its copies of payloads that the node lacks. Mend its disk",
+                firstHolder()));
+      } else if (!holders.isEmpty() || ticks - beganTick < LISTEN_TICKS) {
+        String from = source == 0 ? "" : " from " + peers.addressOf(source);
+        return Optional.of(new Reply.Busy(Answer.NO_MAJORITY, Request.Salvage.FETCHING + from));
       }
-      String address = peers.addressOf(source);
-      return Optional.of(
-          lacksRoom
-              ? new Reply.Busy(
-                  Answer.FULL,
-                  "the node has no room for payloads that %s holds. Give it more capacity, or stop %s to give them up"
-                      .formatted(address, address))
-              : new Reply.Busy(
-                  Answer.NO_MAJORITY,
-                  Request.Salvage.FETCHING + (source == 0 ? "" : " from " + address)));
+      return running.stream()
+          .filter(node -> node != peers.selfId() && !exhausted.contains(node))
+          .findFirst()
+          .map(
+              node ->
+                  refusal(
+                      Answer.NO_MAJORITY,
+                      "the node can't hear %s, which may hold payloads that it lacks. Mend the network",
+                      node));
+    }
+
+    /** Whatever holds a salvage up for good, stopping the holder ends it. */
+    private Reply refusal(Answer answer, String advice, long holder) {
+      String address = peers.addressOf(holder);
+      String name = address.isEmpty() ? "node %016x".formatted(holder) : address;
+      return new Reply.Busy(
+          answer,
+          advice.replace("%s", name)
+              + ", or to give them up, stop %s, wait %d s and salvage with --group %d"
+                  .formatted(name, SILENT_TICKS / Ticks.PER_SECOND, heir.group));
+    }
+
+    private long firstHolder() {
+      return holders.keySet().stream().findFirst().orElse(0L);
     }
 
     void onHolder(long node) {
@@ -237,24 +285,36 @@ public final class SalvageSearch {
 
     private void fetch() {
       if (!holders.containsKey(source)) {
-        source = holders.keySet().stream().findFirst().orElse(0L);
+        source = firstHolder();
         nextRequest();
         if (source == 0) {
           return;
         }
         missing.rewind();
+        sendTick += failingReads.contains(source) ? Ticks.PER_SECOND : 0;
       }
       if (ticks < sendTick || !store.takesOwnWrites()) {
         return;
       }
       Payloads.Wanted wanted = missing.request();
       if (wanted == null) {
-        holders.remove(source);
-        exhausted.add(source);
+        endTurn();
       } else {
         sendTick = ticks + Ticks.PER_SECOND;
         peers.sendBulk(source, new PeerMessage.WantLastCopies(heir.group, request, wanted));
       }
+    }
+
+    /** A read error may pass, so a holder that had one gets another turn after the others. */
+    private void endTurn() {
+      holders.remove(source);
+      if (missing.skippedDamaged()) {
+        holders.put(source, ticks);
+        failingReads.add(source);
+      } else {
+        exhausted.add(source);
+      }
+      source = 0;
     }
 
     private void nextRequest() {
@@ -270,8 +330,10 @@ public final class SalvageSearch {
       int bytes = copies.fragments().values().readableBytes();
       lacksRoom = bytes > 0 && !space.fitsCopies(bytes, true);
       if (!lacksRoom) {
-        usedTick = ticks;
-        missing.onAnswer(copies.fragments());
+        if (missing.onAnswer(copies)) {
+          failingReads.remove(source);
+        }
+        usedTick = failingReads.contains(source) ? usedTick : ticks;
         nextRequest();
         fetch();
       }

@@ -99,9 +99,13 @@ public sealed interface PeerMessage {
   record WantLastCopies(int group, long request, Payloads.Wanted wanted)
       implements PeerMessage, OfSalvage {}
 
-  /** Some of the wanted payloads, if the sender has any, in its state or in its log. */
+  /**
+   * Some of the wanted payloads, if the sender has any, in its state or in its log.
+   *
+   * @param damaged whether it has left out any because its copy has failed a read
+   */
   @Tag(49)
-  record LastCopies(int group, long request, Fragments fragments)
+  record LastCopies(int group, long request, Fragments fragments, boolean damaged)
       implements PeerMessage, OfSalvage {}
 
   /** The receiver began this boot with less on its disk than it had once promised. */

@@ -195,7 +195,7 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.Form form) {
       bootstrap.form(form.shape(), caller);
     } else if (request instanceof Request.Salvage salvage) {
-      bootstrap.salvage(salvage.group(), salvage.voteless(), caller);
+      bootstrap.salvage(salvage, caller);
     } else if (request instanceof Request.EndControllersWait order) {
       absences.endControllersWait(order.nodes(), caller);
     } else if (request instanceof Request.ConfirmLost order) {

@@ -16,7 +16,7 @@ class TicketsTest {
 
   @Test
   void aTicketIsVoidInAnotherTermOrBootOrIfItWasNeverIssued() {
-    Request.Ticketed send = send(new Request.Salvage(1, List.of()));
+    Request.Ticketed send = send(new Request.Salvage(1, List.of(), List.of()));
     Tickets restarted = new Tickets(2, () -> nowMs);
     restarted.issue(TERM);
     Reply.Ticket madeUp = new Reply.Ticket(1, TERM, Long.MAX_VALUE, 0);

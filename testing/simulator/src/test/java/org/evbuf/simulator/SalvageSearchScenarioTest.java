@@ -13,12 +13,12 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage's heir lacks payloads that another running node holds. */
 class SalvageSearchScenarioTest {
   private static final int EVENTS = 40;
   private static final int BYTES = 12_000;
+  private static final int UNREADABLE_EVENT = 20;
 
   private Scenario scenario;
   private int group;
@@ -67,42 +67,100 @@ class SalvageSearchScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The heir takes a node that it can't hear for stopped",
-      withExceptions = AssertionError.class)
   void salvageWaitsForAHolderThatOnlyTheOperatorReaches() {
     Runnable rejoin = leaveToALearner(false);
-    scenario.simulation.network().cut((from, to) -> from == holder.host() && to == heir.host());
+    Runnable mend = cutHolderFromHeir();
     rejoin.run();
 
-    assertThat(salvage()).isNotEqualTo(Answer.OK);
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+
+    mend.run();
+    scenario.pass(10_000);
+    assertThat(salvage()).isEqualTo(Answer.OK);
+    assertKept(EVENTS);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The holder answers as one that has no copy",
-      withExceptions = AssertionError.class)
-  void aCopyThatItsHolderCannotReadJustNowIsKept() {
+  void aHolderBehindACutIsGivenUpByStoppingIt() {
     Runnable rejoin = leaveToALearner(false);
-    scenario.pass(10_000);
-    holder.kill();
-    Runnable mend = holder.disk().failReadsOf(Arrays.copyOf(valueOf(20), 64));
-    holder.start();
+    cutHolderFromHeir();
     rejoin.run();
-    scenario.pass(10_000);
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
 
-    Answer first = salvage();
+    holder.kill();
+
+    assertThat(salvage()).isEqualTo(Answer.OK);
+  }
+
+  private Runnable cutHolderFromHeir() {
+    return scenario
+        .simulation
+        .network()
+        .cut((from, to) -> from == holder.host() && to == heir.host());
+  }
+
+  @Test
+  void aCopyThatItsHolderCannotReadJustNowIsKept() {
+    Runnable mend = failAReadOfTheHolder();
+
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
     scenario.pass(10_000);
     mend.run();
     scenario.pass(10_000);
 
-    assertThat(first == Answer.OK ? first : salvage()).isEqualTo(Answer.OK);
+    assertThat(salvage()).isEqualTo(Answer.OK);
     assertKept(EVENTS);
   }
 
-  /** Of five, a spare survives, and a holder that never heard that the put was committed. */
+  @Test
+  void aDiskThatNeverReadsAgainCostsOnlyWhatItCannotRead() {
+    failAReadOfTheHolder();
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+
+    holder.kill();
+    scenario.pass(11_000);
+    assertThat(salvage()).isEqualTo(Answer.OK);
+    holder.start();
+    scenario.pass(10_000);
+
+    assertKept(IntStream.range(0, EVENTS).filter(event -> Math.abs(event - UNREADABLE_EVENT) > 1));
+  }
+
+  /** The blocks of one payload fail. They also hold the ends of its two neighbours. */
+  private Runnable failAReadOfTheHolder() {
+    Runnable rejoin = leaveToALearner(false);
+    scenario.pass(10_000);
+    holder.kill();
+    Runnable mend = holder.disk().failReadsOf(Arrays.copyOf(valueOf(UNREADABLE_EVENT), 64));
+    holder.start();
+    rejoin.run();
+    scenario.pass(10_000);
+    return mend;
+  }
+
   @Test
   void aPayloadInAHoldersUnappliedEntryIsKept() {
+    leaveToAnUnappliedEntry();
+
+    assertThat(salvage()).isEqualTo(Answer.OK);
+
+    assertKept(1);
+  }
+
+  @Test
+  void anUnappliedEntryThatCannotBeReadJustNowIsKept() {
+    leaveToAnUnappliedEntry();
+    Runnable mend = holder.disk().failReadsOf(Arrays.copyOf(valueOf(0), 64));
+
+    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+
+    mend.run();
+    assertThat(salvage()).isEqualTo(Answer.OK);
+    assertKept(1);
+  }
+
+  /** Of five, a spare survives, and a holder that never heard that the put was committed. */
+  private void leaveToAnUnappliedEntry() {
     Layout usual = Layout.of(5, 1);
     form(new Layout(new ClusterMap.Shape(5, 5, 1), 1, 40, usual.sizes(), usual.indexBytes()));
     List<SimNode> followers = scenario.followersOf(0);
@@ -120,10 +178,6 @@ class SalvageSearchScenarioTest {
     holder.start();
     scenario.pass(3_000);
     assertThat(hasUnapplied(holder)).isTrue();
-
-    assertThat(salvage()).isEqualTo(Answer.OK);
-
-    assertKept(1);
   }
 
   private boolean hasUnapplied(SimNode node) {
@@ -195,11 +249,14 @@ class SalvageSearchScenarioTest {
   }
 
   private void assertKept(int events) {
-    IntStream.range(0, events)
-        .forEach(
-            event ->
-                assertThat(scenario.await(scenario.worker.unchecked().get(RUN, event, 0)))
-                    .hasValueSatisfying(value -> assertThat(value).isEqualTo(valueOf(event))));
+    assertKept(IntStream.range(0, events));
+  }
+
+  private void assertKept(IntStream events) {
+    events.forEach(
+        event ->
+            assertThat(scenario.await(scenario.worker.unchecked().get(RUN, event, 0)))
+                .hasValueSatisfying(value -> assertThat(value).isEqualTo(valueOf(event))));
   }
 
   private static byte[] valueOf(int event) {
