@@ -1,6 +1,6 @@
 # A farm that breaks mid-run quarantines the healthy events that it held
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model.
 
@@ -8,9 +8,17 @@ Status: open
 
 **Cause.** A worker counted as proven if it had finished an event since the suspect's first failed claim was *granted*. A busy loop nearly always has. The manual asks for a finish since that claim *failed*.
 
-**What was tried.** `24a8e0cd` recorded the group's newest token at an event's first failure, and asked that a finish had seen a newer one. The tester's script then quarantined nothing.
-But a deadly event whose group had nothing left to finish had to wait for the rule of the sole failure, and two of them for about an hour. Cases of `ArchiverTest` timed out, so it was undone.
+**Fix.** Each replica numbers the finishes that it applies, and an event notes that count at its first failure. So the log's order decides. Neither number is stored, and the owner's verdict is logged as before.
+The tester's script now quarantines nothing, and [a lone worker's deadly event](19-lone-workers-deadly-event.md) still goes after 10 deaths.
 
-**What is left to try.** Order finishes and failures by their place in the log, so that a finish before the group's next claim counts too.
+**What failed.** `24a8e0cd` ordered them by the group's newest token, so a finish counted only from the next claim on. It also changed what a log's replay stored.
+It was undone when `ArchiverTest` timed out. But that test relied on the bug: its worker finished the healthy event before the first failure.
 
-**Test.** `ClaimRulesTest.farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt` is expected to fail.
+**Where it ends.** A slow handler that began before the farm broke, and finishes after, still proves its worker for the events that failed meanwhile. That is the manual's rule,
+and this fix doesn't help there: with handlers of up to 0.4 s, 25 healthy events were in quarantine after 40 s, and 22 without it.
+Counting only claims granted after the failure should spare those. But a deadly event whose batch was finished after it failed would then wait longer than the manual says.
+
+**Cost.** 8 bytes of heap an event. A deadly event whose group finishes nothing after its first failure now waits for the rule of the sole failure. Two of them in a quiet buffer wait for a healthy event, or about an hour.
+
+**Tests.** In `ClaimRulesTest`: `farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt`, and for the other side `finishJustAfterTheFirstFailureProvesItsWorker` and `finishProvesItsWorkerToAnOwnerThatGotTheFailureInACopy`.
+`ArchiverTest.eventThatNoFilterCouldFinishIsArchivedApart` and `ClaimScenarioTest.quarantineNeedsThreeWorkers` now finish their healthy event after the first failure, with the same workers and assertions.

@@ -227,10 +227,11 @@ class ArchiverTest {
       put("_quarantined", 1, subdetector, 100);
     }
     awaitPuts();
-    // Worker 1 shows that it is sound by finishing the healthy event.
-    for (Claim claim : client.claim(ClaimOptions.of(Queue.READY).withMax(2).withWorker(1)).join()) {
-      assertThat((claim.event() == 0 ? claim.delete() : claim.release()).join().ok()).isTrue();
-    }
+    // Worker 1 shows that it is sound by finishing the healthy event after the other has failed.
+    ClaimOptions first = ClaimOptions.of(Queue.READY).withWorker(1);
+    Claim healthy = client.claim(run, 0, first).join().orElseThrow();
+    assertThat(client.claim(run, 1, first).join().orElseThrow().release().join().ok()).isTrue();
+    assertThat(healthy.delete().join().ok()).isTrue();
     ClaimOptions abandoned =
         ClaimOptions.of(Queue.READY).withLease(Duration.ofMillis(100)).withManualRenewal();
     for (int worker : new int[] {2, 3, 1}) {

@@ -156,6 +156,7 @@ final class Claims {
             ? event.failures.plus(event.worker, event.token, event.workerProven)
             : event.failures.plusArchiver();
     if (filtering) {
+      index.provenWorkers.onFailed(event);
       index.lastFailure.onFailed(event, quarantineAfter(event), index.clockMs.localMs());
       if (event.failures.exhausted(quarantineAfter(event))) {
         quarantine(event);
@@ -237,8 +238,7 @@ final class Claims {
 
   private void onFiltered(Event event) {
     event.run.onFiltered(event, index.counters.timeMs);
-    index.provenWorkers.onFinished(
-        event.worker, index.counters.newestToken(group), index.clockMs.localMs());
+    index.provenWorkers.onFinished(event.worker, index.clockMs.localMs());
   }
 
   private void keep(Event event, String stream, byte[] result) {

@@ -22,10 +22,6 @@ final class Counters extends Item {
 
   long nextToken(int group) {
     claims++;
-    return newestToken(group);
-  }
-
-  long newestToken(int group) {
     return Tokens.of(claims, tokenTag, group);
   }
 

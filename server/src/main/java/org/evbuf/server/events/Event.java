@@ -114,6 +114,12 @@ final class Event extends Item {
   /** When its current claim was granted, in log time; 0 if that came in a checkpoint. */
   long claimedMs;
 
+  /**
+   * How many finishes {@link ProvenWorkers} had seen at its first failure; 0 if that came in a
+   * checkpoint, as all of them are later then.
+   */
+  long finishesBeforeFailure;
+
   /** Whether its last failed claim was released, so that its worker was alive. */
   boolean released;
 

@@ -9,7 +9,7 @@ import org.evbuf.protocol.wire.Codec;
  * An event's claims that were released or ran out, in its present queue. Few events have any.
  *
  * @param workers the distinct filters that held those claims, the most recent last
- * @param firstToken the token of the first of them
+ * @param firstToken the token of the first of them, which only the stored format needs
  * @param confirmed whether a {@link ProvenWorkers proven} filter failed on it while it was a
  *     suspect, or it was the only event to fail
  */

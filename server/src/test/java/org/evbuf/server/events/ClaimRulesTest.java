@@ -13,7 +13,6 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group's timers and failed claims, under owners that commit at once. */
 class ClaimRulesTest extends GroupFixture {
@@ -189,9 +188,6 @@ class ClaimRulesTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/farm-breaks-while-it-holds-events.md",
-      withExceptions = AssertionError.class)
   void farmThatBrokeWhileItHeldAnEventIsNoEvidenceAgainstIt() {
     fill(0, 1);
     assertThat(claim(1, 2)).containsExactly(0L, 1L);
@@ -201,6 +197,26 @@ class ClaimRulesTest extends GroupFixture {
       failOn(0, 1 + failures % 3);
       assertThat(event(0).quarantined).isFalse();
     }
+  }
+
+  @Test
+  void finishJustAfterTheFirstFailureProvesItsWorker() {
+    fill(0, 1);
+    assertThat(claim(1, 2)).containsExactly(0L, 1L);
+    act(0, RELEASE);
+    act(1, DELETE);
+    assertThat(failAgainUntilQuarantine(3)).isEqualTo(10);
+  }
+
+  @Test
+  void finishProvesItsWorkerToAnOwnerThatGotTheFailureInACopy() {
+    fill(0, 1, 2);
+    assertThat(claim(1, 3)).containsExactly(0L, 1L, 2L);
+    act(2, DELETE);
+    act(0, RELEASE);
+    changeOwner(0);
+    act(1, DELETE);
+    assertThat(failAgainUntilQuarantine(3)).isEqualTo(10);
   }
 
   @Test
@@ -246,6 +262,11 @@ class ClaimRulesTest extends GroupFixture {
       act(1, DELETE);
       act(0, GIVE_BACK);
     }
+    return failAgainUntilQuarantine(workers);
+  }
+
+  /** Event 0 has failed once, which the result includes. */
+  private int failAgainUntilQuarantine(int workers) {
     int failures = 1;
     while (!event(0).quarantined) {
       failOn(0, 1 + ++failures % workers);

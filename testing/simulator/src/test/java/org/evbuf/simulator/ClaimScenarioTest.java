@@ -92,11 +92,13 @@ class ClaimScenarioTest {
   void quarantineNeedsThreeWorkers() {
     Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 30_000, 300_000, 3));
     scenario.save(0);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(scenario.claim(options(Queue.READY).withWorker(1))).hasSize(1);
+    }
     scenario.save(1);
-    assertThat(scenario.claim(options(Queue.READY).withWorker(1))).hasSize(1);
     Claim healthy = scenario.claim(options(Queue.READY).withWorker(1)).get(0);
     assertThat(scenario.act(healthy, DELETE)).isEqualTo(Answer.OK);
-    for (long worker : new long[] {1, 1, 2, 3}) {
+    for (long worker : new long[] {1, 2, 3}) {
       assertThat(scenario.claim(options(Queue.READY).withWorker(worker))).hasSize(1);
     }
 
