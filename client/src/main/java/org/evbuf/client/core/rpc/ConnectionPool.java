@@ -22,6 +22,7 @@ public final class ConnectionPool {
   private Function<String, List<String>> peersOf = address -> List.of();
   private final Standing standing = new Standing(this);
   private final SeedCheck seedCheck;
+  private List<NodeConnection> seeds = List.of();
 
   public ConnectionPool(ClientContext context, Link.Dialer dialer) {
     this.context = context;
@@ -65,7 +66,10 @@ public final class ConnectionPool {
   }
 
   public List<NodeConnection> seeds() {
-    return context.options.seeds().stream().distinct().map(this::at).toList();
+    if (seeds.isEmpty()) {
+      seeds = context.options.seeds().stream().distinct().map(this::at).toList();
+    }
+    return seeds;
   }
 
   /**

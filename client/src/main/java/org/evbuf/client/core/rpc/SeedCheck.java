@@ -1,5 +1,6 @@
 package org.evbuf.client.core.rpc;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +43,12 @@ final class SeedCheck implements DeadlineTimer.Task {
   /** A firewall may have forgotten a link during the pause, so its silence proves nothing. */
   private static final int REDIAL_MS = WAIT_MS / 2;
 
+  /** Of more seeds than this, a round that asks ahead tries half first. */
+  private static final int FEW_SEEDS = 5;
+
+  /** The wait for that half leaves a round of all its full time, before any call is held. */
+  private static final int HALF_WAIT_MS = 400;
+
   private final ClientContext context;
   private final ConnectionPool connections;
   private final Standing standing;
@@ -56,6 +63,7 @@ final class SeedCheck implements DeadlineTimer.Task {
   private List<String> retiredAddresses = List.of();
   private Reply.@Nullable Refused denial;
   private boolean asking;
+  private boolean askingHalf;
   private long askedMs;
   private long validMs;
   private long validUntilMs = Long.MAX_VALUE;
@@ -127,14 +135,39 @@ final class SeedCheck implements DeadlineTimer.Task {
   private void renew(long nowMs) {
     denial = null;
     long sinceMs = nowMs - validMs / 4;
-    if (Standing.most(connections.seeds(), seed -> !seed.answeredRequestSince(sinceMs))) {
-      asking = true;
-      askedMs = nowMs;
-      connections.seeds().forEach(this::ask);
-      context.deadlines.add(this);
-    } else {
+    if (halfAnsweredSince(sinceMs)) {
       validUntilMs = sinceMs + validMs;
+    } else {
+      beginRound(seedsToAskFirst(nowMs));
+      context.deadlines.add(this);
     }
+  }
+
+  private boolean halfAnsweredSince(long ms) {
+    return !Standing.most(connections.seeds(), seed -> !seed.answeredRequestSince(ms));
+  }
+
+  /** A program may list every node as a seed. The half is random, to spread the clients' pings. */
+  private List<NodeConnection> seedsToAskFirst(long nowMs) {
+    List<NodeConnection> seeds = connections.seeds();
+    if (seeds.size() <= FEW_SEEDS || nowMs >= validUntilMs) {
+      return seeds;
+    }
+    List<NodeConnection> chosen = new ArrayList<>(seeds);
+    chosen.removeIf(seed -> !seed.linked() || !seed.usable());
+    int half = (seeds.size() + 1) / 2;
+    while (chosen.size() > half) {
+      chosen.remove(context.random.nextInt(chosen.size()));
+    }
+    return chosen.size() == half ? chosen : seeds;
+  }
+
+  private void beginRound(List<NodeConnection> seeds) {
+    forgetPings();
+    asking = true;
+    askingHalf = seeds.size() < connections.seeds().size();
+    askedMs = context.nowMs();
+    seeds.forEach(this::ask);
   }
 
   private void ask(NodeConnection seed) {
@@ -185,6 +218,10 @@ final class SeedCheck implements DeadlineTimer.Task {
     if (!asking) {
       return;
     }
+    if (askingHalf) {
+      endOrAskAll();
+      return;
+    }
     List<NodeConnection> seeds = connections.seeds();
     boolean open =
         Standing.most(seeds, seed -> seed.foreign() || hasLeft(seed) || mayYetAnswer(seed));
@@ -198,14 +235,30 @@ final class SeedCheck implements DeadlineTimer.Task {
     }
   }
 
+  /** Half the seeds can only confirm. Anything less is for a round of all to judge. */
+  private void endOrAskAll() {
+    if (!awaited.isEmpty() && context.nowMs() < Math.min(askedMs + HALF_WAIT_MS, validUntilMs)) {
+      return;
+    }
+    if (halfAnsweredSince(askedMs)) {
+      endRound(askedMs + validMs);
+    } else {
+      beginRound(connections.seeds());
+    }
+  }
+
+  private void forgetPings() {
+    awaited.forEach(NodeConnection::forget);
+    awaited.clear();
+  }
+
   private void endRound(long untilMs) {
     asking = false;
     validUntilMs = untilMs;
     awaited.keySet().stream()
         .filter(this::late)
         .forEach(seed -> missedMs.put(seed, context.nowMs()));
-    awaited.forEach(NodeConnection::forget);
-    awaited.clear();
+    forgetPings();
     waiters.forEach(CoalescingTimer::fireSoon);
     waiters.clear();
   }

@@ -3,6 +3,7 @@ package org.evbuf.client.core.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -109,6 +110,67 @@ class SeedCheckTest {
       cluster.loop.pass(100);
     }
     assertThat(put(client)).isEqualTo(Answer.WRONG_CLUSTER);
+  }
+
+  @Test
+  void aClientWithManySeedsPingsHalfOfThem() {
+    FakeCluster large = new FakeCluster(20);
+    EvbufClient client = clientOfAllNodes(large);
+    putEvery100Ms(large, client, 300);
+    int before = large.received(Request.Locate.class).size();
+
+    assertThat(putEvery100Ms(large, client, 150)).containsOnly(Answer.SAVED);
+
+    // A round every 1.5 s.
+    assertThat(large.received(Request.Locate.class).size() - before).isBetween(100, 110);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void silentOnesAmongManySeedsDelayNoPut(int silent) {
+    FakeCluster large = new FakeCluster(20);
+    EvbufClient client = clientOfAllNodes(large);
+    putEvery100Ms(large, client, 300);
+    large.nodes.subList(20 - silent, 20).forEach(FakeNode::freeze);
+
+    for (int i = 0; i < 100; i++) {
+      long startMs = large.loop.nowMs();
+      assertThat(putEvery100Ms(large, client, 1)).containsOnly(Answer.SAVED);
+      assertThat(large.loop.nowMs() - startMs).isLessThan(120);
+    }
+  }
+
+  @Test
+  void aBareMajorityOfManySeedsIsNoticedInTime() {
+    FakeCluster large = new FakeCluster(20);
+    EvbufClient client = clientOfAllNodes(large);
+    putEvery100Ms(large, client, 300);
+    formAnew(large.nodes.subList(9, 20), Links.RESET_WHEN_USED);
+
+    assertThat(putEvery100Ms(large, client, 40).subList(30, 40)).containsOnly(Answer.WRONG_CLUSTER);
+  }
+
+  /** Its greetings are accepted, as repeated ones would stand in for pings. */
+  private static EvbufClient clientOfAllNodes(FakeCluster large) {
+    large.nodes.forEach(
+        node ->
+            node.script =
+                request -> request.equals(Request.FetchMap.GREETING) ? new Reply.Done() : null);
+    return large.client(
+        options -> ClientOptions.of(large.nodes.stream().map(node -> node.address).toList()));
+  }
+
+  private static List<Answer> putEvery100Ms(FakeCluster large, EvbufClient client, int count) {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      answers.add(
+          large
+              .loop
+              .await(client.put(FakeCluster.RUN, large.firstEventOf(1), 0, new byte[1]))
+              .answer());
+      large.loop.pass(100);
+    }
+    return answers;
   }
 
   @Test
@@ -338,7 +400,11 @@ class SeedCheckTest {
   }
 
   private void formAnew(Links links) {
-    for (FakeNode seed : cluster.nodes.subList(0, 3)) {
+    formAnew(cluster.nodes.subList(0, 3), links);
+  }
+
+  private static void formAnew(List<FakeNode> seeds, Links links) {
+    for (FakeNode seed : seeds) {
       links.end.accept(seed);
       seed.script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
       seed.handshakeMs = 300;
