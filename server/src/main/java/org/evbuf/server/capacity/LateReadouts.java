@@ -15,7 +15,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 
 /**
- * When each run's readouts have been {@link Fronts#heldUpRuns held up}, anywhere in the cluster.
+ * When each run's readouts have been {@link Fronts#holdUps held up}, anywhere in the cluster.
  * The {@link LastResort} waits for those readouts.
  */
 public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
@@ -55,19 +55,20 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
     surveyedMs = nowMs;
     onHeldUp(
         replicas.ownerStates().stream()
-            .flatMap(owner -> owner.fronts.heldUpRuns(this).stream())
-            .map(run -> Sighting.hereAndNow(run, 0))
+            .flatMap(owner -> owner.fronts.holdUps(this).stream())
+            .map(holdUp -> new Sighting(holdUp.run(), 0, holdUp.agoMs(), 0))
             .toList());
     relay.tell(toTell);
     spells.values().removeIf(spell -> nowMs - spell.lastMs > supply.memoryMs());
   }
 
   public void onHeldUp(List<Sighting> sightings) {
+    long nowMs = clockMs.getAsLong();
     for (Sighting sighting : sightings) {
-      long atMs = clockMs.getAsLong() - sighting.agoMs();
+      long atMs = nowMs - sighting.agoMs();
       Spell spell = spells.get(sighting.subject());
       if (relay.takeIfNews(sighting, spell == null ? Long.MIN_VALUE : spell.lastMs)) {
-        long sinceMs = spell != null && lasts(sighting.subject(), spell) ? spell.sinceMs : atMs;
+        long sinceMs = spell != null && lasts(sighting.subject(), spell) ? spell.sinceMs : nowMs;
         spells.put(sighting.subject(), new Spell(sinceMs, atMs));
       }
     }

@@ -17,9 +17,10 @@ final class NextEvents {
   /** {@code lowest} is empty while the node has room. */
   void survey(List<Command.Key> lowest, int fullAfterMs, long nowMs) {
     sinceMs.keySet().retainAll(lowest);
+    int turnMs = Reserve.turnMs(fullAfterMs);
     events =
         lowest.stream()
-            .filter(key -> nowMs - sinceMs.computeIfAbsent(key, first -> nowMs) < fullAfterMs / 2)
+            .filter(key -> nowMs - sinceMs.computeIfAbsent(key, first -> nowMs) < turnMs)
             .toList();
   }
 

@@ -60,6 +60,8 @@ final class Front {
   /** Whether deleted events left nothing to lend at the last put. */
   private boolean overdrawn;
 
+  private boolean keptBehindNext;
+
   /**
    * The events whose fragments in this put get room.
    *
@@ -152,6 +154,7 @@ final class Front {
         continue;
       } else if (fitting == 0 && reserve.last() && reserve.isBehindNext(run.number, number)) {
         // If all groups went beyond their shares at once, none might get its event built.
+        keptBehindNext = true;
         break;
       }
       if (owedBytes >= reserve.diskBytes() && event.insistent()) {
@@ -250,6 +253,13 @@ final class Front {
   boolean isDeniedLoans(long lastNew) {
     Long refused = lowestRefused();
     return refused != null && (overdrawn || Long.compareUnsigned(refused, lastNew) > 0);
+  }
+
+  /** Whether a put has been refused for the sake of {@link Reserve#next} since the last call. */
+  boolean takeKeptBehindNext() {
+    boolean kept = keptBehindNext;
+    keptBehindNext = false;
+    return kept;
   }
 
   /** The half-built event that has the first place, while a readout waits to put a later one. */

@@ -36,6 +36,9 @@ public final class Fronts {
     boolean blocked(long run, int forMs, long leastAgeMs);
   }
 
+  /** A readout of the run counts as having been held up so long ago. */
+  public record HoldUp(long run, int agoMs) {}
+
   /** An abandoned event has had this part of the run's time to be completed. */
   private static final int LEAST_AGE_DIVISOR = 6;
 
@@ -85,27 +88,32 @@ public final class Fronts {
   }
 
   /**
-   * The runs in which a readout is held up by abandoned events, or by deleted ones that have yet to
-   * be forgotten. Call it a few times a second.
+   * Where a readout is held up by abandoned events, by deleted ones that have yet to be forgotten,
+   * or by another event's turn. Call it a few times a second.
    */
-  public List<Long> heldUpRuns(Readouts readouts) {
-    List<Long> runs = new ArrayList<>();
+  public List<HoldUp> holdUps(Readouts readouts) {
+    List<HoldUp> holdUps = new ArrayList<>();
     for (long number : List.copyOf(byRun.keySet())) {
       Run run = index.runs.active(number);
       Front front = Objects.requireNonNull(byRun.get(number));
       if (run != null) {
         front.prune(run, index.clockMs.getAsLong());
         Event first = front.inTheWay(run);
+        boolean keptBehindNext = front.takeKeptBehindNext();
         if (front.isDeniedLoans(lastNew(number))
             || (first != null && isPassed(first, readouts.reach(number, run.subdetectors())))) {
-          runs.add(number);
+          holdUps.add(new HoldUp(number, 0));
+        } else if (keptBehindNext) {
+          // A turn is part of the time before the last resort. The readout is owed the rest of
+          // that time however late the turn began, as on a node that has restarted.
+          holdUps.add(new HoldUp(number, Reserve.turnMs(run.config().settings().fullAfterMs())));
         }
       }
       if (run == null || front.isEmpty()) {
         byRun.remove(number);
       }
     }
-    return runs;
+    return holdUps;
   }
 
   /** Adds a step that gives up abandoned events, in a group that has been full for this long. */

@@ -23,6 +23,11 @@ public record Reserve(
   /** Held events have taken all that the node lets its groups and runs overdraw together. */
   public static final long EXHAUSTED = -2;
 
+  /** For how long a node names one event as {@link #next}: halfway to the last resort. */
+  public static int turnMs(int fullAfterMs) {
+    return fullAfterMs / 2;
+  }
+
   /** Whether the run's readouts may have to put this event to get to its half-built ones. */
   boolean isAheadOf(long run, long event) {
     return furthest.stream()

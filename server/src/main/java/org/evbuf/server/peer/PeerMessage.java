@@ -213,7 +213,7 @@ public sealed interface PeerMessage {
   @Tag(55)
   record Supplied(List<Sighting> sightings) implements PeerMessage {}
 
-  /** Abandoned events have held readouts up. */
+  /** Readouts have been held up in a full buffer. */
   @Tag(57)
   record HeldUp(List<Sighting> sightings) implements PeerMessage {}
 

@@ -40,13 +40,11 @@ class LastReserveScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restarted node gives the skipped event a new turn",
-      withExceptions = AssertionError.class)
   void norDoesItInARollingRestart() {
     skipAnEventAndRestart(2);
 
     assertThat(givenUp).isSubsetOf(0L);
+    assertThat(nextEvents[2]).isGreaterThan(10);
   }
 
   @Test
