@@ -63,6 +63,10 @@ public final class CapacityMonitor {
   private long indexRoomBytes;
   private long goneBytes;
   private long goneSnapshotBytes;
+
+  /** The part of that which was there beside whole reserves. None, if the node started full. */
+  private long goneBeforeFullBytes;
+
   private long lentBytes;
   private int fillPermille;
   private int shownPermille;
@@ -201,6 +205,9 @@ public final class CapacityMonitor {
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing);
+    if (intake == NodeHealth.Intake.ALL || goneSnapshotBytes < goneBeforeFullBytes) {
+      goneBeforeFullBytes = goneSnapshotBytes;
+    }
   }
 
   private void surveyLoans(HalfBuilt halfBuilt) {
@@ -312,7 +319,7 @@ public final class CapacityMonitor {
   /** Whether the heap or the disk has nothing to lend until deleted events are forgotten. */
   private boolean isOverdrawn() {
     return (indexRoomBytes <= 0 && goneBytes > goneBudgetBytes())
-        || space.reservesUsedUpBy(goneSnapshotBytes, lateBytes);
+        || space.reservesUsedUpBy(goneSnapshotBytes - goneBeforeFullBytes, lateBytes);
   }
 
   /** See {@link Reserve#heapBytes}. */

@@ -55,11 +55,23 @@ class LastReserveScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The last resort waits until the deleted events are forgotten",
-      withExceptions = AssertionError.class)
   void soAreTheyIfOthersWereDeletedBefore() {
     loseAReadoutAfter(500);
+
+    assertThat(givenUp).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that starts full takes all its deleted events for borrowers",
+      withExceptions = AssertionError.class)
+  void andIfANodeThenRestarts() {
+    clogAfterDeleting(500);
+    goOnFor(10_000, 2, 12_000);
+    SimNode node = scenario.cluster.nodes().get(0);
+    node.kill();
+    node.start();
+    goOnFor(80_000, 2, 12_000);
 
     assertThat(givenUp).isNotEmpty();
   }
@@ -78,6 +90,11 @@ class LastReserveScenarioTest {
   }
 
   private void loseAReadoutAfter(int events) {
+    clogAfterDeleting(events);
+    goOnFor(90_000, 2, 12_000);
+  }
+
+  private void clogAfterDeleting(int events) {
     start(3);
     for (int event = 0; event < events; event++) {
       for (int subdetector = 0; subdetector < nextEvents.length; subdetector++) {
@@ -86,7 +103,6 @@ class LastReserveScenarioTest {
       filter();
     }
     clog();
-    goOnFor(90_000, 2, 12_000);
   }
 
   private void start(int subdetectors) {
