@@ -1,6 +1,6 @@
 # Deleted events put off the last resort for their whole retry window
 
-Status: open
+Status: fixed
 
 **Found by** the checker of the last fixes, a model. It is new with [the fix for deleted events in the reserves](deleted-events-use-up-the-reserves.md) (c5bf7a6e).
 
@@ -15,6 +15,9 @@ It was late in 3 of 3 such trials, and in 2 of 2 with three subdetectors, but no
 **Cause.** `Space.reservesUsedUpBy` compares the deleted events with what is left of the reserves, not with what took them. Once half-built events have left next to nothing, a few deleted ones make the node `OVERDRAWN`.
 The refused readout then counts as held up, which stops the last resort. No event is abandoned, as the dead readouts have passed none. The deleted events are within their budget, so they stay for their whole window.
 
-**What is left to try.** That fix stays, as its bug lost events. No fix was tried. Forget deleted events after the shortest window while the node is overdrawn, or count only those deleted since it became full.
+**Fix.** The reserves are whole while a node takes new events. So only what deleted events have grown by since then counts (`CapacityMonitor`).
+`SPACE` then came after 31 s, with the default window and with one of an hour.
 
-**Test.** `LastReserveScenarioTest.soAreTheyIfOthersWereDeletedBefore` is expected to fail. It passes without that rule.
+**Limit.** A node that [starts full](restart-blames-deleted-events.md) still counts them all.
+
+**Test.** `LastReserveScenarioTest.soAreTheyIfOthersWereDeletedBefore`.

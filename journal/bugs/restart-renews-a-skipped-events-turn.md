@@ -1,6 +1,6 @@
 # A restart gives a skipped event a new turn, and completable events are given up
 
-Status: open
+Status: fixed
 
 **Found by** the checker of the last fixes, a model. It is new with [the turns at the last reserve](groups-together-use-up-the-reserve.md) (2470dc7c).
 
@@ -17,6 +17,11 @@ It passed with no restart, with no skipped event, and twice on a355837b.
 **Cause.** Event 0 has the first call on the last reserve for half of `--full-after`. Each node times that in memory (`NextEvents`), so a restart begins it again,
 and a group obeys all its replicas (`Reserve.worst`). A readout that is refused for that event's sake doesn't count as held up, so the node that wasn't restarted reaches the last resort.
 
-**What is left to try.** The turns stay, as the bug before them lost events with no fault. No fix was tried. Time the turn by the group's longest `stuckMs`, as the last resort does.
+**Fix.** Such a readout counts as held up, but as of one turn ago (`Fronts.holdUps`). So the last resort comes no sooner than half of `--full-after` after a turn has kept a readout out, wherever and whenever that turn began.
+With no fault it comes when it did. Who gets a loan is unchanged. The script failed twice of two before, and passed twice of two after.
 
-**Test.** `LastReserveScenarioTest.norDoesItInARollingRestart` is expected to fail.
+**Not taken.** Timing the turn by the group's longest `stuckMs`. It would miss a group whose replicas have all restarted, and give no turn to a node that fills later than its peers.
+
+**Cost.** A restart still holds the readouts up for a new turn. Where large fragments have taken the last reserve, it also puts off the last resort by up to `--full-after`, and so does each further restart.
+
+**Test.** `LastReserveScenarioTest.norDoesItInARollingRestart`.

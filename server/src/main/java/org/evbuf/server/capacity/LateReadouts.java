@@ -15,8 +15,8 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 
 /**
- * When each run's readouts have been {@link Fronts#holdUps held up}, anywhere in the cluster.
- * The {@link LastResort} waits for those readouts.
+ * When each run's readouts have been {@link Fronts#holdUps held up}, anywhere in the cluster. The
+ * {@link LastResort} waits for those readouts.
  */
 public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   private static final int SURVEY_MS = 400;

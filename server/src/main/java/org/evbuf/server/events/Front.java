@@ -52,6 +52,8 @@ final class Front {
     }
   }
 
+  final Waits waits = new Waits();
+
   private final NavigableMap<Long, Wanted> wanted = new TreeMap<>(Long::compareUnsigned);
 
   /** By event, what it has taken of the last reserve, which ever lower ones would use up. */
@@ -82,6 +84,7 @@ final class Front {
     int fragments = 0;
     for (int row = 0; row < rows.count(); row++) {
       if (unsettled.test(row)) {
+        waits.onOffered(run, rows.event(row), rows.subdetector(row), nowMs);
         brought.mergeInt(rows.event(row), 1, Integer::sum);
         bytes += FragmentTable.ROW_BYTES + rows.length(row);
         fragments++;
@@ -108,6 +111,7 @@ final class Front {
     overdrawn = true;
     for (int row = 0; row < rows.count(); row++) {
       if (unsettled.test(row)) {
+        waits.onOffered(run, rows.event(row), rows.subdetector(row), nowMs);
         want(run, rows.event(row), reserve, nowMs);
       }
     }

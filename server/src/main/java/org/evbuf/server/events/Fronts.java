@@ -101,7 +101,7 @@ public final class Fronts {
         Event first = front.inTheWay(run);
         boolean keptBehindNext = front.takeKeptBehindNext();
         if (front.isDeniedLoans(lastNew(number))
-            || (first != null && isPassed(first, readouts.reach(number, run.subdetectors())))) {
+            || (first != null && isPassed(first, reach(run, readouts)))) {
           holdUps.add(new HoldUp(number, 0));
         } else if (keptBehindNext) {
           // A turn is part of the time before the last resort. The readout is owed the rest of
@@ -180,13 +180,23 @@ public final class Fronts {
   private Stream<Event> abandoned(Run run, Readouts readouts) {
     long begunByMs =
         index.clockMs.getAsLong() - run.config().settings().fullAfterMs() / LEAST_AGE_DIVISOR;
-    long[] reach = readouts.reach(run.number, run.subdetectors());
+    long[] reach = reach(run, readouts);
     Front front = byRun.get(run.number);
     Long refused = front == null ? null : front.lowestRefused();
     return Stream.iterate(run.filling.first, Objects::nonNull, event -> event.next)
         .takeWhile(event -> event.sinceMs <= begunByMs)
         .filter(event -> refused == null || Long.compareUnsigned(event.number, refused) < 0)
         .filter(event -> isPassed(event, reach));
+  }
+
+  /** By subdetector, an event that its readout has got to, whether or not that had room. */
+  private long[] reach(Run run, Readouts readouts) {
+    long[] reach = readouts.reach(run.number, run.subdetectors());
+    Front front = byRun.get(run.number);
+    if (front != null) {
+      front.waits.extend(reach);
+    }
+    return reach;
   }
 
   private static boolean isPassed(Event event, long[] reach) {

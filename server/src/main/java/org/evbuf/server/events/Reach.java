@@ -33,7 +33,7 @@ final class Reach {
     }
   }
 
-  private static void raise(long[] reach, int subdetector, long event) {
+  static void raise(long[] reach, int subdetector, long event) {
     if (Long.compareUnsigned(event, reach[subdetector]) > 0) {
       reach[subdetector] = event;
     }

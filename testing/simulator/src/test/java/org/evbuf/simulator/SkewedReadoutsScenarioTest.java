@@ -417,6 +417,24 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isNotEmpty().isSubsetOf(overtaken);
   }
 
+  /** Those that skipped them get no fragment in, so only their refusals show where they are. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "4, 1", "3, 1024"})
+  void onlySkippedEventsAreGivenUpThoughTheyHaveAllTheLoans(int count, int width) {
+    int skipped = 30;
+    start(3, RunSettings.of(count).withRangeWidth(width));
+    claimOptions = claimOptions.withWait(Duration.ZERO);
+    clog(RUN, 0);
+    new Readout(1, events, 16, EARLY_BYTES);
+    goOnFor(4_000, 1_000);
+    for (int subdetector = 2; subdetector < count; subdetector++) {
+      new Readout(subdetector, events.subList(skipped, events.size()), 4, 4_000);
+    }
+
+    goOnUntilAllAreDone();
+    assertThat(givenUp).isNotEmpty().isSubsetOf(events.subList(0, skipped));
+  }
+
   /** The late readout is left with room to hold only one or two that it can complete. */
   @Test
   @ExpectedToFail(
