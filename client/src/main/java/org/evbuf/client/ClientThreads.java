@@ -92,7 +92,7 @@ public final class ClientThreads implements AutoCloseable {
     loops.shutdownGracefully(0, SHUTDOWN_MS, TimeUnit.MILLISECONDS);
   }
 
-  private record NettyLoop(EventLoop loop) implements Loop {
+  record NettyLoop(EventLoop loop) implements Loop {
     @Override
     public long nowMs() {
       return Math.floorDiv(System.nanoTime(), 1_000_000L);

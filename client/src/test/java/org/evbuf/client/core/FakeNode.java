@@ -92,6 +92,12 @@ public final class FakeNode {
     List.copyOf(watches).forEach(Runnable::run);
   }
 
+  /** As while a large call arrives. */
+  public void showLife() {
+    byte[] frame = Response.CODEC.encode(new Response(Response.UNASKED, new Reply.Done()));
+    List.copyOf(links).forEach(link -> link.deliver(frame));
+  }
+
   public void freeze() {
     frozen = true;
   }

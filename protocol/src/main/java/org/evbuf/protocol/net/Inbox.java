@@ -108,6 +108,10 @@ final class Inbox {
     }
   }
 
+  boolean hasUnfinished() {
+    return unfinished != null;
+  }
+
   /** Gives the unfinished frame its whole room. */
   void grow() {
     if (unfinished != null) {

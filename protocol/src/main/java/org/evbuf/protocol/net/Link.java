@@ -89,6 +89,12 @@ public interface Link {
      */
     void onFrame(Link link, ByteBuf frame);
 
+    /**
+     * More has come of a frame that is slow to arrive. It is called ten times a second at most, and
+     * not while the frame is stalled.
+     */
+    default void onFrameProgress(Link link) {}
+
     /** The last call for a link. */
     void onClosed(Link link, Ending ending, String reason);
   }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Failed writes end the link; closing can't fail.
 final class SocketLink implements Link {
   private static final BackgroundLogger LOG = new BackgroundLogger(SocketLink.class);
+  private static final long PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private enum State {
     OPENING,
@@ -64,6 +65,9 @@ final class SocketLink implements Link {
   private boolean fromClient;
   private long heldBytes;
   private long receivedBytes;
+
+  /** When the unfinished frame began, or its progress was last reported. */
+  private long progressNanos;
 
   SocketLink(Transport transport, Listener listener, String address, @Nullable InetAddress caller) {
     this.transport = transport;
@@ -300,6 +304,16 @@ final class SocketLink implements Link {
     }
   }
 
+  private void reportProgress() {
+    if (state == State.OPEN && inbox.hasUnfinished()) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - progressNanos >= PROGRESS_NANOS) {
+        progressNanos = nowNanos;
+        listener.onFrameProgress(this);
+      }
+    }
+  }
+
   private void updateReading() {
     if (fromClient && state == State.OPEN) {
       boolean repliesPileUp = outbox.queuedBytes() > transport.bounds.pauseBytes();
@@ -426,6 +440,7 @@ final class SocketLink implements Link {
 
     @Override
     public void onUnfinished(int frameBytes) {
+      progressNanos = System.nanoTime();
       waitingForRoom = true;
       transport.unfinishedFrames.ask(SocketLink.this, frameBytes);
       updateReading();
@@ -459,6 +474,7 @@ final class SocketLink implements Link {
         if (state != State.CLOSED) {
           receivedBytes += bytes.readableBytes();
           inbox.accept(bytes);
+          reportProgress();
         }
       } catch (MalformedException e) {
         cutOff(String.valueOf(e.getMessage()));

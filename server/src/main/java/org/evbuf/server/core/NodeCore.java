@@ -8,6 +8,7 @@ import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
@@ -100,6 +101,18 @@ public final class NodeCore implements Link.Listener {
       onPacket(link, Packet.CODEC.decode(frame));
     } else {
       onCall(link, Call.CODEC.decode(frame));
+    }
+  }
+
+  /**
+   * The client's pings wait behind this call. Only this end can tell that it still moves, as
+   * sockets and proxies on the way hold megabytes.
+   */
+  @Override
+  public void onFrameProgress(Link link) {
+    if (link.role() != Role.NODE) {
+      link.send(Response.CODEC, new Response(Response.UNASKED, new Reply.Done()));
+      link.flush();
     }
   }
 

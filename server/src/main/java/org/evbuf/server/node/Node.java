@@ -404,6 +404,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void onFrameProgress(Link link) {
+      input(() -> inner.onFrameProgress(link));
+    }
+
+    @Override
     public void onClosed(Link link, Link.Ending ending, String reason) {
       input(() -> inner.onClosed(link, ending, reason));
     }

@@ -304,6 +304,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       fail(Link.Ending.BROKEN, wrongNode.message());
       return;
     }
+    if (response.id() == Response.UNASKED && foreign) {
+      return; // A sign of life doesn't say which cluster the node is in.
+    }
     denies = false;
     lastDenial = null;
     foreign = false;

@@ -101,6 +101,21 @@ class SeedCheckTest {
   }
 
   @Test
+  void aSignOfLifeDoesNotTakeBackASeedsRefusal() {
+    EvbufClient client = pausedReadout(3);
+    for (FakeNode seed : cluster.nodes.subList(0, 3)) {
+      seed.script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
+    }
+    cluster.node(1).freeze();
+    cluster.node(2).kill();
+    cluster.loop.schedule(20, cluster.node(0)::showLife);
+    cluster.loop.schedule(40, cluster.node(1)::thaw);
+
+    assertThat(put(client)).isEqualTo(Answer.WRONG_CLUSTER);
+    assertThat(cluster.received(Request.Put.class)).hasSize(1);
+  }
+
+  @Test
   void aClientThatKeepsCallingOnlyTheOldNodesNoticesToo() {
     EvbufClient client = pausedReadout(3);
     assertThat(put(client)).isEqualTo(Answer.SAVED);

@@ -40,6 +40,11 @@ final class Isolation {
       }
 
       @Override
+      public void onFrameProgress(Link link) {
+        node.onFrameProgress(wrap(link));
+      }
+
+      @Override
       public void onClosed(Link link, Link.Ending ending, String reason) {
         node.onClosed(wrap(link), ending, reason);
         links.remove(link);
