@@ -51,6 +51,7 @@ public final class PutAccumulator implements Relay {
   private final AtomicLong lingerEndMs = new AtomicLong(CoalescingTimer.NEVER);
 
   private final Map<Long, PutBatch> open = new LinkedHashMap<>();
+  private final DoubtedPuts doubted = new DoubtedPuts();
   private final CoalescingTimer submitSoon;
 
   /**
@@ -320,7 +321,7 @@ public final class PutAccumulator implements Relay {
     }
     if (batch == null) {
       router.dialAhead();
-      batch = new PutBatch(group, put.run, put.offered, router.to(group), put.deadlineMs);
+      batch = new PutBatch(group, put.run, put.offered, router.to(group), doubted, put.deadlineMs);
       open.put(key, batch);
     }
     long queueBytes = context.options.queueBytes();

@@ -32,6 +32,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private final long run;
   private final boolean offered;
   private final GroupSender sender;
+  private final DoubtedPuts doubted;
   final NodeConnection destination;
 
   /** The puts whose values were dropped because the queue was full. They can only be compared. */
@@ -39,16 +40,24 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   private final List<SlowPut.Step> steps = new ArrayList<>(2);
   private int bytes;
+  private boolean repeatsDoubtedPut;
   private boolean inFlight;
   private boolean compared;
   private boolean comparisonEnded;
 
-  PutBatch(int group, long run, boolean offered, GroupSender sender, long deadlineMs) {
+  PutBatch(
+      int group,
+      long run,
+      boolean offered,
+      GroupSender sender,
+      DoubtedPuts doubted,
+      long deadlineMs) {
     super(deadlineMs);
     this.group = group;
     this.run = run;
     this.offered = offered;
     this.sender = sender;
+    this.doubted = doubted;
     this.destination = sender.locator.owner();
     sender.context.newestBatchMs = deadlineMs - sender.context.timeoutMs();
   }
@@ -98,8 +107,24 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
           new PutComparison(
               sender, group, run, valueless, deadlineMs, () -> true, this::refuseValueless));
     }
-    if (!items.isEmpty()) {
+    repeatsDoubtedPut = items.size() == 1 && doubted.take(items.get(0));
+    if (repeatsDoubtedPut) {
+      PutComparison comparison =
+          new PutComparison(
+              sender, group, run, List.copyOf(items), deadlineMs, () -> true, this::submitIfNew);
+      comparison.allowForACommit();
+      sender.submit(comparison);
+    } else if (!items.isEmpty()) {
       sender.submit(this);
+    }
+  }
+
+  /** A comparison that the owner has answered ends as {@code FULL}. */
+  private void submitIfNew(Outcome refusal) {
+    if (refusal.answer() == Answer.FULL && !items.get(0).answered()) {
+      sender.submit(this);
+    } else {
+      end(refusal.answer(), refusal.message());
     }
   }
 
@@ -241,6 +266,9 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private void report(PendingPut put, Answer answer, String message) {
     boolean unserved =
         answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN || answer == Answer.FULL;
+    if (answer == Answer.UNKNOWN || (repeatsDoubtedPut && unserved && !put.answered())) {
+      doubted.add(put);
+    }
     Outage outage = unserved ? sender.outage.current() : null;
     boolean tooLate = answer == Answer.FULL && sender.fillPermille < 1000;
     if (outage != null) {

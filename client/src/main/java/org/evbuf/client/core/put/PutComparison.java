@@ -17,12 +17,17 @@ import org.evbuf.protocol.wire.MalformedException;
  * no put as {@code FULL} without it.
  */
 final class PutComparison extends RetryingCall {
+  /** Ample for the largest fragment on a healthy cluster. */
+  private static final int COMMIT_MS = 100;
+
   private final GroupSender sender;
   private final int group;
   private final long run;
   private final List<PendingPut> puts;
   private final BooleanSupplier unsent;
   private final Consumer<Outcome> onUnanswered;
+  private boolean allowsForACommit;
+  private boolean answeredOnce;
 
   /**
    * @param unsent whether no send of the puts can still store them, so that a refusal is final
@@ -43,6 +48,16 @@ final class PutComparison extends RetryingCall {
     this.run = run;
     this.puts = puts;
     this.onUnanswered = onUnanswered;
+  }
+
+  /** Has it ask twice, as it may arrive just behind a send that the owner has yet to commit. */
+  void allowForACommit() {
+    allowsForACommit = true;
+  }
+
+  @Override
+  public int nextBackoffMs() {
+    return answeredOnce ? COMMIT_MS : super.nextBackoffMs();
   }
 
   @Override
@@ -79,6 +94,10 @@ final class PutComparison extends RetryingCall {
       sender.locator.owner().window.comparisonAge.onShed(sender.context.nowMs());
     }
     sender.fillPermille = answers.fillPermille();
+    if (allowsForACommit && !answeredOnce && !puts.stream().allMatch(PendingPut::answered)) {
+      answeredOnce = true;
+      return false;
+    }
     end(Answer.FULL, "puts come faster than group " + group + " saves them");
     return true;
   }
