@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Which of an event's fragments to read: all, or those of the listed subdetectors. */
 public record Selection(boolean all, int[] subdetectors) {
@@ -22,5 +23,17 @@ public record Selection(boolean all, int[] subdetectors) {
 
   public boolean includes(int subdetector) {
     return all || Arrays.binarySearch(subdetectors, subdetector) >= 0;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Selection that
+        && all == that.all
+        && Arrays.equals(subdetectors, that.subdetectors);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(subdetectors) + Boolean.hashCode(all);
   }
 }

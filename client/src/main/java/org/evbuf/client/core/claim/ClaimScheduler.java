@@ -119,8 +119,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     for (ClaimRequest sent : List.copyOf(expected)) {
       if (!sent.node.responsive()) {
         sent.onStuck();
-      } else if (nowMs - sent.sentMs >= RttEstimator.STUCK_MS) {
-        sent.pingOnce();
+      } else if (nowMs >= sent.pingAtMs) {
+        sent.ping(nowMs);
       }
       if (sent.callers.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
         sent.stopWaiting();
@@ -187,6 +187,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   private void sendRequests(long nowMs) {
     // Otherwise a call that passes suspects over would use up every offer of one.
     calls.sort(SUSPECT_TAKERS_FIRST);
+    int queueMs =
+        ClaimWindow.queueMs(calls.stream().mapToInt(call -> call.leaseMs).min().orElseThrow());
     for (int first = 0; first < calls.size() && !window.full(); first++) {
       if (calls.get(first).requested || pastDeadline(calls.get(first), nowMs)) {
         continue;
@@ -195,10 +197,10 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       if (node == null || !connections.clusterConfirmed(timer)) {
         return;
       }
-      int share = window.share(calls.size());
+      int share = window.share(calls.get(first).options.selection(), calls.size());
       List<PendingClaim> merged = mergeFrom(first, Math.max(1, node.events(nowMs)), share);
       lastMax = merged.stream().mapToInt(call -> Math.min(call.max, share)).sum();
-      new ClaimRequest(node, merged, lastMax, share, nowMs).send();
+      new ClaimRequest(node, merged, lastMax, share, queueMs, nowMs).send();
     }
   }
 
@@ -231,7 +233,10 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     if (!pastDeadline(call, nowMs) && !searched(call, nowMs)) {
       return nowMs + DeadlineTimer.PERIOD_MS;
     }
-    if (!window.full() && offers.anyAnswers(call.afterSerial)) {
+    if (call.grantedTooLate && pastDeadline(call, nowMs)) {
+      String message = "events take longer to arrive than their lease of " + call.leaseMs + " ms";
+      call.result.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, message));
+    } else if (!window.full() && offers.anyAnswers(call.afterSerial)) {
       call.result.complete(List.of());
     } else {
       String trouble = window.full() ? "replies to earlier claims fill the link" : offers.trouble();
@@ -267,16 +272,22 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     /** The most events that one call gets. */
     final int share;
 
-    boolean pinged;
+    /** How long its reply should take at most. */
+    int queueMs;
 
-    ClaimRequest(NodeOffer node, List<PendingClaim> callers, int max, int share, long sentMs) {
+    long pingAtMs;
+
+    ClaimRequest(
+        NodeOffer node, List<PendingClaim> callers, int max, int share, int queueMs, long sentMs) {
       this.node = node;
       this.callers = callers;
       this.request = callers.get(0).request(max, worker, offers.minAgeMs(node, sentMs));
       this.sentMs = sentMs;
       this.serial = offers.nextSerial(node);
       this.share = share;
-      this.reservation = window.reserve(Math.min(max, node.events(sentMs)), sentMs);
+      this.queueMs = queueMs;
+      this.pingAtMs = sentMs + queueMs;
+      this.reservation = window.reserve(request.with(), Math.min(max, node.events(sentMs)), sentMs);
     }
 
     void send() {
@@ -290,20 +301,24 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     }
 
     /**
-     * A node that answers a later ping but not the claim has probably lost its majority. A reply
-     * that only waits for a slow link comes before the ping's, and asking again would add to that.
+     * A reply that only waits for a slow link comes before a later ping's, and asking again would
+     * add to that. If the ping's comes first, the node is slow, which fewer events would not mend.
+     * After a second, it has probably lost its majority.
      */
-    void pingOnce() {
-      if (pinged) {
-        return;
-      }
-      pinged = true;
+    void ping(long nowMs) {
+      long stuckMs = sentMs + RttEstimator.STUCK_MS;
+      pingAtMs = CoalescingTimer.NEVER;
       node.connection.send(
           Request.Locate.PING,
           new NodeConnection.Handler() {
             @Override
             public void onReply(Reply reply) {
-              onStuck();
+              if (nowMs >= stuckMs) {
+                onStuck();
+              } else {
+                queueMs = ClaimWindow.MAX_QUEUE_MS;
+                pingAtMs = stuckMs;
+              }
             }
 
             @Override
@@ -354,9 +369,9 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       }
       long bytes =
           claimed.fragments().table().length + (long) claimed.fragments().values().readableBytes();
-      window.onReply(claimed.grants().size(), bytes);
+      window.onReply(request.with(), claimed.grants().size(), bytes);
       if (wasExpected) {
-        window.resize(reservation, bytes, context.nowMs());
+        window.resize(reservation, bytes, queueMs, context.nowMs());
       }
       offers.onAnswer(node, sentMs);
       List<Lease> granted = leases.open(node.connection, claimed, request, sentMs);
@@ -388,7 +403,9 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     private void handOut(List<Lease> granted) {
       int given = 0;
       // A lease that may have ended already could be another worker's event by now.
-      if (context.nowMs() - sentMs < request.leaseMs()) {
+      boolean tooLate = !granted.isEmpty() && context.nowMs() - sentMs >= request.leaseMs();
+      callers.forEach(call -> call.grantedTooLate = tooLate);
+      if (!tooLate) {
         for (PendingClaim call : callers) {
           given += give(call, granted, given);
         }

@@ -1,7 +1,6 @@
 package org.evbuf.client.core.claim;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +10,6 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.Selection;
 
 /** A caller's claim, until it has events or its wait is over. */
 public final class PendingClaim {
@@ -20,6 +18,7 @@ public final class PendingClaim {
 
   final ClaimOptions options;
   final CompletableFuture<List<Claim>> result;
+  final int leaseMs;
   final long waitMs;
   final long waitUntilMs;
 
@@ -38,6 +37,9 @@ public final class PendingClaim {
   /** See {@link Request.Claim#takesSuspect}. It may change while the call waits. */
   BooleanSupplier takesSuspect = () -> true;
 
+  /** Whether its latest reply brought events whose lease may have run out. */
+  boolean grantedTooLate;
+
   /** Cancelled: the call ends as soon as no request is in flight for it. */
   boolean withdrawn;
 
@@ -47,6 +49,7 @@ public final class PendingClaim {
     this.options = options;
     this.max = options.max();
     this.result = result;
+    this.leaseMs = (int) ms(options.lease());
     this.waitMs = ms(options.maxWait());
     this.waitUntilMs = nowMs + waitMs;
     this.afterSerial = afterSerial;
@@ -67,14 +70,11 @@ public final class PendingClaim {
 
   /** Whether the two calls can share a request, because its events would suit either. */
   boolean mergesWith(PendingClaim other) {
-    Selection mine = options.selection();
-    Selection theirs = other.options.selection();
     return options.worker() == other.options.worker()
         && options.lease().equals(other.options.lease())
         && (patienceMs == 0) == (other.patienceMs == 0)
         && takesSuspect.getAsBoolean() == other.takesSuspect.getAsBoolean()
-        && mine.all() == theirs.all()
-        && Arrays.equals(mine.subdetectors(), theirs.subdetectors());
+        && options.selection().equals(other.options.selection());
   }
 
   Request.Claim request(int max, long defaultWorker, long minAgeMs) {
@@ -82,7 +82,7 @@ public final class PendingClaim {
     return new Request.Claim(
         options.queue(),
         max,
-        (int) ms(options.lease()),
+        leaseMs,
         worker,
         options.selection(),
         options.runs(),

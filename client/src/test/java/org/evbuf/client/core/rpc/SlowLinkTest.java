@@ -1,6 +1,7 @@
 package org.evbuf.client.core.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
@@ -21,7 +23,8 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowLinkTest {
   private final FakeCluster cluster = new FakeCluster(3);
@@ -60,10 +63,7 @@ class SlowLinkTest {
         LongStream.rangeClosed(1, 4)
             .mapToObj(worker -> client.claim(ClaimOptions.of(Queue.READY).withWorker(worker)))
             .toList();
-    for (int ms = 0; ms < 7_000; ms += 10) {
-      owner.sentBytes++;
-      cluster.loop.pass(10);
-    }
+    trickle(owner, 7_000);
 
     assertThat(owner.received(Request.Claim.class)).hasSize(4);
     assertThat(calls).allMatch(call -> call.getNow(List.of()).size() == 1);
@@ -109,6 +109,39 @@ class SlowLinkTest {
   }
 
   @Test
+  void aLargePutThatArrivesAfterItsDeadlineIsSavedWithoutASecondJourney() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    owner.uplinkBytesPerMs = 350;
+    LongStream.range(1, 600).forEach(tick -> cluster.loop.schedule(100 * tick, owner::showLife));
+    EvbufClient client = cluster.client();
+    byte[] value = new byte[4 << 20];
+
+    assertThat(Stream.generate(() -> put(client, event, value)).limit(3))
+        .containsExactly(Answer.UNKNOWN, Answer.NO_MAJORITY, Answer.SAVED);
+    assertThat(owner.received(Request.Put.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargePutInDoubtIsSentAgainUnlessItIsAboutToCommit(boolean commits) {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    byte[] value = new byte[1 << 20];
+    owner.script = request -> request instanceof Request.Put ? FakeNode.SILENCE : null;
+    assertThat(put(client, event, value)).isEqualTo(Answer.UNKNOWN);
+
+    owner.script = request -> null;
+    if (commits) {
+      cluster.loop.schedule(50, () -> cluster.stored.add(new Fragment(event, 0, value)));
+    }
+
+    assertThat(put(client, event, value)).isEqualTo(Answer.SAVED);
+    assertThat(owner.received(Request.Put.class).size()).isEqualTo(commits ? 1 : 2);
+  }
+
+  @Test
   void manyFiltersShareASlowLinkAndNoneIsToldThatNothingIsReady() {
     FakeNode owner = withBacklog(10_000, 80_000, 7);
     EvbufClient client = cluster.client();
@@ -150,38 +183,13 @@ class SlowLinkTest {
         LongStream.rangeClosed(1, 8)
             .mapToObj(worker -> client.claim(options.withWorker(worker)))
             .toList();
-    for (int ms = 0; ms < 7_000; ms += 10) {
-      owner.sentBytes++;
-      cluster.loop.pass(10);
-    }
+    trickle(owner, 7_000);
 
     assertThat(owner.received(Request.Claim.class)).hasSize(4);
     assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-put-taken-for-silence.md",
-      withExceptions = AssertionError.class)
-  void aPutThatIsStillLeavingIsNoSilence() {
-    FakeNode owner = cluster.node(1);
-    long event = cluster.firstEventOf(1);
-    EvbufClient client = cluster.client();
-    cluster.loop.await(client.put(FakeCluster.RUN, event, 0, new byte[1]));
-    int dials = owner.dials;
-
-    owner.uplinkBytesPerMs = 1_250;
-    PutResult result =
-        cluster.loop.await(client.put(FakeCluster.RUN, event + 1, 0, new byte[4 << 20]));
-
-    assertThat(result.answer()).isEqualTo(Answer.SAVED);
-    assertThat(owner.dials).isEqualTo(dials);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/small-reply-opens-the-claim-window.md",
-      withExceptions = AssertionError.class)
   void aSmallReplyLetsNoMoreLargeOnesOntoTheLink() {
     FakeNode owner = withBacklog(100, 1, 0);
     EvbufClient client = cluster.client();
@@ -194,18 +202,12 @@ class SlowLinkTest {
     for (int worker = 1; worker <= 8; worker++) {
       var unused = client.claim(options.withWorker(worker));
     }
-    for (int ms = 0; ms < 3_000; ms += 10) {
-      owner.sentBytes++;
-      cluster.loop.pass(10);
-    }
+    trickle(owner, 3_000);
 
     assertThat(owner.received(Request.Claim.class).size()).isEqualTo(4);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/short-leases-on-a-slow-link.md",
-      withExceptions = AssertionError.class)
   void claimsShrinkUntilTheirRepliesComeWithinTheLease() {
     FakeNode owner = withBacklog(10_000, 80_000, 14);
     EvbufClient client = cluster.client();
@@ -213,12 +215,85 @@ class SlowLinkTest {
         ClaimOptions.of(Queue.READY).withMax(48).withLease(Duration.ofMillis(500));
 
     CompletableFuture<List<Claim>> call = client.claim(options.withWait(Duration.ZERO));
-    for (int ms = 0; ms < 7_000; ms += 10) {
-      owner.sentBytes++;
-      cluster.loop.pass(10);
-    }
+    trickle(owner, 7_000);
 
     assertThat(call.getNow(List.of())).isNotEmpty();
+  }
+
+  @Test
+  void aSmallEventAmongLargeOnesLetsNoMoreOfThemOntoTheLink() {
+    FakeNode owner = withBacklog(1_000, 1_000_000, 0);
+    EvbufClient client = cluster.client();
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withWait(Duration.ZERO);
+    cluster.loop.await(client.claim(options.withMax(4)));
+    owner.eventBytes = 1;
+    cluster.loop.await(client.claim(options));
+    owner.received.clear();
+
+    owner.carryMs = 8_000;
+    for (int worker = 1; worker <= 32; worker++) {
+      var unused = client.claim(options.withMax(4).withWorker(worker));
+    }
+    trickle(owner, 3_000);
+
+    assertThat(owner.received(Request.Claim.class).stream().mapToInt(Request.Claim::max).sum())
+        .as("events asked for, where 21 large ones fill the window")
+        .isBetween(21, 30);
+  }
+
+  @Test
+  void aShortLeaseIsServedBesideLongOnesThatFillTheLink() {
+    FakeNode owner = withBacklog(10_000, 80_000, 14);
+    EvbufClient client = cluster.client();
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withMax(16).withManualRenewal();
+    LongStream.rangeClosed(1, 4).forEach(id -> keepClaiming(client, options.withWorker(id)));
+    trickle(owner, 3_000);
+
+    CompletableFuture<List<Claim>> call =
+        client.claim(options.withLease(Duration.ofMillis(500)).withWait(Duration.ZERO));
+    trickle(owner, 7_000);
+
+    assertThat(call.getNow(List.of())).isNotEmpty();
+  }
+
+  @Test
+  void aClaimWhoseEventCannotArriveWithinTheLeaseIsNotToldThatNothingIsReady() {
+    FakeNode owner = withBacklog(100, 4_000_000, 700);
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withLease(Duration.ofMillis(500));
+
+    CompletableFuture<List<Claim>> call = cluster.client().claim(options.withWait(Duration.ZERO));
+    trickle(owner, 7_000);
+
+    assertThatThrownBy(() -> call.getNow(List.of())).hasMessageContaining("lease of 500 ms");
+  }
+
+  @Test
+  void aSlowNodeOnAFastLinkShrinksNoClaimWithAShortLease() {
+    FakeNode owner = withBacklog(1_000, 80_000, 0);
+    owner.commitMs = 400;
+    EvbufClient client = cluster.client();
+    ClaimOptions options =
+        ClaimOptions.of(Queue.READY).withMax(48).withLease(Duration.ofMillis(500));
+
+    for (int call = 0; call < 4; call++) {
+      assertThat(cluster.loop.await(client.claim(options.withManualRenewal()))).hasSize(48);
+    }
+  }
+
+  private Answer put(EvbufClient client, long event, byte[] value) {
+    return cluster.loop.await(client.put(FakeCluster.RUN, event, 0, value)).answer();
+  }
+
+  private static void keepClaiming(EvbufClient client, ClaimOptions options) {
+    var unused = client.claim(options).thenRun(() -> keepClaiming(client, options));
+  }
+
+  /** Lets time pass while parts of the node's replies arrive. */
+  private void trickle(FakeNode node, int forMs) {
+    for (int ms = 0; ms < forMs; ms += 10) {
+      node.sentBytes++;
+      cluster.loop.pass(10);
+    }
   }
 
   private FakeNode withBacklog(int events, int eventBytes, long carryMs) {
