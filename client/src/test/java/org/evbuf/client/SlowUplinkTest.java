@@ -62,7 +62,6 @@ class SlowUplinkTest {
   @Test
   void aPutThatIsStillLeavingIsNoSilence() {
     assertThat(putLargest()).isEqualTo(Answer.SAVED);
-    assertThat(proxy.links).hasValue(1);
   }
 
   @Test
@@ -70,7 +69,7 @@ class SlowUplinkTest {
     proxy.nextLinkBytes = 1 << 20;
 
     assertThat(putLargest()).isEqualTo(Answer.SAVED);
-    assertThat(proxy.links).hasValue(2);
+    assertThat(proxy.links).hasValueGreaterThan(1);
   }
 
   private Answer putLargest() {

@@ -109,11 +109,26 @@ class SlowLinkTest {
   }
 
   @Test
+  void signsOfLifeKeepTheLinkOfAPutThatIsStillLeaving() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    put(client, event, new byte[1]);
+    int dials = owner.dials;
+
+    owner.uplinkBytesPerMs = 1_250;
+    showLife(owner, 3_300);
+
+    assertThat(put(client, event + 1, new byte[4 << 20])).isEqualTo(Answer.SAVED);
+    assertThat(owner.dials).isEqualTo(dials);
+  }
+
+  @Test
   void aLargePutThatArrivesAfterItsDeadlineIsSavedWithoutASecondJourney() {
     FakeNode owner = cluster.node(1);
     long event = cluster.firstEventOf(1);
     owner.uplinkBytesPerMs = 350;
-    LongStream.range(1, 600).forEach(tick -> cluster.loop.schedule(100 * tick, owner::showLife));
+    showLife(owner, 12_000);
     EvbufClient client = cluster.client();
     byte[] value = new byte[4 << 20];
 
@@ -282,6 +297,12 @@ class SlowLinkTest {
 
   private Answer put(EvbufClient client, long event, byte[] value) {
     return cluster.loop.await(client.put(FakeCluster.RUN, event, 0, value)).answer();
+  }
+
+  private void showLife(FakeNode node, int forMs) {
+    for (int ms = 100; ms <= forMs; ms += 100) {
+      cluster.loop.schedule(ms, node::showLife);
+    }
   }
 
   private static void keepClaiming(EvbufClient client, ClaimOptions options) {
