@@ -233,7 +233,7 @@ class ArchiverTest {
     assertThat(client.claim(run, 1, first).join().orElseThrow().release().join().ok()).isTrue();
     assertThat(healthy.delete().join().ok()).isTrue();
     ClaimOptions abandoned =
-        ClaimOptions.of(Queue.READY).withLease(Duration.ofMillis(100)).withManualRenewal();
+        ClaimOptions.of(Queue.READY).withLease(Duration.ofSeconds(1)).withManualRenewal();
     for (int worker : new int[] {2, 3, 1}) {
       assertThat(client.claim(abandoned.withWorker(worker)).join()).hasSize(1);
     }
