@@ -14,7 +14,7 @@ On nine nodes behind 100 Mbit/s, after a cut of 10 s, eight such writers saved a
 - With that mended, the four writers still saved only 8 MB for 59 MB on the link. Their puts shared it, and were saved after their deadlines. Each repeat carried its value again, and was as late.
 
 **Fix.** While more of a frame keeps arriving, a node sends its client a sign of life every 100 ms (`Link.Listener.onFrameProgress`). That frame existed already, so the protocol is the same.
-A frozen node or a path that drops bytes sends none, and no limit on silence has changed. A sign names no cluster, so it doesn't take back a node's `WRONG_CLUSTER`.
+A frozen node or a path that drops bytes sends none, and no limit on silence has changed: a node that froze in mid-put was given up after 2.04 s. A sign names no cluster, so it doesn't take back a node's `WRONG_CLUSTER`.
 
 The client remembers puts of 256 KiB or more that ended `UNKNOWN` (`DoubtedPuts`), and has the owner compare a repeat before it sends the value.
 It asks twice, 100 ms apart, as the first question may arrive just behind the value. The one put now takes 3.7 s and 4 MB, and the four writers save 42 MB for 43.
@@ -22,7 +22,7 @@ It asks twice, 100 ms apart, as the first question may arrive just behind the va
 **Not taken.** Bytes that leave could end a silence. But sockets and proxies hold megabytes, so the last seconds of a put would still be silent, and a frozen node's kernel takes bytes too.
 Large puts could go to one node at a time. But one slow path would then hold up the puts to every other node.
 
-**Cost.** A look at the clock for each read that ends within a frame. The repeat of a large put that wasn't saved waits for 100 ms and two round trips more.
+**Cost.** A look at the clock for each read that ends within a frame, which did not show on a fast link. The repeat of a large put that wasn't saved waits for 100 ms and two round trips more.
 On a detour the signs come from the node that forwards, so a silence behind it counts only from when that stops reading.
 
 **Where it ends.** A node still [closes a link](../../server/README.md#what-one-client-can-cost-a-node) whose frame takes 30 s, so 4 MiB need 1.2 Mbit/s.
