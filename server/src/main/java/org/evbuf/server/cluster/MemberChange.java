@@ -92,6 +92,9 @@ final class MemberChange {
   /**
    * A swap is taken back if its leaver is to stay after all, or has outlived its successor. It
    * holds up every other change, so it doesn't wait for a voter whose own replacement is ready.
+   *
+   * <p>An owner can't remove itself, and hands over only within the target. So it also takes its
+   * own swap back if the target has none of the voters.
    */
   private boolean endSwap(boolean nextIsFilled) {
     long self = peers.selfId();
@@ -104,7 +107,8 @@ final class MemberChange {
     }
     boolean undo =
         target.contains(members.leaving())
-            || (!answers(members.joining()) && answers(members.leaving()));
+            || (!answers(members.joining()) && answers(members.leaving()))
+            || (members.leaving() == self && voters.stream().noneMatch(target::contains));
     long going = undo ? members.joining() : members.leaving();
     List<Long> rest = members.votersWithout(going);
     boolean pressed =
