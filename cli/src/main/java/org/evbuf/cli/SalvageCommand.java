@@ -42,6 +42,9 @@ final class SalvageCommand extends ClientCommand {
     return Values.Numbers.union(groupLists);
   }
 
+  /** {@code inDoubt} if the last order ended with a send unanswered, which may have been obeyed. */
+  private record Turn(Loss loss, boolean inDoubt) {}
+
   record Refused(int group, Answer answer, String message) {}
 
   record Outcome(List<Loss> salvaged, List<Refused> refused) {
@@ -108,20 +111,22 @@ final class SalvageCommand extends ClientCommand {
   static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<Void>> order) {
     List<Loss> salvaged = new ArrayList<>();
     List<Refused> refused = new ArrayList<>();
-    Deque<Loss> left = new ArrayDeque<>(losses);
+    Deque<Turn> left = new ArrayDeque<>();
+    losses.forEach(loss -> left.add(new Turn(loss, false)));
     while (!left.isEmpty()) {
-      Loss loss = left.remove();
+      Turn turn = left.remove();
+      int group = turn.loss.group();
       try {
-        order.apply(loss).join();
-        salvaged.add(loss);
+        order.apply(turn.loss).join();
+        salvaged.add(turn.loss);
       } catch (CompletionException failure) {
         EvbufException refusal = EvbufException.of(failure);
-        if (refusal.answer() == Answer.NO_MAJORITY
-            && refusal.detail().startsWith(Request.Salvage.FETCHING)) {
-          Output.note("group " + loss.group() + " waits: " + refusal.detail());
-          left.add(loss);
+        if (refusal.detail().startsWith(Request.Salvage.FETCHING)) {
+          Output.note("group " + group + " waits: " + refusal.detail());
+          left.add(new Turn(turn.loss, refusal.answer() == Answer.UNKNOWN));
         } else {
-          refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
+          Answer answer = turn.inDoubt ? Answer.UNKNOWN : refusal.answer();
+          refused.add(new Refused(group, answer, refusal.detail()));
         }
       }
     }

@@ -103,6 +103,28 @@ class NodeCommandsTest {
   }
 
   @Test
+  void salvageWaitsOnThoughItsLastSendWasUnanswered() {
+    assertThat(exitAfterAWaitInDoubt(CompletableFuture.completedFuture(null))).isEqualTo(Exit.OK);
+  }
+
+  @Test
+  void salvageKeepsThatDoubtIfItIsThenRefused() {
+    EvbufException refusal = new EvbufException(Answer.INVALID, "it has a majority");
+
+    assertThat(exitAfterAWaitInDoubt(CompletableFuture.failedFuture(refusal)))
+        .isEqualTo(Exit.IN_DOUBT);
+  }
+
+  private static int exitAfterAWaitInDoubt(CompletableFuture<Void> next) {
+    AtomicBoolean fetching = new AtomicBoolean(true);
+    EvbufException doubt = new EvbufException(Answer.UNKNOWN, Request.Salvage.FETCHING);
+    return SalvageCommand.salvage(
+            List.of(new Loss(1, List.of(), "n", true, 1, 1)),
+            loss -> fetching.getAndSet(false) ? CompletableFuture.failedFuture(doubt) : next)
+        .exitCode();
+  }
+
+  @Test
   void salvageSaysWhatItDidBesideWhatWasRefused() {
     List<Loss> losses =
         IntStream.range(0, 3).mapToObj(id -> new Loss(id, List.of(), "n", true, 1, 0)).toList();
