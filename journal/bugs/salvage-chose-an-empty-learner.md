@@ -17,4 +17,6 @@ Status: fixed
 
 **What it can't do.** The heir is still one replica. What only the learner's last entries had is lost, as the command warns.
 
-**Tests.** `LossesTest.aLearnerThatHasFetchedLittleLeavesTheGroupToAVoterThatHasThePayloads`, `soDoesOneThatHasNoRoomForTheRest`, `butNotToOneWhoseLogEndsBeforeTheLearnerCame`.
+**Replaced** by [a rule that loses no put](salvage-picks-a-stale-voter.md).
+
+**Test.** `LossesTest.aFullLearnerLeavesTheGroupToAVoterThatHasEveryPut`.

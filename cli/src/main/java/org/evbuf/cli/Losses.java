@@ -12,11 +12,13 @@ import org.evbuf.protocol.NodeReport;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
 final class Losses {
+  private static final Comparator<Log> LACKS_LEAST =
+      Comparator.comparingLong(log -> -log.replica().lackingBytes());
+
   /**
    * The newest log loses least: a replica can fetch payloads from other survivors, but not entries.
    */
-  private static final Comparator<Log> LOSES_LEAST =
-      GroupLogs.BY_END.thenComparingLong(log -> -log.replica().lackingBytes());
+  private static final Comparator<Log> LOSES_LEAST = GroupLogs.BY_END.thenComparing(LACKS_LEAST);
 
   private final ClusterMap map;
   private final List<NodeReport> answers;
@@ -109,26 +111,27 @@ final class Losses {
     return new Loss(group.id(), silent, heir.address(), best.isPresent(), events, lackingBytes);
   }
 
+  /** The newest, unless that has no room to fetch, and no fragment is lost with another. */
   private static Optional<Log> heirOf(List<Log> survivors) {
     return survivors.stream()
-        .filter(log -> survivors.stream().noneMatch(other -> outweighs(other, log)))
-        .max(LOSES_LEAST);
+        .max(LOSES_LEAST)
+        .map(newest -> lacksRoom(newest) ? standIn(newest, survivors) : newest);
+  }
+
+  private static boolean lacksRoom(Log log) {
+    return log.node().gauges().refusing() && log.replica().lackingBytes() > 0;
   }
 
   /**
-   * A learner gets the log at once, and the payloads only as its room allows. So a voter that saw
-   * it join can have more of them than the learner's later entries are worth. That is at most all
-   * that the learner has, and nothing if it is full, since its group then takes no new events.
+   * Of the logs that have every put of the newest, the one with the least to fetch. If two logs end
+   * in one term, the shorter is a prefix of the longer.
    */
-  private static boolean outweighs(Log voter, Log learner) {
-    NodeReport.Replica older = voter.replica();
-    NodeReport.Replica newer = learner.replica();
-    long laterBytes = learner.node().gauges().refusing() ? 0 : newer.storedBytes();
-    return newer.members().learners().contains(learner.node().id())
-        && newer.members().voters().contains(voter.node().id())
-        && older.lastIndex() >= newer.members().index()
-        && older.storedBytes() > newer.storedBytes()
-        && newer.lackingBytes() - older.lackingBytes() > laterBytes;
+  private static Log standIn(Log newest, List<Log> survivors) {
+    return survivors.stream()
+        .filter(log -> log.replica().term() == newest.replica().term())
+        .filter(log -> log.replica().lastIndex() >= newest.replica().lastPutIndex())
+        .max(LACKS_LEAST.thenComparing(GroupLogs.BY_END))
+        .orElseThrow();
   }
 
   /** The controller goes where the map is newest, and empty groups are spread out. */

@@ -63,42 +63,50 @@ class LossesTest {
   }
 
   @Test
-  void aLearnerThatHasFetchedLittleLeavesTheGroupToAVoterThatHasThePayloads() {
-    assertThat(find(1, whole(1, 3, 90), learner(91, 3_000, 2_000)))
+  void aLearnerWithRoomInheritsHoweverLittleItHasFetched() {
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, learning(95, 95, 4_000, 96)))).isEqualTo("n6");
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, learning(95, 60, 4_096, 0)))).isEqualTo("n6");
+  }
+
+  @Test
+  void aFullLearnerLeavesTheGroupToAVoterThatHasEveryPut() {
+    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 90, 1_000, 3_096))))
         .containsExactly(new Loss(1, List.of("n2", "n3", "n4", "n5"), "n1", true, 90, 0));
-    assertThat(find(1, whole(1, 3, 90), learner(91, 2_000, 3_000)))
-        .extracting(Loss::heir)
-        .containsExactly("n6");
   }
 
   @Test
-  void soDoesOneThatHasNoRoomForTheRest() {
-    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 1_000, 3_096))))
-        .extracting(Loss::heir)
-        .containsExactly("n1");
-    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 1_000, 5_000))))
-        .extracting(Loss::heir)
-        .containsExactly("n6");
+  void soDoesAFullVoter() {
+    assertThat(heirOf(whole(1, 3, 90), node(2, 1, true, learning(95, 90, 1_000, 3_096))))
+        .isEqualTo("n1");
   }
 
   @Test
-  void butNotToOneWhoseLogEndsBeforeTheLearnerCame() {
-    assertThat(find(1, whole(1, 3, 49), learner(91, 3_000, 0)))
-        .extracting(Loss::heir)
-        .containsExactly("n6");
+  void butNotToOneThatMayHaveMissedAPut() {
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, true, learning(95, 91, 4_000, 96))))
+        .isEqualTo("n6");
+    assertThat(heirOf(whole(1, 2, 90), node(6, 1, true, learning(95, 90, 4_000, 96))))
+        .isEqualTo("n6");
   }
 
-  private static NodeReport learner(long last, long lackingBytes, long storedBytes) {
-    return node(6, 1, learning(last, lackingBytes, storedBytes));
+  @Test
+  void aFullNodeThatLacksNothingKeepsItsNewerLog() {
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, true, learning(95, 60, 0, 4_096))))
+        .isEqualTo("n6");
   }
 
-  /** It joined at index 50. */
-  private static NodeReport.Replica learning(long last, long lackingBytes, long storedBytes) {
+  private static String heirOf(NodeReport... answers) {
+    return find(1, answers).get(0).heir();
+  }
+
+  /** Node 6 became a learner at index 50. */
+  private static NodeReport.Replica learning(
+      long last, long lastPut, long lackingBytes, long storedBytes) {
     Membership members = new Membership(50, VOTERS, List.of(6L));
     return new NodeReport.Replica(
         1,
         3,
         last,
+        lastPut,
         false,
         false,
         false,
@@ -201,6 +209,7 @@ class LossesTest {
     return new NodeReport.Replica(
         1,
         term,
+        last,
         last,
         owner,
         whole,

@@ -261,6 +261,7 @@ class DiagnosisTest {
             1,
             2,
             1,
+            1,
             true,
             true,
             true,

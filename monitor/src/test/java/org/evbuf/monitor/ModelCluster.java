@@ -264,6 +264,7 @@ final class ModelCluster {
         group,
         1,
         1,
+        1,
         owner,
         whole,
         whole,

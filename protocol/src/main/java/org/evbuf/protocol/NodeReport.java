@@ -105,6 +105,7 @@ public record NodeReport(
    *
    * @param term of its last entry, which tells whose log is newest. An owner's is its present term.
    * @param lastIndex 0 if it is blank: a voter that has yet to get the group's state
+   * @param lastPutIndex no later entry of its log is a put
    * @param owner it has won the group, and committed an entry since
    * @param whole it holds the group's state, and lacks no payloads but its late copies
    * @param complete it holds those too, durably
@@ -123,6 +124,7 @@ public record NodeReport(
       int group,
       long term,
       long lastIndex,
+      long lastPutIndex,
       boolean owner,
       boolean whole,
       boolean complete,

@@ -271,6 +271,7 @@ public final class Reporter {
         replica.group,
         replica.log().termAt(replica.log().lastIndex()),
         replica.log().lastIndex(),
+        events == null ? 0 : events.lastPutIndex(),
         leadership != null,
         !replica.blank() && replica.payloadStatus() != PayloadStatus.REPAIRING,
         !replica.blank() && replica.payloadStatus() == PayloadStatus.COMPLETE,

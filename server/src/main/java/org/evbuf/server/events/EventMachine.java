@@ -35,6 +35,7 @@ public final class EventMachine implements StateMachine {
 
   final EventIndex index;
   private final Claims claims;
+  private boolean appliedPut;
 
   public EventMachine(int group, Segments segments, LongSupplier clockMs) {
     index = new EventIndex(segments, clockMs);
@@ -102,6 +103,13 @@ public final class EventMachine implements StateMachine {
    */
   public long finishedMs(long worker) {
     return index.provenWorkers.finishedMs(worker);
+  }
+
+  /** Whether a put has been applied since the last call. */
+  public boolean takeAppliedPut() {
+    boolean applied = appliedPut;
+    appliedPut = false;
+    return applied;
   }
 
   /** The heap of the events that have begun since the last call. */
@@ -192,6 +200,7 @@ public final class EventMachine implements StateMachine {
 
   private Reply apply(Command command, long valuesPosition, Claims.Rules rules) {
     if (command instanceof Command.Put put) {
+      appliedPut = true;
       return put(runOf(put.run()), new FragmentTable(put.table()), valuesPosition);
     } else if (command instanceof Command.Act act) {
       return act(act.actions(), action -> Decision.NO_RESULT, rules);
@@ -448,6 +457,10 @@ public final class EventMachine implements StateMachine {
         index.snapshot.touch(event);
         index.payloads.release(event, subdetector, subdetector + 1);
         event.drop(subdetector);
+        if (event.stage != Stage.FILLING && event.incomplete == Incomplete.NO) {
+          index.snapshot.touch(event.run);
+          event.run.incomplete++;
+        }
         event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
       }
     }

@@ -228,7 +228,8 @@ public final class SalvageSearch {
         return Optional.of(
             refusal(
                 Answer.FULL,
-                "the node has no room for payloads that %s holds. Give it more capacity",
+                "the node has no room for payloads that %s holds. To give up what only the node has, stop it and salvage with --group "
+                    + heir.group,
                 source));
       } else if (!holders.isEmpty() && failingReads.containsAll(holders.keySet())) {
         return Optional.of(
@@ -258,7 +259,7 @@ public final class SalvageSearch {
       return new Reply.Busy(
           answer,
           advice.replace("%s", name)
-              + ", or to give them up, stop %s, wait %d s and salvage with --group %d"
+              + ". Or to give those payloads up, stop %s, wait %d s and salvage with --group %d"
                   .formatted(name, SILENT_TICKS / Ticks.PER_SECOND, heir.group));
     }
 
@@ -328,7 +329,8 @@ public final class SalvageSearch {
         return;
       }
       int bytes = copies.fragments().values().readableBytes();
-      lacksRoom = bytes > 0 && !space.fitsCopies(bytes, true);
+      // Last copies come before the fragments that begun events have yet to get.
+      lacksRoom = bytes > 0 && !space.fitsCopies(bytes, false);
       if (!lacksRoom) {
         if (missing.onAnswer(copies)) {
           failingReads.remove(source);

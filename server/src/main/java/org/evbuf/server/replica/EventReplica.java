@@ -1,7 +1,9 @@
 package org.evbuf.server.replica;
 
+import java.util.List;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.PayloadKey;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.raft.DamagedShare;
@@ -22,6 +24,9 @@ public final class EventReplica extends Replica {
 
   /** How much of what has been fetched into the present state is in a durable checkpoint. */
   private long savedFetchedBytes;
+
+  /** Applied since the last put, or else since this process got the state. */
+  private long entriesSincePut;
 
   EventReplica(
       ReplicaEnvironment node, ReplicaState<EventMachine> state, RaftReplay<StoredEntry> replayed) {
@@ -95,6 +100,18 @@ public final class EventReplica extends Replica {
   void apply(StoredEntry entry) {
     super.apply(entry);
     space.index.onGrown(events().takeBegunBytes());
+    entriesSincePut = events().takeAppliedPut() ? 0 : entriesSincePut + 1;
+  }
+
+  /** No later entry is a put. This one need not be, as a state doesn't tell how it came about. */
+  public long lastPutIndex() {
+    List<StoredEntry> unapplied = unapplied();
+    for (int count = unapplied.size(); count > 0; count--) {
+      if (!PayloadKey.ofEntry(unapplied.get(count - 1).command).isEmpty()) {
+        return commit() + count;
+      }
+    }
+    return commit() - entriesSincePut;
   }
 
   @Override
@@ -123,6 +140,12 @@ public final class EventReplica extends Replica {
   @Override
   void onStateReplaced() {
     savedFetchedBytes = 0;
+    entriesSincePut = 0;
+  }
+
+  @Override
+  void onNewGeneration() {
+    entriesSincePut = 0;
   }
 
   @Override

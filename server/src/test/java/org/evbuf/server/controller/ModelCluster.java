@@ -179,6 +179,7 @@ final class ModelCluster {
                     group.id(),
                     1,
                     1,
+                    1,
                     owner,
                     true,
                     true,

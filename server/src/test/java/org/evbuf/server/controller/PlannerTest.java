@@ -268,6 +268,7 @@ class PlannerTest {
         group,
         1,
         1,
+        1,
         owner,
         true,
         true,

@@ -53,6 +53,7 @@ class AwaitedNodesTest {
         replica.group(),
         replica.term(),
         replica.lastIndex(),
+        replica.lastIndex(),
         false,
         true,
         true,

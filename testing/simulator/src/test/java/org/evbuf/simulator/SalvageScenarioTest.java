@@ -7,6 +7,7 @@ import static org.evbuf.simulator.Scenario.bytes;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
@@ -83,6 +84,59 @@ class SalvageScenarioTest {
 
     assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(1, 0))).hasSize(3);
     assertThat(scenario.cluster.reports()).allMatch(node -> node.gauges().lateCopyBytes() == 0);
+  }
+
+  @Test
+  void theLedgerCountsEachEventThatLostFragmentsOnce() {
+    Scenario scenario = new Scenario(5, RunSettings.of(2).withRangeWidth(4096));
+    scenario.pass(3_000);
+    scenario.save(0);
+    assertThat(scenario.put(0, 1, bytes("the rest"))).isEqualTo(Answer.SAVED);
+    scenario.save(1);
+    scenario.pass(450);
+    int group = scenario.groupOf(0);
+    SimNode spare =
+        scenario.followersOf(0).stream()
+            .filter(node -> replicaAt(node, group).allMatch(each -> each.storedBytes() == 0))
+            .findAny()
+            .orElseThrow();
+    killOtherHolders(scenario, group, spare);
+
+    assertThat(salvage(scenario, group, spare)).isEqualTo(Answer.OK);
+    spare.kill();
+    spare.start();
+    scenario.pass(3_000);
+
+    assertThat(
+            scenario.cluster.reports().stream()
+                .flatMap(node -> node.runs().stream())
+                .mapToLong(run -> run.ledger().incomplete())
+                .sum())
+        .isEqualTo(1);
+  }
+
+  /** Salvage may prefer an older log only if that has every put. */
+  @Test
+  void aReplicaReportsWhereItsPutsEnd() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4096));
+    scenario.pass(3_000);
+    int group = scenario.groupOf(0);
+    SimNode owner = scenario.ownerOf(0);
+    Supplier<NodeReport.Replica> report = () -> replicaAt(owner, group).findAny().orElseThrow();
+    scenario.save(0);
+    long put = report.get().lastIndex();
+    scenario.act(scenario.claimOne(), DELETE);
+    assertThat(report.get().lastPutIndex()).isEqualTo(put).isLessThan(report.get().lastIndex());
+
+    scenario.followersOf(0).forEach(SimNode::kill);
+    long committed = report.get().lastIndex();
+    assertThat(scenario.put(1, 0, bytes("not committed"))).isEqualTo(Answer.UNKNOWN);
+    assertThat(report.get().lastPutIndex()).isGreaterThan(committed);
+
+    owner.kill();
+    owner.start();
+    scenario.pass(3_000);
+    assertThat(report.get().lastPutIndex()).isGreaterThan(committed);
   }
 
   /** The voter was away, and has caught up with the log but not with the payloads. */

@@ -1,0 +1,119 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.SalvageScenarioTest.salvage;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.store.Disk;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Of five replicas two survive: one that was away while the buffer filled, and has no room to
+ * repair itself, and one that has every payload.
+ */
+class FullHeirScenarioTest {
+  private static final int BYTES = 4_000;
+  private static final int LAG_EVENTS = 100;
+
+  private final List<Key> saved = new ArrayList<>();
+  private Scenario scenario;
+  private SimNode heir;
+  private SimNode holder;
+
+  @Test
+  void anHeirGivesItsReservesToTheLastCopies() {
+    fillAndLoseThree(40);
+
+    assertThat(groups()).allMatch(group -> salvage(scenario, group, heir) == Answer.OK);
+
+    assertAllKept();
+  }
+
+  @Test
+  void anHeirThatIsTooSmallIsStoppedAndTheHolderCarriesOn() {
+    fillAndLoseThree(25);
+    List<Integer> refused =
+        groups().stream().filter(group -> salvage(scenario, group, heir) == Answer.FULL).toList();
+    assertThat(refused).isNotEmpty();
+
+    heir.kill();
+    scenario.pass(10_000);
+    assertThat(refused).allMatch(group -> salvage(scenario, group, holder) == Answer.OK);
+    heir.start();
+
+    assertAllKept();
+  }
+
+  private void fillAndLoseThree(int segmentsOfHeir) {
+    Layout usual = Layout.of(5, 1);
+    Layout layout =
+        new Layout(new ClusterMap.Shape(5, 5, 1), 1, 40, usual.sizes(), usual.indexBytes());
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation
+        .cluster()
+        .sizeNextDisk(3L * Disk.BLOCK_BYTES + (long) segmentsOfHeir * usual.sizes().segmentBytes());
+    scenario = new Scenario(simulation, RunSettings.of(2).withRangeWidth(1));
+    List<SimNode> nodes = scenario.cluster.nodes();
+    heir = nodes.get(0);
+    holder = nodes.get(1);
+    scenario.pass(3_000);
+    heir.kill();
+    scenario.pass(3_000);
+    fill();
+    scenario.pass(8_000);
+    heir.start();
+    scenario.pass(10_000);
+    nodes.subList(2, 5).forEach(SimNode::kill);
+    scenario.pass(3_000);
+    assertThat(lackingBytes(holder)).isZero();
+    assertThat(lackingBytes(heir)).isPositive();
+  }
+
+  /** The second readout lags, so its last fragments go into the reserves. */
+  private void fill() {
+    long event = 0;
+    for (; put(event, 0); event++) {
+      if (event >= LAG_EVENTS) {
+        put(event - LAG_EVENTS, 1);
+      }
+    }
+    long late = event - LAG_EVENTS;
+    while (late < event && put(late, 1)) {
+      late++;
+    }
+  }
+
+  private boolean put(long event, int subdetector) {
+    return scenario.put(event, subdetector, new byte[BYTES]) == Answer.SAVED
+        && saved.add(Scenario.key(event, subdetector));
+  }
+
+  private static long lackingBytes(SimNode node) {
+    return node.report().replicas().stream().mapToLong(NodeReport.Replica::lackingBytes).sum();
+  }
+
+  private List<Integer> groups() {
+    return scenario.cluster.map().groups().stream().map(ClusterMap.Group::id).toList();
+  }
+
+  private void assertAllKept() {
+    scenario.pass(10_000);
+    assertThat(saved)
+        .allMatch(
+            key ->
+                scenario
+                    .await(scenario.worker.unchecked().get(RUN, key.event(), key.subdetector()))
+                    .isPresent());
+    scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
+    scenario.drain();
+  }
+}
