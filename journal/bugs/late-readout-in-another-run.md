@@ -23,3 +23,4 @@ So a node that ever gives up does so too early for some readout that would have 
 **What is left to try.** Nothing that keeps to `--full-after`. What is lent reaches the filters, so either `SPACE` comes while they have events, or every clog beside a healthy run lasts longer than was set.
 
 **Tests.** `SkewedReadoutsScenarioTest.norIfTheEarlyReadoutHasGoneOnToTheNextRun` and `norIfTheyGoBackToARunThatWasOpenedEarlier` are expected to fail. Their readouts have 1,000 events to put first: with 48 the outcome went by the seed.
+`theEventsOfARunThatAllHaveLeftAreGivenUp` demands the opposite within the same 45 s, of readouts that differ only in their fragments' size, their window and how many events are still to come.

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** the space fixer, a model, in the simulator. It is what remains of [the same with no restart](deleted-events-put-off-the-last-resort.md).
+**Found by** the space fixer, a model, in the simulator and on three real nodes. It is what remains of [the same with no restart](deleted-events-put-off-the-last-resort.md).
 
 **How it shows.** Events are deleted, a readout dies, and the others fill the buffer and its reserves. A node then restarts. `SPACE` waits until the deleted events are forgotten, 5 minutes by default. Nothing is lost.
 

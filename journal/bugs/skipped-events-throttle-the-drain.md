@@ -11,8 +11,12 @@ Nothing is lost. 0.8.0 flows after 30 s, but gives up events that could be compl
 that do complete an event. Those reach the filters, and so hold off the last resort. If it can offer none, the abandoned events are given up and the buffer drains.
 
 **Why it is open.** The middle readout is rid of those fragments only once they are stored or their events are given up. There is no room to store them, and `SPACE` is promised only after the filters
-have had nothing for all of `--full-after`. So the only room is what the trickle frees. No fix was tried.
+have had nothing for all of `--full-after`. So the only room is what the trickle frees.
 
-**What is left to try.** Give abandoned events up once they have held a readout up for that long, whatever the filters get. That changes the promise.
+**What was tried.** The skipped events also hold all of a group's places for loans, so the last readout gets next to no fragment in. A draft counted their places apart, going by [that readout's refusals](readout-that-skipped-goes-unseen.md).
+On real nodes the filters then had 2,500 events after 37 s and after 60 s, where they had 68 to 292 after 100 s without it. The test still failed, as its middle readout holds too few that it can complete.
+The draft wasn't kept: it doubles what a group lends, which large fragments can't afford, and it goes through every subdetector for each event.
+
+**What is left to try.** That draft, for fragments that fit the group's share. Or give abandoned events up once they have held a readout up for that long, whatever the filters get. That changes the promise.
 
 **Test.** `SkewedReadoutsScenarioTest.eventsThatOneReadoutSkippedDontThrottleAnother` is expected to fail.
