@@ -112,6 +112,25 @@ thread.start()
 thread.join()
 """)
 
+    def test_a_child_with_writers_from_two_copies_of_the_library(self) -> None:
+        for ending, code in (("return", 0), ("send(signal.SIGTERM); os._exit(0)", -15)):
+            program = f"""
+def read_out():
+    first = new_writer()
+    for name in [name for name in sys.modules if name.startswith("evbuf")]:
+        del sys.modules[name]
+    new_writer().close()
+    put(first)
+    send = getattr(ctypes.PyDLL(None), "raise")
+    {ending}
+child = context.Process(target=read_out)
+child.start()
+child.join()
+print("ended with", child.exitcode, file=sys.stderr)
+"""
+            with self.subTest(ending):
+                self.assert_child_closes(program, f"CONFLICT event 5.*ended with {code}")
+
     def test_a_child_of_a_pool_that_ends(self) -> None:
         for method in ("fork", "spawn"):
             with self.subTest(method):

@@ -149,3 +149,7 @@ def _abandon_on_ctrl_c() -> None:
 
 
 os.register_at_fork(after_in_child=_CLOSERS.clear)
+
+# Whichever copy of the library ends the process must know all writers, so the first serves all.
+# Other versions may call these two: keep their signatures.
+globals().update(vars(sys).setdefault("_evbuf_exit", {"Closer": Closer, "has_passed": has_passed}))

@@ -1,0 +1,16 @@
+# Two copies of the Python library lose a child's last fragments
+
+Status: fixed
+
+**Found by** a tester of the fixes, a model. 0.9.0 has it too.
+
+**How it showed.** A child of `multiprocessing` had a writer from each of two copies of the library, which it imported twice. A package that brings its own copy would do the same.
+On a cluster with Python 3.11, 25 of 50 fragments were saved and none was reported: in 10 of 10 children that returned, and in 2 of 10 that were terminated. With one copy, all were saved.
+
+**Cause.** Each copy knew only its own writers, but a process has one end. The later copy replaced the earlier one's step before `os._exit`, and the first to see SIGTERM's mark cleared it and ended the process.
+
+**Fix.** The copy that is imported first closes the writers of all. The same children now save all 50.
+
+**Cost.** An attribute on `sys`, and two private signatures that later versions must keep. A copy of 0.9.0 or earlier takes no part.
+
+**Test.** `test_a_child_with_writers_from_two_copies_of_the_library` in `test_ending.py`.
