@@ -148,3 +148,16 @@ Another checker, a model that wrote none of them, read every change to an existi
 | `LateOrdersTest.aNewOrderGivesUpTheOneBeforeAndMistakesAreRefused` | An `EV.PROCEED` with no order gets `UNKNOWN`, not `INVALID` | The old test was wrong: it demanded a refusal that a resent order made false. The run must still be open |
 | `FakeNode` | A link counts its unflushed frames as queued, where it said 0. It can be slowed | As strict, and nearer to a real link |
 | The other tests and fakes, `Network`, `SimLink` | New signatures, cases and faults, and marks of expected failure removed | As strict or stricter |
+
+## In 07a90450, 011ef229 and 740ec211
+
+A tester of the fixes, a model that wrote none of these tests, checked them. The runs are of 740ec211.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ArchiverTest.eventThatNoFilterCouldFinishIsArchivedApart` | The healthy event is finished after the other's first failure, not just before | The old test was wrong: since 0.6.0 at least, the manual asks for a finish since the first failure. As strict: the same workers, attempts and assertions. The old form was only read |
+| `ClaimScenarioTest.quarantineNeedsThreeWorkers` | The healthy event is finished during the second claim, not the first | The old test was wrong in the same way, and now fails. As strict: the third failure is still a proven worker's, and quarantine must still wait for the fifth, by a third worker |
+| `SimNode.votesBlank` | A rebooted node keeps its cause to wait while it is a blank voter, and not only until its witnesses answer | The old rule was wrong: its operator ignored the status's advice. **Looser by that one case,** in which a trial no longer demands recovery unaided. The operator still declares only what `AwaitedNodes` names, as the status does. It leaves out half-dead nodes' reports, which a real status may have. With them, the same nodes were named, in the scenario and in seed 8004285 |
+| `YoungGroupScenarioTest.aTrialsOperatorHelpsSuchAVoterThatAHalfDeadWitnessBinds` | It replaces seed 8004285 in `TrialTest` | As strict on that cause: both fail with the old `SimNode`, and pass with the new. It has three replicas and one half-dead node, where the seed had five and two. It asks for full copies, where the seed asked that runs close |
+| `SalvageSearchScenarioTest.salvageWaitsForAHolderThatOnlyTheOperatorReaches` | The mark is gone. It demands `NO_MAJORITY`, not any refusal, and all fragments once the cut is mended | Stricter, with the same fault. The old test was right, and passes without its mark |
+| The same: `aCopyThatItsHolderCannotReadJustNowIsKept` | The mark is gone. The first salvage must be refused, where it could succeed | Stricter, with the same fault and times. The old test was right, and passes without its mark |

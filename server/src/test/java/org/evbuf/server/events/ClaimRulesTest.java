@@ -13,6 +13,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group's timers and failed claims, under owners that commit at once. */
 class ClaimRulesTest extends GroupFixture {
@@ -197,6 +198,24 @@ class ClaimRulesTest extends GroupFixture {
       failOn(0, 1 + failures % 3);
       assertThat(event(0).quarantined).isFalse();
     }
+  }
+
+  /** Unlike a deadly event's workers, these also fail on all that comes after it. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/older-handlers-prove-a-broken-farm.md",
+      withExceptions = AssertionError.class)
+  void olderHandlerOfABrokenFarmIsNoEvidenceAgainstLaterEvents() {
+    fill(0, 1);
+    claim(1, 1);
+    failOn(1, 1);
+    act(0, DELETE);
+    fill(2, 3, 4, 5);
+    for (int turn = 0; turn < 200; turn++) {
+      msUntil(() -> selector.waiting(Queue.READY, Optional.empty()) > 0);
+      act(claim(1 + turn % 3, 1).get(0), RELEASE);
+    }
+    assertThat(event(1).quarantined).isFalse();
   }
 
   @Test
