@@ -34,6 +34,12 @@ final class CommandReader {
   /** Roughly what a word costs on the heap beyond its bytes. */
   private static final int WORD_OVERHEAD_BYTES = 32;
 
+  /** Roughly what the client holds for each fragment until it is answered, beyond its words. */
+  private static final int PUT_OVERHEAD_BYTES = 352;
+
+  /** The same for an action on a claim. */
+  private static final int ACTION_OVERHEAD_BYTES = 640;
+
   /** More than any number in a key takes, and about what a value's digest costs. */
   private static final int KEY_BYTES = 96;
 
@@ -49,7 +55,14 @@ final class CommandReader {
 
   private List<byte[]> words = List.of();
   private long wordsLeft;
+  private @Nullable Verb verb;
+
+  /** The size that a command's limit applies to, which clients can work out. */
+  private long sizeBytes;
+
+  /** What the command has taken of the gateway's memory. */
   private long bytes;
+
   private @Nullable Result refusal;
   private byte[] word = EMPTY;
   private int filled;
@@ -90,6 +103,8 @@ final class CommandReader {
   void discard() {
     memory.release(bytes);
     bytes = 0;
+    sizeBytes = 0;
+    verb = null;
     words = List.of();
     digests = Map.of();
     word = EMPTY;
@@ -120,8 +135,9 @@ final class CommandReader {
     if (refusal != null) {
       return;
     }
-    int cost = length + WORD_OVERHEAD_BYTES;
-    if (bytes + cost > MAX_COMMAND_BYTES) {
+    sizeBytes += length + WORD_OVERHEAD_BYTES;
+    int cost = costOfWord(length);
+    if (sizeBytes > MAX_COMMAND_BYTES) {
       refuse(
           Result.of(
               Answer.INVALID, "a command holds at most " + (MAX_COMMAND_BYTES >> 20) + " MiB"));
@@ -141,10 +157,8 @@ final class CommandReader {
 
   /** A retry of a saved fragment needs no room, so a put goes on with its keys and digests. */
   private void beginWordWithoutRoom(int length) {
-    Verb verb = words.isEmpty() ? null : Verb.named(words.get(0));
-    boolean isValue = words.size() > 3 && wordsLeft % 3 == 1;
-    int cost = Math.min(length, KEY_BYTES) + WORD_OVERHEAD_BYTES;
-    if (verb == null || verb.overlap() != Verb.Overlap.PUTS || (length > KEY_BYTES && !isValue)) {
+    int cost = costOfWord(Math.min(length, KEY_BYTES));
+    if (!isPut() || (length > KEY_BYTES && !isAtFragmentsValue())) {
       refuse(MemoryBudget.FULL);
     } else if (!memory.tryTakeFromReserve(cost)) {
       refuse(OWNER_NOT_ASKED);
@@ -153,6 +167,23 @@ final class CommandReader {
       hasher = length > KEY_BYTES ? FragmentHasher.stream() : null;
       word = hasher == null ? new byte[length] : EMPTY;
     }
+  }
+
+  private int costOfWord(int keptBytes) {
+    return keptBytes + WORD_OVERHEAD_BYTES + (isAtFragmentsValue() ? PUT_OVERHEAD_BYTES : 0);
+  }
+
+  private int costOfCommand() {
+    boolean acts = verb != null && verb.actsOnClaim();
+    return COMMAND_OVERHEAD_BYTES + (acts ? ACTION_OVERHEAD_BYTES : 0);
+  }
+
+  private boolean isPut() {
+    return verb != null && verb.overlap() == Verb.Overlap.PUTS;
+  }
+
+  private boolean isAtFragmentsValue() {
+    return isPut() && words.size() > 3 && wordsLeft % 3 == 1;
   }
 
   private void fill(ByteBuf part) {
@@ -173,13 +204,15 @@ final class CommandReader {
       hasher = null;
     }
     if (refusal == null) {
+      verb = words.isEmpty() ? Verb.named(word) : verb;
       words.add(word);
     }
     if (--wordsLeft > 0) {
       return null;
     }
-    memory.take(COMMAND_OVERHEAD_BYTES);
-    Command command = new Command(words, digests, bytes + COMMAND_OVERHEAD_BYTES, refusal);
+    int cost = costOfCommand();
+    memory.take(cost);
+    Command command = new Command(verb, words, digests, bytes + cost, refusal);
     bytes = 0;
     discard();
     return command;

@@ -53,13 +53,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private static final int PASSWORD_CHECK_MS = 1_000;
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  private record Waiting(Command command, @Nullable Verb verb) {
-    Overlap overlap() {
-      return verb == null ? Overlap.NONE : verb.overlap();
-    }
-  }
-
-  private record Running(Command command, Overlap overlap, CompletableFuture<Result> result) {}
+  private record Running(Command command, CompletableFuture<Result> result) {}
 
   private final Channel channel;
   private final Session session;
@@ -67,7 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private final GatewayCounts counts;
   private final Outbox outbox;
   private final CommandReader reader;
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Command> waiting = new ArrayDeque<>();
   private final ArrayDeque<Running> running = new ArrayDeque<>();
 
   /** Results come one by one on the client's thread, and share one wake-up of ours. */
@@ -167,7 +161,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     reader.discard();
     outbox.discard();
     countReadBuffer(0);
-    waiting.forEach(each -> memory.release(each.command().bytes()));
+    waiting.forEach(each -> memory.release(each.bytes()));
     waiting.clear();
     for (Running each : running) {
       each.result()
@@ -200,7 +194,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
             out.error("ERR", "Protocol error: " + reason.getMessage());
             session.quitting = true;
           };
-      enqueue(new Command(List.of(), Map.of(), 0, farewell));
+      enqueue(new Command(null, List.of(), Map.of(), 0, farewell));
       advance();
     }
   }
@@ -208,8 +202,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private void enqueue(Command command) {
     progressed = true;
     unansweredBytes += command.bytes();
-    Verb verb = command.refusal() == null ? Verb.named(command.words().get(0)) : null;
-    waiting.add(new Waiting(command, verb));
+    waiting.add(command);
     if (memory.isExhausted()
         && unansweredBytes + outbox.bytes() > ALLOWANCE_BYTES
         && waiting.size() > 1) {
@@ -299,29 +292,30 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private void startWaiting() {
     while (!waiting.isEmpty() && hasRoomForReplies() && mayStart(waiting.element().overlap())) {
-      Waiting next = waiting.remove();
-      running.add(running(next.command(), next.overlap(), start(next)));
+      Command next = waiting.remove();
+      running.add(running(next, start(next)));
     }
   }
 
-  private CompletableFuture<Result> start(Waiting next) {
-    Result refusal = next.command().refusal();
+  private CompletableFuture<Result> start(Command next) {
+    Result refusal = next.refusal();
     // Puts still run: their answers are as short as a refusal, and the retry of a saved fragment
     // must not be refused.
     if (refusal != null || (deadlocked && next.overlap() != Overlap.PUTS)) {
       return CompletableFuture.completedFuture(Objects.requireNonNullElse(refusal, READ_FIRST));
     }
-    return session.start(next.verb(), next.command());
+    return session.start(next);
   }
 
-  private Running running(Command command, Overlap overlap, CompletableFuture<Result> result) {
+  private Running running(Command command, CompletableFuture<Result> result) {
     result.whenComplete((done, failure) -> wake());
-    return new Running(command, overlap, result);
+    return new Running(command, result);
   }
 
   private boolean mayStart(Overlap overlap) {
     return running.isEmpty()
-        || (running.element().overlap() == overlap && running.size() < overlap.mostAtOnce);
+        || (running.element().command().overlap() == overlap
+            && running.size() < overlap.mostAtOnce);
   }
 
   /** Whether there were any. */
@@ -360,7 +354,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     if (memory.tryTakeFromReserve(EventFragments.PAGE_BYTES)) {
       unfinished = null;
       Running first = running.remove();
-      running.addFirst(running(first.command(), first.overlap(), paged.fetch()));
+      running.addFirst(running(first.command(), paged.fetch()));
     } else if (!polling) {
       polling = true;
       Runnable again =

@@ -158,7 +158,8 @@ final class Session {
   }
 
   /** Checks a command and starts it. The future never fails. */
-  CompletableFuture<Result> start(@Nullable Verb verb, Command command) {
+  CompletableFuture<Result> start(Command command) {
+    Verb verb = command.verb();
     if (verb == null) {
       // Redis clients try optional commands as they connect, and know this wording.
       String name = Arguments.quote(new String(command.words().get(0), StandardCharsets.UTF_8));

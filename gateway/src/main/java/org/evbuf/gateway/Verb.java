@@ -178,6 +178,10 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
     return BY_NAME.get(new String(name, StandardCharsets.ISO_8859_1).toUpperCase(Locale.ROOT));
   }
 
+  boolean actsOnClaim() {
+    return overlap == Overlap.RENEWALS || overlap == Overlap.ENDINGS || overlap == Overlap.GATHERED;
+  }
+
   String name() {
     return usage.split(" ", 2)[0];
   }
