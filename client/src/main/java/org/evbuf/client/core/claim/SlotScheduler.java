@@ -192,6 +192,9 @@ final class SlotScheduler {
           verdicts.remove(pending);
           letGo(lease);
           handlers.onAnswer(lease, kind, answered);
+          if (stopping) {
+            timer.fireSoon(); // The claim may be forgotten already, and this all that was awaited.
+          }
         },
         ended::completeExceptionally);
   }

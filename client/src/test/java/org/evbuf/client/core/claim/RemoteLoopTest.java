@@ -11,6 +11,7 @@ import org.evbuf.client.Outcome;
 import org.evbuf.client.RemoteLoop;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.core.FakeCluster;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,21 @@ class RemoteLoopTest implements RemoteLoop.Relay {
       assertThat(nowMs - renewedMs).isLessThan(LEASE_MS / 5);
     }
     assertThat(begun).hasSize(1);
+  }
+
+  @Test
+  void aStoppedLoopEndsOnceItHasGivenBackAClaimThatWasOnItsWay() {
+    cluster.nodes.forEach(node -> node.commitMs = 20);
+    cluster.node(1).offer(0);
+    loop.heard();
+    while (cluster.node(1).received(Request.Claim.class).isEmpty()) {
+      cluster.loop.pass(1);
+    }
+    loop.stop();
+    cluster.loop.pass(1_000);
+    assertThat(begun).isEmpty();
+    assertThat(cluster.actions).extracting(Action::kind).containsExactly(Action.Kind.GIVE_BACK);
+    assertThat(loop.ended()).isCompleted();
   }
 
   @Test
