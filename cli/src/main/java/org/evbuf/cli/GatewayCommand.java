@@ -44,6 +44,8 @@ final class GatewayCommand implements Callable<Integer> {
             .withMaxConnections(maxConnections);
     try (Gateway gateway = Gateway.start(options);
         MetricsEndpoint metrics = metricsPort.given() ? serveMetrics(gateway, options) : null) {
+      // The client's own hook waits for the puts under way, and reports the last refusals.
+      Runtime.getRuntime().addShutdownHook(new Thread(gateway::startNoMorePuts));
       System.out.println("listening on " + NetUtil.toSocketAddressString(gateway.address()));
       if (metrics != null) {
         Output.note("metrics are at " + metrics.url());

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.junit.jupiter.api.AfterAll;
@@ -246,6 +247,27 @@ class MainJobIT {
     awaitHealthy(cluster.port + 7);
     gateway.process().destroy();
     assertThat(cluster.evbuf("get 6 1 0").ok().out()).isEqualTo("hello");
+  }
+
+  @Test
+  void aTerminatedGatewayReportsItsLastRefusals() throws Exception {
+    cluster.evbuf("run open 16 --subdetectors 1").ok();
+    cluster.evbuf("run close 16").ok();
+    int port = Ports.freeBlock();
+    Shell.Job gateway = cluster.shell.background("gateway --port " + port);
+    await().atMost(Shell.PATIENCE).until(() -> gateway.outSoFar().contains("listening"));
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String put = "*5 $6 EV.PUT $2 16 $1 1 $1 0 $4 late ".replace(" ", "\r\n");
+      socket.getOutputStream().write(put.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(11)).asString(UTF_8).isEqualTo("-RUN_CLOSED");
+      gateway.process().destroy();
+    }
+    gateway.finish();
+    try (EvbufClient client = cluster.connect()) {
+      await()
+          .untilAsserted(
+              () -> assertThat(client.admin().summary(16).join().refused().closed()).isEqualTo(1));
+    }
   }
 
   @Test

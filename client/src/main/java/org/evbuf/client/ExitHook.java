@@ -11,13 +11,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.evbuf.client.core.ClientCore;
 import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the puts of clients that were never closed reach their results before the JVM ends. The JVM
- * halts once its last hook has ended, so a put that comes after this one's wait does the waiting
- * itself.
+ * Lets the puts of clients that were never closed reach their results before the JVM ends, and
+ * their refusals the controller. The JVM halts once its last hook has ended, so a put that comes
+ * after this one's wait does the waiting itself.
  */
 final class ExitHook {
   private static final int POLL_MS = 1;
@@ -44,9 +45,8 @@ final class ExitHook {
 
   private ExitHook() {}
 
-  static void add(
-      EvbufClient client, Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {
-    OPEN.put(client, new Open(hasPuts, deadline));
+  static void add(ClientCore client, Duration deadline) {
+    OPEN.put(client, new Open(client, deadline));
   }
 
   static void remove(EvbufClient client) {
@@ -74,11 +74,16 @@ final class ExitHook {
 
   private static void run() {
     long beganNs = System.nanoTime();
-    OPEN.values().forEach(client -> client.await(client.hasPuts, beganNs));
+    OPEN.values().forEach(open -> open.await(open.client::hasPuts, beganNs));
     ended = true;
     // For the puts that came just before that.
     long againNs = System.nanoTime();
-    OPEN.values().forEach(client -> client.await(client::hasPutsOrCallbacks, againNs));
+    OPEN.values().forEach(open -> open.await(open::hasPutsOrCallbacks, againNs));
+    CompletableFuture<?>[] reported =
+        OPEN.values().stream()
+            .map(open -> open.client.flushRefusals())
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(reported).completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
   }
 
   private static boolean isClients(Thread thread) {
@@ -172,18 +177,18 @@ final class ExitHook {
    * Time counts while any thread waits.
    */
   private static final class Open {
-    private final Supplier<CompletableFuture<Boolean>> hasPuts;
+    private final ClientCore client;
     private final AtomicBoolean gaveUp = new AtomicBoolean();
     private long patienceNs;
     private long countedToNs = System.nanoTime();
 
-    Open(Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {
-      this.hasPuts = hasPuts;
+    Open(ClientCore client, Duration deadline) {
+      this.client = client;
       patienceNs = deadline.plusMillis(HELD_UP_MS).toNanos();
     }
 
     CompletableFuture<Boolean> hasPutsOrCallbacks() {
-      return hasPuts.get().thenCompose(any -> LateCallbacks.drained().thenApply(unused -> any));
+      return client.hasPuts().thenCompose(any -> LateCallbacks.drained().thenApply(unused -> any));
     }
 
     void await(Supplier<CompletableFuture<Boolean>> stillOut, long beganNs) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.evbuf.client.EvbufException;
 import org.evbuf.gateway.Verb.Overlap;
 import org.evbuf.protocol.Answer;
@@ -59,6 +60,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private final Session session;
   private final MemoryBudget memory;
   private final GatewayCounts counts;
+  private final BooleanSupplier startsPuts;
   private final Outbox outbox;
   private final CommandReader reader;
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
@@ -81,7 +83,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private boolean watchingForDeadlock;
   private boolean deadlocked;
 
-  Connection(Channel channel, Session session, GatewayCounts counts) {
+  Connection(Channel channel, Session session, GatewayCounts counts, BooleanSupplier startsPuts) {
+    this.startsPuts = startsPuts;
     this.channel = channel;
     this.counts = counts;
     this.session = session;
@@ -313,6 +316,9 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private boolean mayStart(Overlap overlap) {
+    if (overlap == Overlap.PUTS && !startsPuts.getAsBoolean()) {
+      return false;
+    }
     return running.isEmpty()
         || (running.element().command().overlap() == overlap
             && running.size() < overlap.mostAtOnce);

@@ -77,6 +77,7 @@ public final class Gateway implements AutoCloseable {
   private final CountDownLatch broken = new CountDownLatch(1);
 
   private volatile boolean closing;
+  private volatile boolean startsPuts = true;
 
   private Gateway(
       GatewayOptions options,
@@ -164,6 +165,14 @@ public final class Gateway implements AutoCloseable {
     loops.terminationFuture().await();
   }
 
+  /**
+   * For a process that is ending, which couldn't report their refusals: further puts wait, and are
+   * never answered. Those under way end as usual.
+   */
+  public void startNoMorePuts() {
+    startsPuts = false;
+  }
+
   /** Drops every connection. Their unanswered commands are in doubt. */
   @Override
   public void close() {
@@ -216,7 +225,8 @@ public final class Gateway implements AutoCloseable {
                 credentials,
                 memory,
                 workerLoops),
-            counts);
+            counts,
+            () -> startsPuts);
     long patienceMs = options.patience().toMillis();
     Future<?> checks =
         channel

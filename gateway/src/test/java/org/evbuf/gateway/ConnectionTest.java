@@ -71,6 +71,23 @@ class ConnectionTest {
   }
 
   @Test
+  void anEndingGatewayAnswersItsPutsAndStartsNoMore() throws Exception {
+    Wire wire = start(options -> options);
+    String put = Wire.encode("EV.PUT", 1, 1, 0, "a");
+    wire.write(put);
+    Call underWay = script.next("put");
+    gateway.startNoMorePuts();
+    wire.write(put);
+    while (gateway.receivedBytes() < 2L * put.length()) {
+      Thread.sleep(10);
+    }
+    underWay.result().complete(SAVED);
+    assertThat(wire.read()).isEqualTo("+SAVED");
+    assertThat(connect().ask("PING")).isEqualTo("+PONG");
+    assertThat(script.untaken()).isEmpty();
+  }
+
+  @Test
   void fillIsTheClustersAndNotThatOfTheLastPut() throws Exception {
     Wire wire = start(options -> options);
     wire.write(Wire.encode("EV.PUT", 1, 1, 0, "a") + Wire.encode("EV.FILL"));

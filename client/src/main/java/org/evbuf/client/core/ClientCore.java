@@ -262,6 +262,11 @@ public final class ClientCore implements EvbufClient {
     return any;
   }
 
+  /** For a program that ends: completes once the controller has heard of all refusals so far. */
+  public CompletableFuture<Void> flushRefusals() {
+    return refusals.flush();
+  }
+
   @Override
   public Admin admin() {
     return admin;
