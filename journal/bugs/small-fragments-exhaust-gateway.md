@@ -18,5 +18,6 @@ Status: fixed
 **Fix.** `CommandReader` counts both as it reads. A command's limit of 16 MiB is worked out as before.
 
 **Cost.** A gateway holds fewer unanswered fragments before it answers `FULL OVERLOADED`: 14% fewer of 2 KB, and a quarter as many of 16 bytes.
+Connections that together pipeline over 140,000 actions, or 190,000 single puts, reach the point where some are closed. Before, the heap was full by then or soon after.
 
 **Test.** `CountedMemoryTest` compares the count with the live heap.
