@@ -63,7 +63,7 @@ public final class ClientThreads implements AutoCloseable {
             release,
             new PutWatch(ExitHook::beforePut, ExitHook::afterPut));
     clients.put(transport, client);
-    ExitHook.add(client, options.deadline());
+    ExitHook.add(client, client::hasPuts, client::flushRefusals, options.deadline());
     return client;
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.evbuf.client.core.ClientCore;
 import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +44,12 @@ final class ExitHook {
 
   private ExitHook() {}
 
-  static void add(ClientCore client, Duration deadline) {
-    OPEN.put(client, new Open(client, deadline));
+  static void add(
+      EvbufClient client,
+      Supplier<CompletableFuture<Boolean>> hasPuts,
+      Supplier<CompletableFuture<Void>> flushRefusals,
+      Duration deadline) {
+    OPEN.put(client, new Open(hasPuts, flushRefusals, deadline));
   }
 
   static void remove(EvbufClient client) {
@@ -74,14 +77,14 @@ final class ExitHook {
 
   private static void run() {
     long beganNs = System.nanoTime();
-    OPEN.values().forEach(open -> open.await(open.client::hasPuts, beganNs));
+    OPEN.values().forEach(open -> open.await(open.hasPuts, beganNs));
     ended = true;
     // For the puts that came just before that.
     long againNs = System.nanoTime();
     OPEN.values().forEach(open -> open.await(open::hasPutsOrCallbacks, againNs));
     CompletableFuture<?>[] reported =
         OPEN.values().stream()
-            .map(open -> open.client.flushRefusals())
+            .map(open -> open.flushRefusals.get())
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(reported).completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
   }
@@ -177,18 +180,23 @@ final class ExitHook {
    * Time counts while any thread waits.
    */
   private static final class Open {
-    private final ClientCore client;
+    private final Supplier<CompletableFuture<Boolean>> hasPuts;
+    private final Supplier<CompletableFuture<Void>> flushRefusals;
     private final AtomicBoolean gaveUp = new AtomicBoolean();
     private long patienceNs;
     private long countedToNs = System.nanoTime();
 
-    Open(ClientCore client, Duration deadline) {
-      this.client = client;
+    Open(
+        Supplier<CompletableFuture<Boolean>> hasPuts,
+        Supplier<CompletableFuture<Void>> flushRefusals,
+        Duration deadline) {
+      this.hasPuts = hasPuts;
+      this.flushRefusals = flushRefusals;
       patienceNs = deadline.plusMillis(HELD_UP_MS).toNanos();
     }
 
     CompletableFuture<Boolean> hasPutsOrCallbacks() {
-      return client.hasPuts().thenCompose(any -> LateCallbacks.drained().thenApply(unused -> any));
+      return hasPuts.get().thenCompose(any -> LateCallbacks.drained().thenApply(unused -> any));
     }
 
     void await(Supplier<CompletableFuture<Boolean>> stillOut, long beganNs) {
