@@ -77,3 +77,19 @@ On `main.json` that commit's nodes took 2.086, 1.850 and 2.010 ms an event, agai
 | Repair, s | 10.7, 10.7, 10.1 | 10.8, 10.8, 10.9 |
 
 By those medians the nodes take 6% more CPU than 0.6.0, and a put 2.8 ms more at p99. The runs differ too much to tell that from 0.8.0's cost.
+
+## On 60 nodes
+
+`evbuf bench workloads/halden-60.json --scale 0.1` puts 60 nodes and 640 clients on the one machine, and every client has all nodes as seeds. Each column of fixes ran in turn with the one on its left.
+
+| | 0.6.0 | 0.9.0 | 0.6.0 | `c1fe657f` |
+|---|---|---|---|---|
+| `ok` | 3 of 3 | **1 of 3** | 3 of 3 | 3 of 3 |
+| Server CPU, ms an event | 7.03, 6.63, 6.59 | 9.34, 9.60, 9.35 | 7.06, 6.84, 6.51 | 9.23, 9.09, 9.72 |
+| Client CPU, ms an event | 2.38, 2.33, 2.30 | 5.17, 5.09, 5.09 | 2.43, 2.45, 2.36 | 2.86, 2.82, 3.00 |
+| Put wait p99, ms | 278, 161, 162 | 767, 614, 659 | 169, 126, 103 | 170, 177, 207 |
+| Longest put, ms | 434, 331, 290 | 1,498, 1,204, 1,337 | 283, 247, 179 | 403, 336, 373 |
+| False elections | 0, 0, 0 | 9, 0, 1 | 0, 0, 0 | 0, 0, 0 |
+
+`c1fe657f` [pings fewer seeds](bugs/many-seeds-flood-the-nodes.md). Other tenants took far more CPU during the first pair, so part of the gain in the waits may be theirs.
+The nodes still take 35% more CPU than 0.6.0's, and halving the pings hardly changed that. It was not traced.

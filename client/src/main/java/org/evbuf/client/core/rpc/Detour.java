@@ -138,7 +138,7 @@ final class Detour implements Link.Listener {
 
   private void onHeardBy(NodeConnection peer) {
     heardSinceMs = Math.min(heardSinceMs, context.nowMs());
-    if (context.nowMs() - heardSinceMs < HEARD_FOR_MS || node.connecting()) {
+    if (context.nowMs() - heardSinceMs < HEARD_FOR_MS) {
       witness = peer;
       node.allowRedial();
       node.probe();
