@@ -85,6 +85,32 @@ class YoungGroupScenarioTest {
     scenario.simulation.awaitFullCopies();
   }
 
+  /** It holds nothing, and so waits for nobody, until it hears of the group. */
+  @Test
+  void aTrialsOperatorHelpsSuchAVoterThatComesBackBehindACut() {
+    start(1);
+    scenario.cluster.addNodes(1);
+    passUntil(() -> scenario.cluster.map().groups().size() > group);
+    List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
+    SimNode late = founders.get(0);
+    SimNode dead = founders.get(2);
+    long deadId = dead.report().id();
+    late.cutPower();
+    drain(deadId, true);
+    passUntil(() -> !record().members().learners().isEmpty());
+    dead.cutPower();
+    Runnable rejoin = scenario.simulation.network().isolate(List.of(late.host()));
+    late.start();
+    scenario.pass(5_000);
+    assertThat(late.report().replicas()).isEmpty();
+    rejoin.run();
+    scenario.pass(15_000);
+    assertThat(scenario.awaited()).containsExactly(deadId);
+
+    new OperatorOnCall(scenario.simulation);
+    scenario.simulation.awaitFullCopies();
+  }
+
   /** All its witnesses answer, but the one with the longest log can't send it. */
   @Test
   void aTrialsOperatorHelpsSuchAVoterThatAHalfDeadWitnessBinds() {

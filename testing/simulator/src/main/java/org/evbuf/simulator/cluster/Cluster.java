@@ -68,7 +68,8 @@ public final class Cluster implements Checker.Groups {
    * got it.
    */
   private void audit() {
-    upNodes().forEach(SimNode::noteTrust);
+    ClusterMap newest = map();
+    upNodes().forEach(node -> node.noteTrust(newest));
     if (twoHistories) {
       return;
     }

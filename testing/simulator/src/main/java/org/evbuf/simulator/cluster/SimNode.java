@@ -151,10 +151,11 @@ public final class SimNode {
   }
 
   /** Call often while it is up. Once all its waits are long over, their cause excuses no more. */
-  void noteTrust() {
+  void noteTrust(ClusterMap newest) {
     if (!host.program().running()
         || !replicas().stream().allMatch(SimNode::serves)
-        || votesBlank()) {
+        || votesBlank()
+        || lacksAGroupOf(newest)) {
       unsettledMs = timeline.nowMs();
     } else if (timeline.nowMs() - unsettledMs > SETTLED_MS) {
       hasCauseToWait = false;
@@ -164,6 +165,14 @@ public final class SimNode {
   /** Only the report shows such a voter. Its witnesses bind it until it has their state. */
   private boolean votesBlank() {
     return report().replicas().stream().anyMatch(replica -> replica.lastIndex() == 0);
+  }
+
+  /** Its wait there begins only once it hears from that group. */
+  private boolean lacksAGroupOf(ClusterMap newest) {
+    long id = report().id();
+    return newest.groups().stream()
+        .filter(group -> group.members().voters().contains(id))
+        .anyMatch(group -> replicas().stream().noneMatch(replica -> replica.group == group.id()));
   }
 
   private static boolean serves(Replica replica) {
