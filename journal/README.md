@@ -105,6 +105,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The independent audit](audit.md): real processes under faults, and the soaks.
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.
 - [Checking the promises of 0.5.0](promises-before-release.md): fresh seeds, what the audit leaves out, and two findings.
+- [Checking the promises of 0.9.0](promises-of-0.9.md): an independent record of 3.9 million calls, and two stalls.
 - [A review at real sizes](review.md): small calls that cost much memory.
 - [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
 - [How long the tests take](test-time.md): short-lived JVMs, and the compiler that they don't need.
