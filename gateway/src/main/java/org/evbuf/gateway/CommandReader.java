@@ -161,6 +161,8 @@ final class CommandReader {
     if (!isPut() || (length > KEY_BYTES && !isAtFragmentsValue())) {
       refuse(MemoryBudget.FULL);
     } else if (!memory.tryTakeFromReserve(cost)) {
+      FragmentCommands.countUnread(
+          session, new Command(verb, words, digests, 0, null), words.size() + wordsLeft);
       refuse(OWNER_NOT_ASKED);
     } else {
       bytes += cost;

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
@@ -84,6 +85,29 @@ final class FragmentCommands {
     return fragments.isEmpty()
         ? CompletableFuture.completedFuture(out -> out.array(0))
         : answerEach(fragments, (item, onResult) -> item.offer(relay, run, onResult));
+  }
+
+  /**
+   * Adds to its run's summary a put that is refused before the client has seen it.
+   *
+   * @param start as much of it as has been read
+   */
+  static void countUnread(Session session, Command start, long allWords) {
+    Verb verb = start.verb();
+    if (verb == null || !session.mayUse(verb)) {
+      return;
+    }
+    Arguments arguments = new Arguments(start, verb.usage());
+    try {
+      long run = arguments.run();
+      Relay relay = session.client.relay();
+      relay.countGivenUp(run, (allWords - 2) / 3, 0);
+      if (verb.name().equals("EV.OFFER")) {
+        relay.countGivenUp(run, arguments.count("given-up"), arguments.count("given-up-in-doubt"));
+      }
+    } catch (EvbufException ignored) {
+      // It names no run or no counts. The client hears of that when it sends it again.
+    }
   }
 
   private static void readRest(Arguments arguments, List<Item> fragments) {

@@ -157,6 +157,11 @@ final class Session {
     return credentials.secured() && role != null && credentials.roleOfPassword(password).isEmpty();
   }
 
+  boolean mayUse(Verb verb) {
+    Predicate<Role> allows = verb.allows();
+    return allows == null || (role != null && allows.test(role));
+  }
+
   /** Checks a command and starts it. The future never fails. */
   CompletableFuture<Result> start(Command command) {
     Verb verb = command.verb();
@@ -165,15 +170,13 @@ final class Session {
       String name = Arguments.quote(new String(command.words().get(0), StandardCharsets.UTF_8));
       return completedFuture(Result.error("ERR", "unknown command " + name + ". Try EV.HELP."));
     }
-    Predicate<Role> allows = verb.allows();
-    if (allows != null) {
+    if (!mayUse(verb)) {
       if (role == null) {
         return completedFuture(NOT_AUTHENTICATED);
-      } else if (!allows.test(role)) {
-        String who = role.name().toLowerCase(Locale.ROOT);
-        return completedFuture(
-            Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
       }
+      String who = role.name().toLowerCase(Locale.ROOT);
+      return completedFuture(
+          Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
     }
     // PING and its like say nothing of which cluster the connection means.
     return tiedToCluster || !verb.name().startsWith("EV.")

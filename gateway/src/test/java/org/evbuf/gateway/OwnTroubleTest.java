@@ -17,6 +17,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
@@ -66,6 +67,25 @@ class OwnTroubleTest {
       gateway.memory.release(options.memoryBytes());
       assertThat(wire.call((Object[]) command.formatted(run).split(" "))).isInstanceOf(List.class);
       awaitHeldBytes(gateway, 0);
+    }
+  }
+
+  @Test
+  void putsThatAreRefusedUnreadCountInTheRunsSummary() throws Exception {
+    saveEvent(1, 10);
+    String tenFragments = " 1 0 x".repeat(9) + " 2 0 " + "x".repeat(3000);
+    try (Gateway gateway = Gateway.start(options);
+        Wire wire = Wire.to(gateway)) {
+      gateway.memory.take(options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2);
+      assertThat(wire.ask("EV.MPUT none" + tenFragments)).startsWith("-NO_MAJORITY");
+      assertThat(wire.ask("EV.MPUT " + run + tenFragments)).startsWith("-NO_MAJORITY");
+      assertThat(wire.ask("EV.OFFER " + run + " 100 7" + tenFragments)).startsWith("-NO_MAJORITY");
+      RefusalCounts counts;
+      do {
+        Thread.sleep(10);
+        counts = site.operator.admin().summary(run).join().refused();
+      } while (counts.inDoubt() == 0);
+      assertThat(counts).isEqualTo(new RefusalCounts(0, 0, 120, 0, 7));
     }
   }
 
