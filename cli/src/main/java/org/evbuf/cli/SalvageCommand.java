@@ -166,7 +166,7 @@ final class SalvageCommand extends ClientCommand {
     return survey;
   }
 
-  private static String warning(List<Loss> losses) {
+  static String warning(List<Loss> losses) {
     Table table = new Table("GROUP", "GONE", "CARRIES ON AT", "WITH");
     for (Loss loss : losses) {
       boolean controller = loss.group() == ClusterMap.CONTROLLER;
@@ -186,7 +186,8 @@ final class SalvageCommand extends ClientCommand {
           - fragments that were acknowledged as SAVED may be missing;
           - events that were deleted or kept may be claimed again;
           - for the controller, the latest changes to runs and nodes may be undone.
-        The nodes that are gone must never come back with their disks. Empty those first."""
+        The nodes that are gone must never come back with their disks. Empty those first.
+        But a node that you stopped only for this salvage keeps its disk: start it again afterwards."""
         .formatted(table);
   }
 }

@@ -124,6 +124,15 @@ class NodeCommandsTest {
         .exitCode();
   }
 
+  /** A survivor that was stopped on a refusal's advice is listed as gone. */
+  @Test
+  void salvageDoesNotSayToEmptyAStoppedSurvivor() {
+    Loss loss = new Loss(1, List.of("stopped"), "heir", true, 1, 0);
+
+    assertThat(SalvageCommand.warning(List.of(loss)))
+        .contains("stopped only for this salvage keeps its disk");
+  }
+
   @Test
   void salvageSaysWhatItDidBesideWhatWasRefused() {
     List<Loss> losses =
