@@ -22,7 +22,8 @@ My first form compared them after applying the uncommitted entries. A run that w
 If the first history neither opened nor changed a run, keeping it keeps the second's records of nodes and runs.
 
 The tester's script no longer gets two histories, as no timer gives a witness up. They now take a `declare-lost` that ends the controller's wait and isn't recorded.
-So this fix has run only in the simulator.
+The repair tester, a model, got them on six real nodes, by ending that command just after the controller's election. Only the controller's group then has two.
+With either history kept by the manual's steps, once each, all 200 fragments of its run could be read, and none of the other's filled runs was listed.
 
 **Cost.** Nodes and clients fetch the whole map once in each era.
 

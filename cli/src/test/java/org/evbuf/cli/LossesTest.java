@@ -10,6 +10,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 1 has the voters 1 to 5. Nodes 6 and 7 are outside it. */
 class LossesTest {
@@ -92,6 +93,16 @@ class LossesTest {
   void aFullNodeThatLacksNothingKeepsItsNewerLog() {
     assertThat(heirOf(whole(1, 3, 90), node(6, 1, true, learning(95, 60, 0, 4_096))))
         .isEqualTo("n6");
+  }
+
+  /** Its last five entries may be keeps and deletes. */
+  @Test
+  @ExpectedToFail(
+      value = "A full node gives way without trying to fetch into its reserves",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatLacksASingleByte() {
+    assertThat(heirOf(whole(1, 3, 90), node(2, 1, true, learning(95, 60, 1, 4_095))))
+        .isEqualTo("n2");
   }
 
   private static String heirOf(NodeReport... answers) {

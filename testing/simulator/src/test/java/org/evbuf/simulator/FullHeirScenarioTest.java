@@ -6,6 +6,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -15,6 +16,7 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Of five replicas two survive: one that was away while the buffer filled, and has no room to
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class FullHeirScenarioTest {
   private static final int BYTES = 4_000;
   private static final int LAG_EVENTS = 100;
+  private static final int MISSED_EVENTS = 40;
 
   private final List<Key> saved = new ArrayList<>();
   private Scenario scenario;
@@ -53,7 +56,50 @@ class FullHeirScenarioTest {
     assertAllKept();
   }
 
+  @Test
+  void anHeirWithPutsOfItsOwnKeepsThoseAndTheHolders() {
+    salvageBesideAHolderThatMissedPuts(40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A group carries on from one replica, which must fit all that is kept",
+      withExceptions = AssertionError.class)
+  void alsoIfItIsTooSmallForBoth() {
+    salvageBesideAHolderThatMissedPuts(25);
+  }
+
+  private void salvageBesideAHolderThatMissedPuts(int segmentsOfHeir) {
+    formAndStopHeir(segmentsOfHeir);
+    assertThat(LongStream.iterate(0, event -> put(event, 0), event -> event + 1).count())
+        .isGreaterThan(MISSED_EVENTS);
+    scenario.pass(8_000);
+    holder.kill();
+    assertThat(LongStream.range(0, MISSED_EVENTS)).allMatch(event -> put(event, 1, 1));
+    heir.start();
+    scenario.pass(10_000);
+    killThree();
+    holder.start();
+    scenario.pass(3_000);
+
+    assertThat(groups()).map(group -> salvage(scenario, group, heir)).containsOnly(Answer.OK);
+
+    assertAllKept();
+  }
+
   private void fillAndLoseThree(int segmentsOfHeir) {
+    formAndStopHeir(segmentsOfHeir);
+    fill();
+    scenario.pass(8_000);
+    heir.start();
+    scenario.pass(10_000);
+    killThree();
+    scenario.pass(3_000);
+    assertThat(lackingBytes(holder)).isZero();
+    assertThat(lackingBytes(heir)).isPositive();
+  }
+
+  private void formAndStopHeir(int segmentsOfHeir) {
     Layout usual = Layout.of(5, 1);
     Layout layout =
         new Layout(new ClusterMap.Shape(5, 5, 1), 1, 40, usual.sizes(), usual.indexBytes());
@@ -68,14 +114,10 @@ class FullHeirScenarioTest {
     scenario.pass(3_000);
     heir.kill();
     scenario.pass(3_000);
-    fill();
-    scenario.pass(8_000);
-    heir.start();
-    scenario.pass(10_000);
-    nodes.subList(2, 5).forEach(SimNode::kill);
-    scenario.pass(3_000);
-    assertThat(lackingBytes(holder)).isZero();
-    assertThat(lackingBytes(heir)).isPositive();
+  }
+
+  private void killThree() {
+    scenario.cluster.nodes().subList(2, 5).forEach(SimNode::kill);
   }
 
   /** The second readout lags, so its last fragments go into the reserves. */
@@ -93,7 +135,11 @@ class FullHeirScenarioTest {
   }
 
   private boolean put(long event, int subdetector) {
-    return scenario.put(event, subdetector, new byte[BYTES]) == Answer.SAVED
+    return put(event, subdetector, BYTES);
+  }
+
+  private boolean put(long event, int subdetector, int bytes) {
+    return scenario.put(event, subdetector, new byte[bytes]) == Answer.SAVED
         && saved.add(Scenario.key(event, subdetector));
   }
 

@@ -6,6 +6,8 @@ import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -13,6 +15,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage's heir lacks payloads that another running node holds. */
 class SalvageSearchScenarioTest {
@@ -159,10 +162,44 @@ class SalvageSearchScenarioTest {
     assertKept(1);
   }
 
+  @Test
+  void aCopyThatRottedAtTheOtherSurvivorCostsNothing() {
+    salvageAfterRotAt(() -> holder);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The other survivor discards its intact copy as it meets the new generation",
+      withExceptions = CompletionException.class)
+  void norDoesOneThatRottedUnnoticedAtTheHeir() {
+    salvageAfterRotAt(() -> heir);
+  }
+
+  /** Of five, two survive with all their copies. */
+  private void salvageAfterRotAt(Supplier<SimNode> survivor) {
+    formFive();
+    heir = scenario.followersOf(0).get(0);
+    holder = scenario.followersOf(0).get(1);
+    for (int event = 0; event < EVENTS; event++) {
+      assertThat(scenario.put(event, 0, valueOf(event))).isEqualTo(Answer.SAVED);
+    }
+    scenario.pass(10_000);
+    killTheOthers();
+    scenario.pass(3_000);
+    SimNode rotten = survivor.get();
+    assertThat(rotten.disk().rot(Arrays.copyOf(valueOf(UNREADABLE_EVENT), 64))).isPositive();
+
+    assertThat(salvage()).isEqualTo(Answer.OK);
+
+    rotten.kill(); // Its memory has a good copy.
+    rotten.start();
+    scenario.pass(10_000);
+    assertKept(EVENTS);
+  }
+
   /** Of five, a spare survives, and a holder that never heard that the put was committed. */
   private void leaveToAnUnappliedEntry() {
-    Layout usual = Layout.of(5, 1);
-    form(new Layout(new ClusterMap.Shape(5, 5, 1), 1, 40, usual.sizes(), usual.indexBytes()));
+    formFive();
     List<SimNode> followers = scenario.followersOf(0);
     assertThat(scenario.put(0, 0, valueOf(0))).isEqualTo(Answer.SAVED);
     List<SimNode> holders = scenario.simulation.majorityRule().holdersOf(Scenario.key(0, 0));
@@ -170,9 +207,7 @@ class SalvageSearchScenarioTest {
     heir = followers.stream().filter(node -> !holders.contains(node)).findAny().orElseThrow();
     Runnable rejoin = isolate(holder);
     scenario.passUntil(() -> replicaAt(heir, group).anyMatch(each -> each.lackingBytes() > 0));
-    scenario.cluster.nodes().stream()
-        .filter(node -> node != heir && node != holder)
-        .forEach(SimNode::kill);
+    killTheOthers();
     holder.kill();
     rejoin.run();
     holder.start();
@@ -180,9 +215,20 @@ class SalvageSearchScenarioTest {
     assertThat(hasUnapplied(holder)).isTrue();
   }
 
+  private void killTheOthers() {
+    scenario.cluster.nodes().stream()
+        .filter(node -> node != heir && node != holder)
+        .forEach(SimNode::kill);
+  }
+
   private boolean hasUnapplied(SimNode node) {
     return node.replicas().stream()
         .anyMatch(each -> each.group == group && !each.unapplied().isEmpty());
+  }
+
+  private void formFive() {
+    Layout usual = Layout.of(5, 1);
+    form(new Layout(new ClusterMap.Shape(5, 5, 1), 1, 40, usual.sizes(), usual.indexBytes()));
   }
 
   private void form(Layout layout) {
