@@ -27,6 +27,7 @@ import org.evbuf.server.cluster.ReportRelay;
 import org.evbuf.server.cluster.Reporter;
 import org.evbuf.server.cluster.RunRecorder;
 import org.evbuf.server.cluster.SeedAddresses;
+import org.evbuf.server.cluster.UplinkMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
@@ -95,6 +96,7 @@ final class ActiveNode implements NodeState {
   private final Replicas replicas;
   private final OwnerAnnouncer announcer;
   private final HandoverPolicy handovers;
+  private final UplinkMonitor uplink;
   private final CapacityMonitor capacity;
   private final FilterSupply supply;
   private final LateReadouts lateReadouts;
@@ -195,6 +197,7 @@ final class ActiveNode implements NodeState {
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(boot, clockMs, store, space, peers, load, stats, replicas);
     salvageSearch = new SalvageSearch(boot, store, space, cachedMap, peers, replicas);
+    uplink = new UplinkMonitor(peers, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
     controller =
         new ControllerService(
@@ -428,6 +431,7 @@ final class ActiveNode implements NodeState {
       }
     }
     if (ticks % 4 == 0) {
+      uplink.tick(ticks);
       reconciler.reconcile();
     }
     handovers.tick(ticks);

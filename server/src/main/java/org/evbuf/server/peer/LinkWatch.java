@@ -55,6 +55,10 @@ final class LinkWatch {
     return true;
   }
 
+  int stalledMs() {
+    return stalledMs;
+  }
+
   boolean stalled() {
     return stalledMs >= STALLED_MS;
   }

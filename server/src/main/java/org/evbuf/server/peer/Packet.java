@@ -65,6 +65,8 @@ public record Packet(
    * @param controlPackets how many the sender has had on the receiver's control link
    * @param dataPackets likewise, on its data link
    * @param dataLinkStalled what the sender puts on its own data link doesn't reach the receiver
+   * @param dataTransitMs how long the last packet on the receiver's data link was held up
+   * @param commitLagMs how long entries wait to commit in the slowest group that the sender owns
    * @param wantsLargeProbes a peer has said that of the sender, which so asks the others to try
    * @param hopsToController how many links the sender's reports cross, or {@link #NO_WAY}
    */
@@ -74,12 +76,15 @@ public record Packet(
       int dataPackets,
       boolean diskHung,
       boolean dataLinkStalled,
+      int dataTransitMs,
+      int commitLagMs,
       boolean wantsLargeProbes,
       RoomForRuns roomForRuns,
       int hopsToController) {
     public static final int NO_WAY = Integer.MAX_VALUE;
 
-    static final Work NONE = new Work(false, 0, 0, false, false, false, RoomForRuns.ENOUGH, NO_WAY);
+    static final Work NONE =
+        new Work(false, 0, 0, false, false, 0, 0, false, RoomForRuns.ENOUGH, NO_WAY);
   }
 
   /**

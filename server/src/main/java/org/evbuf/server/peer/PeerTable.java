@@ -44,6 +44,15 @@ public final class PeerTable {
   /** A longer step of the clock is a pause of this node, and says nothing about its links. */
   private static final int MAX_STEP_MS = 300;
 
+  /** A data link that holds a packet up for this long is congested. */
+  private static final int CONGESTED_MS = 1000;
+
+  /** It counts as that for a while, since dialling again empties it. */
+  private static final int STAYS_CONGESTED_MS = 2 * CONGESTED_MS;
+
+  /** Only an owner's load shows whether an uplink has recovered, so it is tried this often. */
+  private static final int SLOW_UPLINK_MS = 60_000;
+
   private static final class Peer {
     final long id;
     final List<PeerMessage> outbox = new ArrayList<>();
@@ -64,6 +73,8 @@ public final class PeerTable {
 
     TransitDelay transit = new TransitDelay();
     int transitMs;
+    int dataTransitMs;
+    long congestedUntilMs = Long.MIN_VALUE;
 
     /** It has seen this boot, and found no fault with its disk. */
     boolean vouched;
@@ -94,6 +105,8 @@ public final class PeerTable {
   private RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
   private int hopsToController = Packet.Work.NO_WAY;
   private long watchedMs;
+  private int commitLagMs;
+  private long slowUplinkUntilMs = Long.MIN_VALUE;
 
   public PeerTable(
       Packet.Sender self,
@@ -132,6 +145,15 @@ public final class PeerTable {
     hopsToController = hops;
   }
 
+  public void setCommitLagMs(int ms) {
+    commitLagMs = ms;
+  }
+
+  /** See {@link Packet.Work#commitLagMs}. */
+  public int commitLagMsOf(long node) {
+    return peerOf(node).work.commitLagMs();
+  }
+
   public int hopsToController(long node) {
     return peerOf(node).work.hopsToController();
   }
@@ -155,8 +177,6 @@ public final class PeerTable {
     Peer peer = peerOf(from.id());
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
-    peer.health = packet.health();
-    peer.work = packet.work();
     if (packet.to() == self.id()) {
       peer.missesUs = packet.work().dataLinkStalled();
       peer.link(packet.work().onDataLink()).received++;
@@ -165,6 +185,12 @@ public final class PeerTable {
     }
     peer.transit = restarted ? new TransitDelay() : peer.transit;
     peer.transitMs = peer.transit.onMessage(packet.health().load().atMs(), peer.heardMs);
+    peer.dataTransitMs = packet.work().onDataLink() ? peer.transitMs : peer.dataTransitMs;
+    // The control link has long since brought newer word than a packet from a congested link.
+    if (!packet.work().onDataLink() || peer.transitMs < CONGESTED_MS) {
+      peer.health = packet.health();
+      peer.work = packet.work();
+    }
     peer.vouched |= packet.yourBoot() == self.boot();
     if (restarted || packet.yourBoot() != self.boot()) {
       waiting.add(peer);
@@ -195,12 +221,27 @@ public final class PeerTable {
   }
 
   /**
-   * Whether this node's data doesn't reach most neighbours, or most say that theirs doesn't reach
-   * it. It should then own nothing: what stops their entries is likely to stop puts too, and as the
-   * controller it would take healthy nodes for sick.
+   * Whether this node's data doesn't reach most neighbours, or only over a slow uplink, or most say
+   * that theirs doesn't reach it. It should then own nothing: what stops their entries is likely to
+   * stop puts too, and as the controller it would take healthy nodes for sick.
    */
   public boolean badlyLinked() {
-    return mostDataLinksStalled || deaf;
+    return mostDataLinksStalled || deaf || clockMs.getAsLong() < slowUplinkUntilMs;
+  }
+
+  /** Whether this node's data has lately been held up on its way to that one. */
+  public boolean dataLinkCongested(long node) {
+    return clockMs.getAsLong() < peerOf(node).congestedUntilMs;
+  }
+
+  /** Counts as {@link #badlyLinked} for a while, and drops what is queued on congested links. */
+  public void onSlowUplink() {
+    slowUplinkUntilMs = clockMs.getAsLong() + SLOW_UPLINK_MS;
+    for (Peer peer : peers.values()) {
+      if (dataLinkCongested(peer.id)) {
+        links.reset(peer.address, true);
+      }
+    }
   }
 
   /** Whether most neighbours say that their data doesn't reach this node, and so count it sick. */
@@ -307,6 +348,8 @@ public final class PeerTable {
                   peer.data.received,
                   diskHung,
                   peer.data.stalled(),
+                  peer.dataTransitMs,
+                  commitLagMs,
                   wantsLargeProbes,
                   roomForRuns,
                   hopsToController),
@@ -393,6 +436,9 @@ public final class PeerTable {
       if (peer.control.tick(stepMs)) {
         links.reset(peer.address, false);
         waiting.add(peer);
+      }
+      if (Math.max(peer.data.stalledMs(), peer.work.dataTransitMs()) >= CONGESTED_MS) {
+        peer.congestedUntilMs = nowMs + STAYS_CONGESTED_MS;
       }
       if (peer.data.tick(stepMs)) {
         links.reset(peer.address, true);

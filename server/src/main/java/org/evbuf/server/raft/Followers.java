@@ -2,6 +2,7 @@ package org.evbuf.server.raft;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -50,6 +51,15 @@ final class Followers {
       count += test.test(follower) && log.members().voters().contains(follower.node) ? 1 : 0;
     }
     return count;
+  }
+
+  /** The one of these followers that has the most entries. */
+  long furthestOf(List<Long> nodes) {
+    return all.stream()
+        .filter(follower -> nodes.contains(follower.node))
+        .max(Comparator.comparingLong(follower -> follower.match))
+        .orElseThrow()
+        .node;
   }
 
   /** Call after each change of the members. */

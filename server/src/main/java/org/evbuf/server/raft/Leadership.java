@@ -45,6 +45,7 @@ public final class Leadership<E extends LogEntry> {
   private final PayloadHolders holders;
   private final IdleTimer idle;
   private final IndexHistory durableIndexes = new IndexHistory();
+  private final LagMeter commitLag = new LagMeter();
   private long durableIndex;
 
   /** The commit index stands still until this has been appended or given up. */
@@ -240,6 +241,11 @@ public final class Leadership<E extends LogEntry> {
     transferIfReady();
   }
 
+  /** Asks the one of these members that has the most entries to stand without the rest. */
+  void askToStand(List<Long> members) {
+    host.send(followers.furthestOf(members), new RaftMessage.TimeoutNow(term));
+  }
+
   /** How often in this term the member has been chosen to take over, and has not. */
   public int failedTransfersTo(long node) {
     return failedTransfers.getOrDefault(node, 0);
@@ -249,6 +255,11 @@ public final class Leadership<E extends LogEntry> {
   public int roundTripTicks(long node) {
     Progress follower = followers.get(node);
     return follower == null ? 0 : follower.roundTripTicks();
+  }
+
+  /** How long entries wait to commit at present. */
+  public int commitLagTicks() {
+    return Math.max(commitLag.ticks(), commitLag.lastTicks());
   }
 
   /** Whether the member keeps up, is not being repaired, and knows the present membership. */
@@ -290,6 +301,7 @@ public final class Leadership<E extends LogEntry> {
     heartbeatDue |= tick % HEARTBEAT_TICKS == 0;
 
     durableIndexes.tick(durableIndex);
+    commitLag.tick(log.commit(), releasedIndex);
     for (Progress follower : followers.all) {
       follower.tick(round, releasedIndex);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;

@@ -1,5 +1,6 @@
 package org.evbuf.server.raft;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Membership;
@@ -338,10 +339,22 @@ public final class RaftGroup<E extends LogEntry> {
     guard.onUnreadable(index);
     if (leadership != null) {
       // Others may have a good copy. If none has, the entry was never committed.
-      stepDown();
-      // This log is the longest and would win again, so wait out every follower's timeout.
-      timeout.extend(8);
+      standAside();
     }
+  }
+
+  /** Leaves the group to one of these followers at once. Uncommitted entries may be lost. */
+  public void resign(List<Long> successors) {
+    if (leadership != null) {
+      leadership.askToStand(successors);
+      standAside();
+    }
+  }
+
+  /** This log is the longest and would win again, so it waits out every follower's timeout. */
+  private void standAside() {
+    stepDown();
+    timeout.extend(8);
   }
 
   /** Stops leading, and leaves the next election to others for a while. */

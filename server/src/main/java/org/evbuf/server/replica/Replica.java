@@ -185,6 +185,11 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     raft.step(from, message);
   }
 
+  /** See {@link RaftGroup#resign}. */
+  public void resign(List<Long> successors) {
+    raft.resign(successors);
+  }
+
   /** See {@link ElectionStopwatch#observe}. */
   @Nullable ElectionStages observeElection(long nowMs) {
     return election.observe(group, raft, serving(), nowMs);

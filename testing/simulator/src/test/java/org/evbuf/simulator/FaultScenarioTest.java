@@ -41,23 +41,17 @@ class FaultScenarioTest {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     scenario.save(0);
     SimNode owner = scenario.ownerOf(0);
-    long elections = electionsWon(scenario);
+    long elections = scenario.electionsWon();
     long rests = scenario.simulation.coverage().count(CoverageMark.GROUP_QUIESCED);
     scenario.pass(20_000);
 
     assertThat(scenario.simulation.coverage().count(CoverageMark.GROUP_QUIESCED))
         .isGreaterThan(rests);
-    assertThat(electionsWon(scenario)).isEqualTo(elections);
+    assertThat(scenario.electionsWon()).isEqualTo(elections);
 
     scenario.simulation.network().isolate(List.of(owner.host()));
     scenario.save(1);
-    assertThat(electionsWon(scenario)).isGreaterThan(elections);
-  }
-
-  private static long electionsWon(Scenario scenario) {
-    return scenario.cluster.reports().stream()
-        .mapToLong(report -> report.counters().electionsWon())
-        .sum();
+    assertThat(scenario.electionsWon()).isGreaterThan(elections);
   }
 
   @Test

@@ -129,12 +129,12 @@ class SickNodeScenarioTest {
   @Test
   void nodesThatAllGetNoLargePacketsHandNoGroupAround() {
     start(3);
-    long elections = electionsWon();
+    long elections = scenario.electionsWon();
     List<Runnable> mends =
         nodes.stream().map(node -> network.limitFramesTo(node.host(), 9_000)).toList();
     nodes.forEach(node -> node.host().silenceDataLinks());
     scenario.pass(60_000);
-    assertThat(electionsWon()).isEqualTo(elections);
+    assertThat(scenario.electionsWon()).isEqualTo(elections);
 
     mends.forEach(Runnable::run);
     scenario.pass(15_000);
@@ -382,12 +382,6 @@ class SickNodeScenarioTest {
 
   private BusySignal.Cause busy() {
     return scenario.await(scenario.readout.unchecked().busy()).cause();
-  }
-
-  private long electionsWon() {
-    return scenario.cluster.reports().stream()
-        .mapToLong(report -> report.counters().electionsWon())
-        .sum();
   }
 
   private boolean sharesAGroup(SimNode one, SimNode other) {

@@ -32,6 +32,7 @@ public final class Network {
   private final List<BiPredicate<Host, Host>> dataCuts = new ArrayList<>();
   private final List<BiPredicate<Host, Host>> refusals = new ArrayList<>();
   private final Map<Host, Integer> lagsMs = new HashMap<>();
+  private final Map<Host, Integer> dataRates = new HashMap<>();
   private final Map<Host, Integer> largestFrames = new HashMap<>();
   private final Map<Host, Integer> largestInbound = new HashMap<>();
   private final Map<BiPredicate<Host, Host>, Integer> largestOnPaths = new HashMap<>();
@@ -85,6 +86,12 @@ public final class Network {
   public Runnable lag(Host host, int lagMs) {
     lagsMs.put(host, lagMs);
     return () -> lagsMs.remove(host);
+  }
+
+  /** Each data link from this node carries only so much, until the undo is run. */
+  public Runnable throttleDataLinks(Host from, int bytesPerSecond) {
+    dataRates.put(from, bytesPerSecond);
+    return () -> dataRates.remove(from);
   }
 
   /** Larger frames from this node to others never arrive, and hold up all that follows them. */
@@ -189,6 +196,11 @@ public final class Network {
 
   long lagUs(Host from, Host to) {
     return 1000L * (lagsMs.getOrDefault(from, 0) + lagsMs.getOrDefault(to, 0));
+  }
+
+  /** In bytes a second, or 0 if the host's data links are not throttled. */
+  int dataRate(Host from) {
+    return dataRates.getOrDefault(from, 0);
   }
 
   boolean garbles() {

@@ -121,9 +121,11 @@ final class SimLink implements Link {
     SimLink to = peer;
     if (to != null && !inTransit && (flushedFrames > 0 || closed)) {
       inTransit = true;
-      int frames = flushedFrames;
+      int rate = bulk && flushedFrames > 0 ? network.dataRate(host) : 0;
+      int frames = rate == 0 ? flushedFrames : 1;
+      long sendingUs = rate == 0 ? 0 : 1_000_000L * outbound.get(0).length / rate;
       timeline.afterUs(
-          program.busyUs() + network.latencyUs() + network.lagUs(host, target),
+          program.busyUs() + sendingUs + network.latencyUs() + network.lagUs(host, target),
           () -> arrive(to, frames, FIRST_BACKOFF_MS));
     }
   }

@@ -1,0 +1,99 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Data links that move, but carry less than the 20 kB a second that each owner is given. */
+class SlowUplinkScenarioTest {
+  private static final int FRAGMENT_BYTES = 3_000;
+
+  private final Scenario scenario =
+      new Scenario(new Simulation(1, Layout.of(3, 2), null), RunSettings.of(1).withRangeWidth(1));
+  private final Network network = scenario.simulation.network();
+  private final List<SimNode> nodes = scenario.cluster.nodes();
+  private final SimNode slow = nodes.get(0);
+  private long nextEvent;
+
+  SlowUplinkScenarioTest() {
+    scenario.pass(10_000);
+    assertThat(putFor(1_000)).containsOnly(Answer.SAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 4_000, 10_000})
+  void anOwnerGivesUpItsGroupsAndGetsThemBackOnceItHasRecovered(int bytesPerSecond) {
+    Runnable recover = network.throttleDataLinks(slow.host(), bytesPerSecond);
+    putFor(12_000);
+
+    assertThat(slow.replicas()).noneMatch(Replica::leads);
+    assertThat(putFor(20_000)).containsOnly(Answer.SAVED);
+    assertThat(slow.replicas()).noneMatch(Replica::leads);
+
+    recover.run();
+    scenario.pass(400_000);
+    assertThat(slow.replicas()).filteredOn(Replica::leads).hasSize(2);
+  }
+
+  @Test
+  void aNodeThatHasJustRecoveredHelpsToReplaceTheNext() {
+    Runnable recover = network.throttleDataLinks(slow.host(), 4_000);
+    putFor(12_000);
+    recover.run();
+    network.throttleDataLinks(nodes.get(1).host(), 4_000);
+    putFor(14_000);
+
+    assertThat(nodes.get(1).replicas()).noneMatch(Replica::leads);
+    assertThat(putFor(10_000)).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  void nodesThatAreAllSlowDeposeNoOwner() {
+    long elections = scenario.electionsWon();
+    nodes.forEach(node -> network.throttleDataLinks(node.host(), 10_000));
+
+    assertThat(putFor(40_000)).contains(Answer.UNKNOWN);
+    assertThat(scenario.electionsWon()).isEqualTo(elections);
+  }
+
+  @Test
+  void anOwnerStaysIfTheOthersAreNoMajority() {
+    nodes.get(1).kill();
+    putFor(5_000);
+    List<Replica> owned = slow.replicas().stream().filter(Replica::leads).toList();
+    network.throttleDataLinks(slow.host(), 10_000);
+
+    assertThat(putFor(20_000)).contains(Answer.UNKNOWN);
+    assertThat(owned).anyMatch(Replica::leads);
+  }
+
+  /** The answers that have come by the end, while a worker deletes what is saved. */
+  private List<Answer> putFor(int durationMs) {
+    List<Answer> answers = new ArrayList<>();
+    for (int passedMs = 0; passedMs < durationMs; passedMs += 50) {
+      scenario
+          .readout
+          .put(Scenario.key(nextEvent++, 0), new byte[FRAGMENT_BYTES])
+          .onValue(result -> answers.add(result.answer()));
+      scenario
+          .worker
+          .claim(Scenario.options(Queue.READY).withMax(16))
+          .onValue(
+              claims -> claims.forEach(claim -> scenario.worker.act(claim, Action.Kind.DELETE)));
+      scenario.pass(50);
+    }
+    return List.copyOf(answers);
+  }
+}
