@@ -23,3 +23,4 @@ the first test. Nodes that are all slow fail the second.
 A node with no entries under way passes for quick. So behind a slow switch a group that alone has load can move once to each member in a minute.
 
 **Tests.** `SlowUplinkScenarioTest`. The cases in which a node gives up its groups fail without the fix. The other two guard against needless resignations.
+`NeedlessRefusalScenarioTest` needs a put that is over 3 s late, and the larger packets alone took that from its three seeds. It now adds seeds until one has such a put.

@@ -2,8 +2,10 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.CpuCost;
@@ -52,11 +54,18 @@ class NeedlessRefusalScenarioTest {
     assertThat(unsaved + model.trigger(200, 6_000).unsavedPuts()).isZero();
   }
 
+  /** Whether any put gets that late depends on the seed, so seeds are added until one does. */
   private static void assertThatLatePutsGetTheirTime(
       OverloadModel.Case load, Consumer<OverloadModel> trouble) {
-    assertThat(
-            LongStream.rangeClosed(1, 3).mapToObj(seed -> OverloadModel.run(seed, load, trouble)))
-        .anyMatch(result -> result.longestPutMs() > LATE_MS)
+    Predicate<OverloadModel.Result> hadLatePut = result -> result.longestPutMs() > LATE_MS;
+    List<OverloadModel.Result> results = new ArrayList<>();
+    for (long seed = 1;
+        seed <= 3 || (seed <= 20 && results.stream().noneMatch(hadLatePut));
+        seed++) {
+      results.add(OverloadModel.run(seed, load, trouble));
+    }
+    assertThat(results)
+        .anyMatch(hadLatePut)
         .allMatch(result -> result.quickestRefusalMs() >= HOPELESS_MS);
   }
 }
