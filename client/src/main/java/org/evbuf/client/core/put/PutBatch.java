@@ -20,6 +20,7 @@ import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowPut;
+import org.jspecify.annotations.Nullable;
 
 /** Puts of one run to one group. Values stay in the callers' arrays until a link encodes them. */
 final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
@@ -40,7 +41,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   private final List<SlowPut.Step> steps = new ArrayList<>(2);
   private int bytes;
-  private boolean repeatsDoubtedPut;
+  private @Nullable PutComparison ofRepeat;
   private boolean inFlight;
   private boolean compared;
   private boolean comparisonEnded;
@@ -107,13 +108,13 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
           new PutComparison(
               sender, group, run, valueless, deadlineMs, () -> true, this::refuseValueless));
     }
-    repeatsDoubtedPut = items.size() == 1 && doubted.take(items.get(0));
-    if (repeatsDoubtedPut) {
-      PutComparison comparison =
+    int comparisons = items.size() == 1 ? doubted.take(items.get(0)) : 0;
+    if (comparisons > 0) {
+      ofRepeat =
           new PutComparison(
               sender, group, run, List.copyOf(items), deadlineMs, () -> true, this::submitIfNew);
-      comparison.allowForACommit();
-      sender.submit(comparison);
+      ofRepeat.askTimes(comparisons);
+      sender.submit(ofRepeat);
     } else if (!items.isEmpty()) {
       sender.submit(this);
     }
@@ -266,8 +267,10 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private void report(PendingPut put, Answer answer, String message) {
     boolean unserved =
         answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN || answer == Answer.FULL;
-    if (answer == Answer.UNKNOWN || (repeatsDoubtedPut && unserved && !put.answered())) {
-      doubted.add(put);
+    if (answer == Answer.UNKNOWN) {
+      doubted.add(put, DoubtedPuts.COMPARISONS);
+    } else if (ofRepeat != null && unserved && !put.answered()) {
+      doubted.add(put, ofRepeat.answersDue());
     }
     Outage outage = unserved ? sender.outage.current() : null;
     boolean tooLate = answer == Answer.FULL && sender.fillPermille < 1000;

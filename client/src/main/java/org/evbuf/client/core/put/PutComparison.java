@@ -26,7 +26,7 @@ final class PutComparison extends RetryingCall {
   private final List<PendingPut> puts;
   private final BooleanSupplier unsent;
   private final Consumer<Outcome> onUnanswered;
-  private boolean allowsForACommit;
+  private int answersDue = 1;
   private boolean answeredOnce;
 
   /**
@@ -50,9 +50,13 @@ final class PutComparison extends RetryingCall {
     this.onUnanswered = onUnanswered;
   }
 
-  /** Has it ask twice, as it may arrive just behind a send that the owner has yet to commit. */
-  void allowForACommit() {
-    allowsForACommit = true;
+  /** Has it ask so many times, with the time for a commit between them. */
+  void askTimes(int times) {
+    answersDue = times;
+  }
+
+  int answersDue() {
+    return answersDue;
   }
 
   @Override
@@ -94,7 +98,7 @@ final class PutComparison extends RetryingCall {
       sender.locator.owner().window.comparisonAge.onShed(sender.context.nowMs());
     }
     sender.fillPermille = answers.fillPermille();
-    if (allowsForACommit && !answeredOnce && !puts.stream().allMatch(PendingPut::answered)) {
+    if (--answersDue > 0 && !puts.stream().allMatch(PendingPut::answered)) {
       answeredOnce = true;
       return false;
     }

@@ -156,6 +156,22 @@ class SlowLinkTest {
     assertThat(owner.received(Request.Put.class).size()).isEqualTo(commits ? 1 : 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100})
+  void aLargePutInDoubtIsSavedThoughNoOneDeadlineHasTimeForBothComparisons(int deadlineMs) {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client =
+        cluster.client(options -> options.withDeadline(Duration.ofMillis(deadlineMs)));
+    byte[] value = new byte[1 << 20];
+    owner.script = request -> request instanceof Request.Put ? FakeNode.SILENCE : null;
+    assertThat(put(client, event, value)).isEqualTo(Answer.UNKNOWN);
+
+    owner.script = request -> null;
+
+    assertThat(Stream.generate(() -> put(client, event, value)).limit(3)).endsWith(Answer.SAVED);
+  }
+
   @Test
   void manyFiltersShareASlowLinkAndNoneIsToldThatNothingIsReady() {
     FakeNode owner = withBacklog(10_000, 80_000, 7);
