@@ -67,6 +67,7 @@ public final class CapacityMonitor {
   /** The part of that which was there beside whole reserves. None, if the node started full. */
   private long goneBeforeFullBytes;
 
+  private Queries.Kept kept = Queries.Kept.NONE;
   private long lentBytes;
   private int fillPermille;
   private int shownPermille;
@@ -130,6 +131,7 @@ public final class CapacityMonitor {
     long cleanBytes = records.snapshot().cleanBytes();
     storedBytes = 0;
     lateBytes = 0;
+    kept = Queries.Kept.NONE;
     long lackingBytes = 0;
     long largestBytes = 0;
     HalfBuilt halfBuilt = new HalfBuilt();
@@ -137,6 +139,7 @@ public final class CapacityMonitor {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       halfBuilt.add(replica.events());
+      kept = kept.plus(replica.queries().kept());
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -322,14 +325,23 @@ public final class CapacityMonitor {
         || space.reservesUsedUpBy(goneSnapshotBytes - goneBeforeFullBytes, lateBytes);
   }
 
+  /** Likewise, until kept ones are archived. A few that would free next to nothing don't count. */
+  private boolean waitsForArchivers() {
+    return (isHeapExhausted()
+            && indexRoomBytes + kept.indexBytes() > -space.index.overdraftBytes() / 2)
+        || space.reservesHeldBy(kept.payloadBytes() + kept.indexBytes(), lateBytes);
+  }
+
+  private boolean isHeapExhausted() {
+    return indexRoomBytes <= -space.index.overdraftBytes();
+  }
+
   /** See {@link Reserve#heapBytes}. */
   private long lendableHeapBytes(int groups) {
-    if (isOverdrawn()) {
+    if (isOverdrawn() || waitsForArchivers()) {
       return Reserve.OVERDRAWN;
     }
-    return indexRoomBytes <= -space.index.overdraftBytes()
-        ? Reserve.EXHAUSTED
-        : Math.max(0, indexRoomBytes) / 2 / groups;
+    return isHeapExhausted() ? Reserve.EXHAUSTED : Math.max(0, indexRoomBytes) / 2 / groups;
   }
 
   /** Whether the trigger should pause for lack of space here. */

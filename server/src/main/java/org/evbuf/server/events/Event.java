@@ -183,6 +183,7 @@ final class Event extends Item {
 
   void drop(int subdetector) {
     run.fillingBytes -= stage == Stage.FILLING ? length(subdetector) : 0;
+    run.keptBytes -= stage.isKept() ? length(subdetector) : 0;
     setLength(subdetector, ABSENT);
     fragments--;
   }

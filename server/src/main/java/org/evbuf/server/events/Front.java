@@ -59,7 +59,7 @@ final class Front {
   /** By event, what it has taken of the last reserve, which ever lower ones would use up. */
   private final Long2LongMap debts = new Long2LongOpenHashMap();
 
-  /** Whether deleted events left nothing to lend at the last put. */
+  /** Whether deleted or kept events left nothing to lend at the last put. */
   private boolean overdrawn;
 
   private boolean keptBehindNext;
@@ -78,7 +78,7 @@ final class Front {
       long lastNew,
       long nowMs) {
     prune(run, nowMs);
-    overdrawn = reserve.heapBytes() == Reserve.OVERDRAWN;
+    overdrawn = reserve.heapBytes() == Reserve.OVERDRAWN || keptEventsHoldHeapLoans(run, reserve);
     Long2IntMap brought = new Long2IntOpenHashMap();
     long bytes = 0;
     int fragments = 0;
@@ -105,7 +105,7 @@ final class Front {
     return admitted;
   }
 
-  /** Deleted events have left no room for any fragment of this put. */
+  /** Deleted or kept events have left no room for any fragment of this put. */
   void onOverdrawn(
       Run run, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
     overdrawn = true;
@@ -209,6 +209,17 @@ final class Front {
             .mapToLong(Map.Entry::getKey)
             .filter(lower -> !run.events.containsKey(lower));
     return LongStream.concat(debtors, waiting).limit(LEAST_DEBTORS).count() < LEAST_DEBTORS;
+  }
+
+  private boolean keptEventsHoldHeapLoans(Run run, Reserve reserve) {
+    return reserve.heapBytes() < Footprint.ofEvent(run.subdetectors())
+        && debts
+                .keySet()
+                .longStream()
+                .mapToObj(run.events::get)
+                .filter(debtor -> debtor != null && debtor.stage.isKept())
+                .count()
+            >= LEAST_DEBTORS;
   }
 
   private long owedBytes() {

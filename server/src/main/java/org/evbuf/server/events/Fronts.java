@@ -73,7 +73,7 @@ public final class Fronts {
             .admit(found, rows, unsettled, reserve, lastNew(run), index.clockMs.getAsLong());
   }
 
-  /** The group has no room for any of this put. Its readout may be waiting for deleted events. */
+  /** The group has no room for any of this put. Deleted or kept events may hold that room. */
   public void onAllRefused(long run, FragmentTable rows, IntPredicate unsettled, Reserve reserve) {
     Run found = index.runs.active(run);
     if (found != null && reserve.heapBytes() == Reserve.OVERDRAWN) {
@@ -89,7 +89,8 @@ public final class Fronts {
 
   /**
    * Where a readout is held up by abandoned events, by deleted ones that have yet to be forgotten,
-   * or by another event's turn. Call it a few times a second.
+   * by kept ones that have yet to be archived, or by another event's turn. Call it a few times a
+   * second.
    */
   public List<HoldUp> holdUps(Readouts readouts) {
     List<HoldUp> holdUps = new ArrayList<>();

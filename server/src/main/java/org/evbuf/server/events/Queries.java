@@ -265,6 +265,25 @@ public final class Queries {
     return new HalfBuilt(events, payloadBytes, indexBytes);
   }
 
+  /** What archivers will free. */
+  public record Kept(long payloadBytes, long indexBytes) {
+    public static final Kept NONE = new Kept(0, 0);
+
+    public Kept plus(Kept other) {
+      return new Kept(payloadBytes + other.payloadBytes, indexBytes + other.indexBytes);
+    }
+  }
+
+  public Kept kept() {
+    Kept kept = Kept.NONE;
+    for (Run run : index.active.inUse()) {
+      Ledger ledger = run.ledger();
+      long events = ledger.kept() + ledger.quarantined();
+      kept = kept.plus(new Kept(run.keptBytes, events * Footprint.ofEvent(run.subdetectors())));
+    }
+    return kept;
+  }
+
   public long halfBuiltBytes(long run) {
     Run found = index.runs.active(run);
     return found == null ? 0 : found.halfBuiltBytes();

@@ -17,7 +17,10 @@ public record Reserve(
     long heapBytes,
     List<Command.Key> furthest,
     List<Command.Key> next) {
-  /** A deleted event stays in the index for a while, so to finish one doesn't repay its loan. */
+  /**
+   * Events that the filters have finished hold all the loans. A deleted one stays in the index for
+   * a while, and a kept one stays whole until it is archived.
+   */
   public static final long OVERDRAWN = -1;
 
   /** Held events have taken all that the node lets its groups and runs overdraw together. */

@@ -90,6 +90,9 @@ final class Run extends Item {
   /** The payloads of the events that are filling, whether this replica has them or not. */
   long fillingBytes;
 
+  /** Likewise, of the events that an archiver has yet to delete. */
+  long keptBytes;
+
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
@@ -255,6 +258,7 @@ final class Run extends Item {
   void count(Event event, int change) {
     counts.add(event, change);
     fillingBytes += event.stage == Stage.FILLING ? change * event.payloadBytes() : 0;
+    keptBytes += event.stage.isKept() ? change * event.payloadBytes() : 0;
     if (event.quarantined && event.stage != Stage.GONE && !lastQuarantined.contains(event)) {
       lastQuarantined =
           Stream.concat(Stream.of(event), lastQuarantined.stream())

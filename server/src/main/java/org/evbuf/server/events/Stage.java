@@ -25,4 +25,9 @@ enum Stage {
   static Stage waitingIn(Queue queue) {
     return queue == Queue.READY ? READY : KEPT;
   }
+
+  /** Whether an archiver has yet to delete the event. */
+  boolean isKept() {
+    return this == KEPT || this == ARCHIVING;
+  }
 }

@@ -324,7 +324,18 @@ public final class Space {
    */
   public boolean reservesUsedUpBy(long snapshotBytes, long lateBytes) {
     long leftBytes = roomForCompletingBytes() - lateBytes;
-    return leftBytes < segmentBytes / 4 && 2 * withWaste(snapshotBytes) > Math.abs(leftBytes);
+    return leftBytes < largeFragmentBytes() && 2 * withWaste(snapshotBytes) > Math.abs(leftBytes);
+  }
+
+  /** Whether such a fragment may not fit, and to delete events of this size would make it room. */
+  public boolean reservesHeldBy(long eventBytes, long lateBytes) {
+    long leftBytes = roomForCompletingBytes() - lateBytes;
+    return leftBytes < largeFragmentBytes()
+        && eventBytes + Math.min(0, leftBytes) >= largeFragmentBytes();
+  }
+
+  private long largeFragmentBytes() {
+    return segmentBytes / 4;
   }
 
   /** How much is left for any fragment of an event that has begun. */

@@ -1,0 +1,155 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One readout has filled the buffer, the filters keep every event, and no archiver runs yet. */
+class LateArchiverScenarioTest {
+  private static final int BYTES = 8_000;
+  private static final int WAIT_MS = 2 * RunSettings.of(1).fullAfterMs();
+  private static final int ROUND_MS = 500;
+
+  private Scenario scenario;
+
+  /** By subdetector. */
+  private long[] nextEvents;
+
+  @ParameterizedTest
+  @CsvSource({"3, 2, false", "3, 4, false", "5, 3, false", "3, 3, true"})
+  void noEventIsGivenUpWhileKeptOnesHoldTheReserves(int nodes, int readouts, boolean restart) {
+    start(Layout.of(nodes, 2), RunSettings.of(readouts).withRangeWidth(1));
+    long end = clog(BYTES);
+    Runnable lateReadouts = () -> putBefore(end, readouts, BYTES);
+    if (restart) {
+      goOnFor(WAIT_MS / 3, lateReadouts);
+      scenario.cluster.nodes().forEach(SimNode::kill);
+      scenario.cluster.nodes().forEach(SimNode::start);
+    }
+
+    assertThatTheyWaitForTheArchiver(lateReadouts);
+  }
+
+  /** A run's own limit of loans ends those in one group, and the node's limit those in many. */
+  @ParameterizedTest
+  @CsvSource({"1, 1024", "8, 1"})
+  void norWhileTheyHoldTheLoansOfAFullIndex(int groupsPerNode, int width) {
+    Layout usual = Layout.of(3, groupsPerNode);
+    start(
+        new Layout(usual.shape(), 1, usual.segments(), usual.sizes(), 256 << 10),
+        RunSettings.of(2).withRangeWidth(width).withRetryWindowMs(1_000));
+    long firstHalfBuilt = 1_024;
+    nextEvents[0] = firstHalfBuilt;
+    clog(10);
+    nextEvents[0] = 0;
+
+    assertThatTheyWaitForTheArchiver(() -> putBefore(firstHalfBuilt, 2, 10));
+  }
+
+  @Test
+  void aDeadReadoutsEventsAreGivenUpBesideKeptOnesThatWouldFreeNoRoom() {
+    loseAReadoutAfterKeeping(100);
+
+    assertThat(ledger().incomplete()).isPositive();
+  }
+
+  @Test
+  void andOnceTheArchiverHasTakenThoseThatWould() {
+    loseAReadoutAfterKeeping(BYTES);
+    goOnFor(WAIT_MS, () -> putBefore(Long.MAX_VALUE, 2, 12_000), this::archive);
+
+    assertThat(ledger().incomplete()).isPositive();
+  }
+
+  private void loseAReadoutAfterKeeping(int bytes) {
+    start(Layout.of(3, 8), RunSettings.of(3).withRangeWidth(1));
+    goOnFor(10_000, () -> putBefore(10, 3, bytes));
+    assertThat(ledger().kept()).isEqualTo(10);
+    long end = clog(BYTES);
+    goOnFor(3 * WAIT_MS / 2, () -> putBefore(end, 2, 12_000));
+  }
+
+  private void assertThatTheyWaitForTheArchiver(Runnable readouts) {
+    goOnFor(WAIT_MS, readouts);
+    Ledger waiting = ledger();
+    goOnFor(WAIT_MS, readouts);
+    assertThat(ledger().incomplete()).isZero();
+    assertThat(ledger()).isEqualTo(waiting);
+
+    goOnFor(WAIT_MS, readouts, this::archive);
+    assertThat(ledger().incomplete()).isZero();
+    assertThat(ledger().archived()).isGreaterThan(2 * waiting.kept());
+  }
+
+  private void start(Layout layout, RunSettings settings) {
+    scenario = new Scenario(new Simulation(1, layout, null), settings);
+    nextEvents = new long[settings.subdetectors()];
+  }
+
+  /** Returns the first event that hasn't begun. */
+  private long clog(int bytes) {
+    // The first refusals end as late copies are made, and garbage is collected.
+    for (long before = -1; nextEvents[0] != before; ) {
+      before = nextEvents[0];
+      scenario.pass(4_000);
+      putUntilRefused(0, Long.MAX_VALUE, bytes);
+    }
+    return nextEvents[0];
+  }
+
+  /** So many readouts each put their next few fragments. */
+  private void putBefore(long end, int readouts, int bytes) {
+    for (int subdetector = 0; subdetector < readouts; subdetector++) {
+      putUntilRefused(subdetector, Math.min(end, nextEvents[subdetector] + 2), bytes);
+    }
+  }
+
+  private void putUntilRefused(int subdetector, long end, int bytes) {
+    while (nextEvents[subdetector] < end
+        && scenario.put(nextEvents[subdetector], subdetector, new byte[bytes]) == Answer.SAVED) {
+      nextEvents[subdetector]++;
+    }
+  }
+
+  private void goOnFor(int durationMs, Runnable... clients) {
+    long endMs = scenario.simulation.timeline().nowMs() + durationMs;
+    while (scenario.simulation.timeline().nowMs() < endMs) {
+      for (Runnable client : clients) {
+        client.run();
+      }
+      finishAll(Queue.READY, Action.Kind.KEEP);
+      scenario.pass(ROUND_MS);
+    }
+  }
+
+  private void archive() {
+    finishAll(Queue.KEPT, Action.Kind.DELETE);
+  }
+
+  private void finishAll(Queue queue, Action.Kind verdict) {
+    ClaimOptions options =
+        Scenario.options(queue)
+            .withMax(64)
+            .withLease(Duration.ofSeconds(20))
+            .withWait(Duration.ZERO);
+    for (Claim claim : scenario.claim(options)) {
+      scenario.act(claim, verdict);
+    }
+  }
+
+  private Ledger ledger() {
+    return scenario.await(scenario.simulation.operator().unchecked().admin().ledger(Scenario.RUN));
+  }
+}
