@@ -310,13 +310,21 @@ class WorkerScenariosTest {
     }
   }
 
-  /** A node that has just filled up regains some room as it collects its garbage. */
+  /**
+   * A node that has just refused new events may regain a segment at any time, and take them again.
+   * So this also uses up its reserves, three segments more, by completing events.
+   */
   private void fillUp(int otherRun) throws InterruptedException {
-    site.operator.admin().openRun(otherRun, RunSettings.of(1)).join();
+    site.operator.admin().openRun(otherRun, RunSettings.of(2)).join();
+    putUntilRefused(otherRun, 0);
+    putUntilRefused(otherRun, 1);
+  }
+
+  private void putUntilRefused(int otherRun, int subdetector) throws InterruptedException {
     byte[] value = new byte[200_000];
     long event = 0;
     for (int refusals = 0; refusals < 30; ) {
-      if (site.operator.put(otherRun, event, 0, value).join().saved()) {
+      if (site.operator.put(otherRun, event, subdetector, value).join().saved()) {
         event++;
         refusals = 0;
       } else {
