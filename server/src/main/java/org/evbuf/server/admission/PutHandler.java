@@ -283,7 +283,10 @@ public final class PutHandler {
     Reserve reserve = health.shortage().orElseThrow().reserve();
     Queries state = owner.queries();
     IntPredicate needsRoom =
-        row -> settledAnswer(state, run, rows, row) == null || state.mends(run, rows, row);
+        row -> {
+          Answer settled = settledAnswer(state, run, rows, row);
+          return settled == null || (settled == Answer.SAVED && state.mends(run, rows, row));
+        };
     if (health.intake() == NodeHealth.Intake.NONE) {
       owner.fronts.onAllRefused(run, rows, needsRoom, reserve);
       return event -> false;

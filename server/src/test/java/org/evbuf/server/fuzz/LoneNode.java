@@ -120,6 +120,15 @@ public final class LoneNode {
     settle();
   }
 
+  /** Flips a bit in each copy of these bytes on the disk. */
+  public void rot(byte[] sought) {
+    int at = ByteBufUtil.indexOf(Unpooled.wrappedBuffer(sought), Unpooled.wrappedBuffer(image));
+    if (at >= 0) {
+      image[at] ^= 1;
+      rot(sought);
+    }
+  }
+
   public FakeLink connect() {
     return new FakeLink(Role.OPERATOR);
   }
