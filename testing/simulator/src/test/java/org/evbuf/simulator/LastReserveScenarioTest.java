@@ -76,6 +76,47 @@ class LastReserveScenarioTest {
     assertThat(givenUp).isNotEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Each start gives the lowest event a turn, for which the last resort waits",
+      withExceptions = AssertionError.class)
+  void aNodeInACrashLoopDoesNotPutOffTheLastResort() {
+    start(40);
+    clog();
+    goOnFor(2_000, 2, 1_000);
+    SimNode node = scenario.cluster.nodes().get(0);
+    for (int restart = 0; restart < 8; restart++) {
+      node.kill();
+      node.start();
+      goOnFor(12_000, 2, 1_000);
+    }
+
+    assertThat(givenUp).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The events of the first round are taken to have used up the reserves",
+      withExceptions = AssertionError.class)
+  void theLastResortComesAgainInABufferThatStaysFull() {
+    start(40);
+    clog();
+    goOnFor(20_000, 2, 12_000);
+    scenario.pass(15_000);
+    // Beyond the events that have just been marked. It takes up their room as they are deleted.
+    nextEvents[1] = nextEvents[0] / 2;
+    for (var claims = scenario.claim(CLAIM); !claims.isEmpty(); claims = scenario.claim(CLAIM)) {
+      for (var claim : claims) {
+        scenario.act(claim, Action.Kind.DELETE);
+        scenario.pass(100);
+        putUntilRefused(1, 12_000);
+      }
+    }
+    goOnFor(90_000, 2, 12_000);
+
+    assertThat(givenUp).isNotEmpty();
+  }
+
   private void skipAnEventAndRestart(int restarts) {
     start(4);
     clog();

@@ -435,6 +435,24 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isNotEmpty().isSubsetOf(events.subList(0, skipped));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A group knows only of the readouts that it refuses itself",
+      withExceptions = AssertionError.class)
+  void soTooIfThoseThatSkippedThemWaitAtDifferentGroups() {
+    int skipped = 30;
+    start(3, RunSettings.of(4).withRangeWidth(1));
+    claimOptions = claimOptions.withWait(Duration.ZERO);
+    clog(RUN, 0);
+    new Readout(1, events, 16, EARLY_BYTES);
+    goOnFor(4_000, 1_000);
+    new Readout(2, events.subList(skipped - 2, events.size()), 1, 4_000);
+    new Readout(3, events.subList(skipped, events.size()), 1, 4_000);
+
+    goOnFor(60_000, ROUND_MS);
+    assertThat(givenUp).isNotEmpty().isSubsetOf(events.subList(0, skipped));
+  }
+
   /** The late readout is left with room to hold only one or two that it can complete. */
   @Test
   @ExpectedToFail(
