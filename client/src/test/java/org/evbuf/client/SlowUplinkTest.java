@@ -2,18 +2,25 @@ package org.evbuf.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.client.core.ClientCore;
 import org.evbuf.client.core.PutWatch;
 import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.Transport;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +37,7 @@ class SlowUplinkTest {
   private final EventLoopGroup loops = Transport.newLoops(1, "test");
   private LocalCluster cluster;
   private SlowProxy proxy;
+  private Transport transport;
   private EvbufClient client;
 
   @BeforeEach
@@ -38,7 +46,7 @@ class SlowUplinkTest {
     proxy = new SlowProxy(cluster.address(0));
     ClientOptions options =
         ClientOptions.of(cluster.addresses()).withDeadline(Duration.ofSeconds(30));
-    Transport transport = new Transport(loops.next(), options.credentials());
+    transport = new Transport(loops.next(), options.credentials());
     client =
         new ClientCore(
             options,
@@ -62,6 +70,34 @@ class SlowUplinkTest {
   @Test
   void aPutThatIsStillLeavingIsNoSilence() {
     assertThat(putLargest()).isEqualTo(Answer.SAVED);
+  }
+
+  /** The test above can pass without them, as a closed link still delivers what it has taken. */
+  @Test
+  void theNodeShowsSignsOfLifeWhileALargeCallArrives() {
+    CompletableFuture<Response> first = new CompletableFuture<>();
+    Link.Listener listener =
+        new Link.Listener() {
+          @Override
+          public void onFrame(Link link, ByteBuf frame) {
+            first.complete(Response.CODEC.decode(frame));
+          }
+
+          @Override
+          public void onClosed(Link link, Link.Ending ending, String reason) {
+            first.completeExceptionally(new IOException(reason));
+          }
+        };
+    Call large = new Call(1, 0, new Request.Probe(new byte[Limits.MAX_FRAGMENT_BYTES]));
+
+    loops.execute(
+        () -> {
+          Link link = transport.dial(proxy.address(), listener);
+          link.send(Call.CODEC, large);
+          link.flush();
+        });
+
+    assertThat(first.join()).isEqualTo(new Response(Response.UNASKED, new Reply.Done()));
   }
 
   @Test
