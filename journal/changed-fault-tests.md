@@ -173,3 +173,12 @@ The repair tester, a model that wrote none of these tests, checked them. It ran 
 | The same: `butNotToOneThatMayHaveMissedAPut` | It replaces `butNotToOneWhoseLogEndsBeforeTheLearnerCame` | Stricter: one missed put is enough, and so is another term. The old test was right, and the new rule gives its answer too |
 | The same: `soDoesAFullVoter`, `aFullNodeThatLacksNothingKeepsItsNewerLog`, new | | The second is right. **The first demands a choice that can [undo verdicts needlessly](bugs/salvage-undoes-a-full-survivors-verdicts.md),** and must change with that bug's fix |
 | `SimNode.noteTrust` | A rebooted node keeps its cause to wait while the newest map has it as a voter of a group that it doesn't hold | The old rule was wrong: that voter must wait, and its operator ignored the status's advice. The new scenario fails with it, and passes now. **Looser by that case.** The excuse is the whole node's, so it then covers its other groups too. But it is only prolonged, never given: a node whose process merely restarted gets none, and only silent nodes that `AwaitedNodes` names are declared lost |
+
+## In 09396ff6, 7ce9fd71 and 8a7152e7
+
+A tester of the links' fixes, a model that wrote none of these changes, checked them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `aPutThatIsStillLeavingIsNoSilence` | It moved from `SlowLinkTest` to `SlowUplinkTest`, with a real node. Its deadline is 30 s, not 5, and it no longer counts dials | The old test was wrong for a fix in the node, which a fake node can't show. **The new one is weaker:** it passed, in its one such run, with the node's signs of life taken out. `SlowLinkTest.signsOfLifeKeepTheLinkOfAPutThatIsStillLeaving` keeps the old deadline and assertions, but fakes the signs. So the checker added `theNodeShowsSignsOfLifeWhileALargeCallArrives`, which fails without them. It asks only for the first sign |
+| `ArchiverTest.eventThatNoFilterCouldFinishIsArchivedApart` | The abandoned claims' lease is 1 s, not 100 ms | The old test was wrong: a grant that comes after its lease is rightly given back, and `filter_attempts` counts that claim too. As strict: three leases still run out, within the same wait of 5 s, and the assertions are the same. A reply that takes over 1 s would still fail it. The old form was only read |
