@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.evbuf.client.ClientThreads;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that runs out of memory, or loses a thread or a connection, on a real cluster. */
 @Timeout(120)
@@ -86,6 +88,29 @@ class OwnTroubleTest {
         counts = site.operator.admin().summary(run).join().refused();
       } while (counts.inDoubt() == 0);
       assertThat(counts).isEqualTo(new RefusalCounts(0, 0, 120, 0, 7));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/flood-gets-no-majority.md",
+      withExceptions = AssertionError.class)
+  void aBatchWithoutMemoryForItsKeysIsSavedOrRefusedAsOverloaded() throws Exception {
+    String retryAndNewOnes = " 1 0 x" + " 2 0 x".repeat(9);
+    String command = Wire.encode((Object[]) ("EV.MPUT " + run + retryAndNewOnes).split(" "));
+    site.operator.admin().openRun(run, RunSettings.of(1)).join();
+    try (Gateway gateway = Gateway.start(options);
+        Wire wire = Wire.to(gateway)) {
+      assertThat(wire.ask("EV.PUT " + run + " 1 0 x")).isEqualTo("+SAVED");
+      long floodBytes = options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2;
+      gateway.memory.take(floodBytes);
+      deliver(gateway, wire, command);
+      gateway.memory.release(floodBytes);
+      assertThat(wire.read())
+          .asInstanceOf(InstanceOfAssertFactories.list(String.class))
+          .hasSize(10)
+          .startsWith("+SAVED")
+          .allMatch(answer -> answer.equals("+SAVED") || answer.startsWith("-FULL OVERLOADED"));
     }
   }
 
@@ -197,6 +222,16 @@ class OwnTroubleTest {
       assertThat(wire.call("EV.PUT", run, 0, 0, "x")).asString().startsWith("-UNKNOWN");
       assertThatThrownBy(gateway::awaitClose).hasMessageContaining("lost one of its threads");
     }
+  }
+
+  /** Returns once the gateway has read all of it. */
+  private static void deliver(Gateway gateway, Wire wire, String bytes) throws Exception {
+    long allBytes = gateway.receivedBytes() + bytes.length();
+    wire.write(bytes);
+    while (gateway.receivedBytes() < allBytes) {
+      Thread.sleep(10);
+    }
+    gateway.loops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
   }
 
   private void saveEvent(int subdetectors, int fragmentBytes) {
