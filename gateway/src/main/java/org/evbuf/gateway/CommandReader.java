@@ -71,6 +71,9 @@ final class CommandReader {
   /** Stands in for {@link #word} while a value that can't be kept streams past. */
   private @Nullable HashStream64 hasher;
 
+  /** Runs once a put that is refused unread is whole. One that is cut off will be sent again. */
+  private @Nullable Runnable unreadCounter;
+
   CommandReader(MemoryBudget memory, Session session) {
     this.memory = memory;
     this.session = session;
@@ -161,8 +164,9 @@ final class CommandReader {
     if (!isPut() || (length > KEY_BYTES && !isAtFragmentsValue())) {
       refuse(MemoryBudget.FULL);
     } else if (!memory.tryTakeFromReserve(cost)) {
-      FragmentCommands.countUnread(
-          session, new Command(verb, words, digests, 0, null), words.size() + wordsLeft);
+      unreadCounter =
+          FragmentCommands.counterOfUnread(
+              session, new Command(verb, words, digests, 0, null), words.size() + wordsLeft);
       refuse(OWNER_NOT_ASKED);
     } else {
       bytes += cost;
@@ -211,6 +215,10 @@ final class CommandReader {
     }
     if (--wordsLeft > 0) {
       return null;
+    }
+    if (unreadCounter != null) {
+      unreadCounter.run();
+      unreadCounter = null;
     }
     int cost = costOfCommand();
     memory.take(cost);

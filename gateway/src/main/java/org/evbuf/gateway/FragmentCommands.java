@@ -88,25 +88,30 @@ final class FragmentCommands {
   }
 
   /**
-   * Adds to its run's summary a put that is refused before the client has seen it.
+   * What adds to its run's summary a put that is refused before the client has seen it, or null if
+   * it doesn't count.
    *
    * @param start as much of it as has been read
    */
-  static void countUnread(Session session, Command start, long allWords) {
+  static @Nullable Runnable counterOfUnread(Session session, Command start, long allWords) {
     Verb verb = start.verb();
     if (verb == null || !session.mayUse(verb)) {
-      return;
+      return null;
     }
     Arguments arguments = new Arguments(start, verb.usage());
+    boolean isOffer = verb.name().equals("EV.OFFER");
     try {
       long run = arguments.run();
-      Relay relay = session.client.relay();
-      relay.countGivenUp(run, (allWords - 2) / 3, 0);
-      if (verb.name().equals("EV.OFFER")) {
-        relay.countGivenUp(run, arguments.count("given-up"), arguments.count("given-up-in-doubt"));
-      }
-    } catch (EvbufException ignored) {
+      int givenUp = isOffer ? arguments.count("given-up") : 0;
+      int givenUpInDoubt = isOffer ? arguments.count("given-up-in-doubt") : 0;
+      return () -> {
+        Relay relay = session.client.relay();
+        relay.countGivenUp(run, (allWords - 2) / 3, 0);
+        relay.countGivenUp(run, givenUp, givenUpInDoubt);
+      };
+    } catch (EvbufException invalid) {
       // It names no run or no counts. The client hears of that when it sends it again.
+      return null;
     }
   }
 

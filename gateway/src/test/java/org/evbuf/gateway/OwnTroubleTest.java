@@ -82,12 +82,22 @@ class OwnTroubleTest {
       assertThat(wire.ask("EV.MPUT none" + tenFragments)).startsWith("-NO_MAJORITY");
       assertThat(wire.ask("EV.MPUT " + run + tenFragments)).startsWith("-NO_MAJORITY");
       assertThat(wire.ask("EV.OFFER " + run + " 100 7" + tenFragments)).startsWith("-NO_MAJORITY");
-      RefusalCounts counts;
-      do {
-        Thread.sleep(10);
-        counts = site.operator.admin().summary(run).join().refused();
-      } while (counts.inDoubt() == 0);
-      assertThat(counts).isEqualTo(new RefusalCounts(0, 0, 120, 0, 7));
+      assertThat(awaitCountsWithDoubts()).isEqualTo(new RefusalCounts(0, 0, 120, 0, 7));
+    }
+  }
+
+  @Test
+  void anUnreadBatchThatIsCutOffAndSentAgainCountsOnce() throws Exception {
+    saveEvent(1, 10);
+    String offer = "EV.OFFER " + run + " 100 7" + " 2 0 x".repeat(10);
+    String encoded = Wire.encode((Object[]) offer.split(" "));
+    try (Gateway gateway = Gateway.start(options);
+        Wire cutOff = Wire.to(gateway);
+        Wire wire = Wire.to(gateway)) {
+      gateway.memory.take(options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2);
+      deliver(gateway, cutOff, encoded.substring(0, encoded.length() - 3));
+      assertThat(wire.ask(offer + " 3 0 x")).startsWith("-NO_MAJORITY");
+      assertThat(awaitCountsWithDoubts()).isEqualTo(new RefusalCounts(0, 0, 111, 0, 7));
     }
   }
 
@@ -222,6 +232,15 @@ class OwnTroubleTest {
       assertThat(wire.call("EV.PUT", run, 0, 0, "x")).asString().startsWith("-UNKNOWN");
       assertThatThrownBy(gateway::awaitClose).hasMessageContaining("lost one of its threads");
     }
+  }
+
+  private RefusalCounts awaitCountsWithDoubts() throws InterruptedException {
+    RefusalCounts counts;
+    do {
+      Thread.sleep(10);
+      counts = site.operator.admin().summary(run).join().refused();
+    } while (counts.inDoubt() == 0);
+    return counts;
   }
 
   /** Returns once the gateway has read all of it. */
