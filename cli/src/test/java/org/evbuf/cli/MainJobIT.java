@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The main job, typed by hand. Each test has a run of its own and leaves nothing to claim. */
 class MainJobIT {
@@ -263,10 +265,38 @@ class MainJobIT {
       gateway.process().destroy();
     }
     gateway.finish();
+    awaitOneRefusalInTheSummary(16);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/shutdown-hooks-refusals-are-not-counted.md",
+      withExceptions = ConditionTimeoutException.class)
+  void aShutdownHooksRefusalsAreReported() throws Exception {
+    cluster.evbuf("run open 117 --subdetectors 1").ok();
+    cluster.evbuf("run close 117").ok();
+    Files.writeString(
+        folder.resolve("Late.java"),
+        """
+        class Late {
+          public static void main(String[] args) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+              var client = org.evbuf.client.EvbufClient.connect(args[0]);
+              System.out.println(client.put(117, 1, 0, new byte[3]).join().answer());
+            }));
+          }
+        }
+        """);
+    String java = System.getProperty("java.home") + "/bin/java";
+    String jars = Shell.installation().resolve("clients/java") + "/*";
+    assertThat(cluster.shell.run(java, "-cp", jars, "Late.java", cluster.address(0)).ok().out())
+        .isEqualTo("RUN_CLOSED");
+    awaitOneRefusalInTheSummary(117);
+  }
+
+  private static void awaitOneRefusalInTheSummary(long run) throws Exception {
     try (EvbufClient client = cluster.connect()) {
-      await()
-          .untilAsserted(
-              () -> assertThat(client.admin().summary(16).join().refused().closed()).isEqualTo(1));
+      await().until(() -> client.admin().summary(run).join().refused().closed(), n -> n == 1);
     }
   }
 
