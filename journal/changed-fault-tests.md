@@ -182,3 +182,11 @@ A tester of the links' fixes, a model that wrote none of these changes, checked 
 |---|---|---|
 | `aPutThatIsStillLeavingIsNoSilence` | It moved from `SlowLinkTest` to `SlowUplinkTest`, with a real node. Its deadline is 30 s, not 5, and it no longer counts dials | The old test was wrong for a fix in the node, which a fake node can't show. **The new one is weaker:** it passed, in its one such run, with the node's signs of life taken out. `SlowLinkTest.signsOfLifeKeepTheLinkOfAPutThatIsStillLeaving` keeps the old deadline and assertions, but fakes the signs. So the checker added `theNodeShowsSignsOfLifeWhileALargeCallArrives`, which fails without them. It asks only for the first sign |
 | `ArchiverTest.eventThatNoFilterCouldFinishIsArchivedApart` | The abandoned claims' lease is 1 s, not 100 ms | The old test was wrong: a grant that comes after its lease is rightly given back, and `filter_attempts` counts that claim too. As strict: three leases still run out, within the same wait of 5 s, and the assertions are the same. A reply that takes over 1 s would still fail it. The old form was only read |
+
+## In 41f333e7
+
+The uplink tester, a model that wrote neither form of this test, ran both on that commit.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `NeedlessRefusalScenarioTest`: the cold readout, and the burst | After seeds 1 to 3 it adds seeds, up to 20, until a put is over 3 s late | The old test was wrong: it failed only its check that the trouble had happened. The cold readout's longest puts took 2.5 to 2.8 s, and none was refused. The figures are the same if owners never resign. As strict: the three seeds, the load and both limits stay, and seed 4 has a put of 3.6 s. With nodes made to refuse at 60% of the deadline, the burst's case fails. The cold readout's doesn't notice that |

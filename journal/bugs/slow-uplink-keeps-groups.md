@@ -20,7 +20,7 @@ the first test. Nodes that are all slow fail the second.
 - At first the whole majority had to be fit to own. A node that had resigned and recovered then kept the next slow one in place for the rest of its minute, which stalled groups for 19 s.
 
 **Cost.** Two numbers in each packet between nodes. Calls under way are in doubt, as after a crash. Only an owner's load shows whether an uplink has recovered, so groups return after a minute or more, and may stall for seconds again.
-A node with no entries under way passes for quick. So behind a slow switch a group that alone has load can move once to each member in a minute.
+A node with no entries under way passes for quick. So [nodes that are all slow can resign in turn](slow-nodes-resign-in-turn.md). An owner that the others need for a majority [resigns in vain](slow-owner-resigns-in-vain.md).
 
 **Tests.** `SlowUplinkScenarioTest`. The cases in which a node gives up its groups fail without the fix. The other two guard against needless resignations.
 `NeedlessRefusalScenarioTest` needs a put that is over 3 s late, and the larger packets alone took that from its three seeds. It now adds seeds until one has such a put.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
@@ -11,10 +12,12 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data links that move, but carry less than the 20 kB a second that each owner is given. */
 class SlowUplinkScenarioTest {
@@ -79,14 +82,53 @@ class SlowUplinkScenarioTest {
     assertThat(owned).anyMatch(Replica::leads);
   }
 
-  /** The answers that have come by the end, while a worker deletes what is saved. */
+  @Test
+  @ExpectedToFail(
+      value = "A node with no entries under way passes for quick",
+      withExceptions = AssertionError.class)
+  void aGroupThatAloneHasLoadStaysAmongNodesThatAreAllSlow() {
+    long elections = scenario.electionsWon();
+    nodes.forEach(node -> network.throttleDataLinks(node.host(), 4_000));
+    putFor(40_000, event -> scenario.groupOf(event) == scenario.groupOf(0));
+
+    assertThat(scenario.electionsWon()).isEqualTo(elections);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It resigns again and again, though only it can be elected",
+      withExceptions = AssertionError.class)
+  void groupsHaveAnOwnerAlthoughTheFollowersCannotReachEachOther() {
+    List<Host> apart = List.of(nodes.get(1).host(), nodes.get(2).host());
+    network.cut((from, to) -> apart.contains(from) && apart.contains(to));
+    network.throttleDataLinks(slow.host(), 4_000);
+    int ownerlessMs = 0;
+    for (int passedMs = 0; passedMs < 40_000; passedMs += 100) {
+      putFor(100);
+      boolean allOwned =
+          slow.replicas().stream()
+              .allMatch(replica -> scenario.cluster.ownerOf(replica.group).isPresent());
+      ownerlessMs += allOwned ? 0 : 100;
+    }
+
+    assertThat(ownerlessMs).isLessThan(5_000);
+  }
+
   private List<Answer> putFor(int durationMs) {
+    return putFor(durationMs, event -> true);
+  }
+
+  /** The answers that have come by the end, while a worker deletes what is saved. */
+  private List<Answer> putFor(int durationMs, LongPredicate triggered) {
     List<Answer> answers = new ArrayList<>();
     for (int passedMs = 0; passedMs < durationMs; passedMs += 50) {
-      scenario
-          .readout
-          .put(Scenario.key(nextEvent++, 0), new byte[FRAGMENT_BYTES])
-          .onValue(result -> answers.add(result.answer()));
+      long event = nextEvent++;
+      if (triggered.test(event)) {
+        scenario
+            .readout
+            .put(Scenario.key(event, 0), new byte[FRAGMENT_BYTES])
+            .onValue(result -> answers.add(result.answer()));
+      }
       scenario
           .worker
           .claim(Scenario.options(Queue.READY).withMax(16))
