@@ -93,3 +93,14 @@ By those medians the nodes take 6% more CPU than 0.6.0, and a put 2.8 ms more at
 
 `c1fe657f` [pings fewer seeds](bugs/many-seeds-flood-the-nodes.md). Other tenants took far more CPU during the first pair, so part of the gain in the waits may be theirs.
 The nodes still take 35% more CPU than 0.6.0's, and halving the pings hardly changed that. It was not traced.
+
+## With the fixes of 0.9.1
+
+In the same way. An owner with a slow uplink now resigns, so false elections were counted again. Every run was `ok`.
+
+| `failovers-10.json` | 0.6.0 | `41f333e7` |
+|---|---|---|
+| False elections | 0, 0, 0 | 0, 0, 0 |
+| All elections | 64, 64, 64 | 67, 64, 64 |
+| Longest put, ms | 313, 336, 374 | 311, 318, 367 |
+| Server CPU, ms an event | 1.683, 1.679, 1.554 | 1.705, 1.640, 1.662 |

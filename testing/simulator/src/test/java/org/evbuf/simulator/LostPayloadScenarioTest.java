@@ -1,6 +1,7 @@
 package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.evbuf.simulator.Scenario.bytes;
 
 import java.time.Duration;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 class LostPayloadScenarioTest {
@@ -177,6 +179,19 @@ class LostPayloadScenarioTest {
       assertThat(voters()).hasSize(3).doesNotContain(next.report().id());
     }
     assertThatItMendsTheOthers(away);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/last-copy-loses-its-vote.md",
+      withExceptions = AssertionError.class)
+  void theLastIntactCopyStaysWithAVoter() {
+    saveEventsOnDiskOnly(5);
+    SimNode away = scenario.followersOf(0).get(0);
+    away.kill();
+    holders().stream().filter(node -> node != away).forEach(node -> node.disk().rot(VALUE));
+
+    assertThatCode(() -> scenario.pass(120_000)).doesNotThrowAnyException();
   }
 
   @Test
