@@ -169,9 +169,9 @@ The repair tester, a model that wrote none of these tests, checked them. It ran 
 | Test | Change | Verdict |
 |---|---|---|
 | `LossesTest.aLearnerWithRoomInheritsHoweverLittleItHasFetched` | It replaces `aLearnerThatHasFetchedLittleLeavesTheGroupToAVoterThatHasThePayloads`, and demands the other heir | The old test was wrong: it demanded the choice that [lost 900 events](bugs/salvage-picks-a-stale-voter.md). As strict: it names the heir exactly |
-| The same: `aFullLearnerLeavesTheGroupToAVoterThatHasEveryPut` | It replaces `soDoesOneThatHasNoRoomForTheRest` | Stricter on the first half, with the same sizes. **The second half is gone:** a full learner that stores more than the voter kept its newer log. That was a stand-in for "has later puts", which the next row tests directly. But it was not wrong, and such a learner now gives way if its later entries are only verdicts |
+| The same: `aFullLearnerLeavesTheGroupToAVoterThatHasEveryPut` | It replaces `soDoesOneThatHasNoRoomForTheRest` | Stricter on the first half, with the same sizes. **The second half is gone:** a full learner that stores more than the voter kept its newer log. That was a stand-in for "has later puts", which the next row tests directly. But it was not wrong, and such a learner now gives way if its later entries are only verdicts. **Since restored,** in `aFullLearnerGivesWayToAVoterThatHasEveryPutOnlyIfTheRestDoesNotFit`, whose first half now demands the voter as the second choice. Only its author has checked that |
 | The same: `butNotToOneThatMayHaveMissedAPut` | It replaces `butNotToOneWhoseLogEndsBeforeTheLearnerCame` | Stricter: one missed put is enough, and so is another term. The old test was right, and the new rule gives its answer too |
-| The same: `soDoesAFullVoter`, `aFullNodeThatLacksNothingKeepsItsNewerLog`, new | | The second is right. **The first demands a choice that can [undo verdicts needlessly](bugs/salvage-undoes-a-full-survivors-verdicts.md),** and must change with that bug's fix |
+| The same: `soDoesAFullVoter`, `aFullNodeThatLacksNothingKeepsItsNewerLog`, new | | The second is right. **The first demands a choice that can [undo verdicts needlessly](bugs/salvage-undoes-a-full-survivors-verdicts.md),** and must change with that bug's fix. It now demands both heirs, the newest first. Only its author has checked that |
 | `SimNode.noteTrust` | A rebooted node keeps its cause to wait while the newest map has it as a voter of a group that it doesn't hold | The old rule was wrong: that voter must wait, and its operator ignored the status's advice. The new scenario fails with it, and passes now. **Looser by that case.** The excuse is the whole node's, so it then covers its other groups too. But it is only prolonged, never given: a node whose process merely restarted gets none, and only silent nodes that `AwaitedNodes` names are declared lost |
 
 ## In 09396ff6, 7ce9fd71 and 8a7152e7

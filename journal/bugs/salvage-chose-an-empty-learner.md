@@ -19,4 +19,4 @@ Status: fixed
 
 **Replaced** by [a rule that loses no put](salvage-picks-a-stale-voter.md).
 
-**Test.** `LossesTest.aFullLearnerLeavesTheGroupToAVoterThatHasEveryPut`.
+**Test.** `LossesTest.aFullLearnerGivesWayToAVoterThatHasEveryPutOnlyIfTheRestDoesNotFit`.

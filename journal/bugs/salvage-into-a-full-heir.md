@@ -12,7 +12,7 @@ A node's capacity can't be changed. Stopping H lost about 320 of 4,500 fragments
 **Fix.**
 
 - The heir fetches into the reserves, as for late copies. The tester's steps now keep all 4,520 fragments on real processes.
-- A full voter also [gives way to a log that has all its puts](salvage-picks-a-stale-voter.md).
+- A full voter also [gives way to a log that has all its puts](salvage-picks-a-stale-voter.md), [now only once its reserves have run out](salvage-undoes-a-full-survivors-verdicts.md).
 - The refusal offers to stop the heir instead, after which the holder carries the group on.
 
 **Cost.** Until the farm frees room, that node may refuse the remaining fragments of begun events.

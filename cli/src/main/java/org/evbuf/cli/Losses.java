@@ -9,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.GroupLogs.Log;
 import org.evbuf.protocol.NodeReport;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
 final class Losses {
@@ -39,6 +40,7 @@ final class Losses {
    * @param survives whether the heir has a replica; if not, the group starts empty
    * @param events how many that replica holds
    * @param lackingBytes the payload of those that it doesn't have, and would give up
+   * @param ifFull what to do instead if the heir turns out to have no room for that payload
    */
   record Loss(
       int group,
@@ -46,7 +48,18 @@ final class Losses {
       String heir,
       boolean survives,
       long events,
-      long lackingBytes) {
+      long lackingBytes,
+      @Nullable Loss ifFull) {
+    Loss(
+        int group,
+        List<String> silent,
+        String heir,
+        boolean survives,
+        long events,
+        long lackingBytes) {
+      this(group, silent, heir, survives, events, lackingBytes, null);
+    }
+
     /** What the group would carry on with. */
     String remains() {
       if (group == ClusterMap.CONTROLLER) {
@@ -104,34 +117,41 @@ final class Losses {
             .filter(id -> answers.stream().noneMatch(node -> node.id() == id))
             .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Values.id(id)))
             .toList();
-    Optional<Log> best = heirOf(logs.of(group.id()));
-    NodeReport heir = best.map(Log::node).orElseGet(() -> emptyHeir(group));
-    long events = best.map(log -> log.replica().heldEvents()).orElse(0L);
-    long lackingBytes = best.map(log -> log.replica().lackingBytes()).orElse(0L);
-    return new Loss(group.id(), silent, heir.address(), best.isPresent(), events, lackingBytes);
+    List<Log> survivors = logs.of(group.id());
+    Log newest = survivors.stream().max(LOSES_LEAST).orElse(null);
+    if (newest == null) {
+      return new Loss(group.id(), silent, emptyHeir(group).address(), false, 0, 0);
+    }
+    Loss ifFull =
+        standIn(newest, survivors).map(log -> carriedOnBy(log, silent, null)).orElse(null);
+    return carriedOnBy(newest, silent, ifFull);
   }
 
-  /** The newest, unless that has no room to fetch, and no fragment is lost with another. */
-  private static Optional<Log> heirOf(List<Log> survivors) {
-    return survivors.stream()
-        .max(LOSES_LEAST)
-        .map(newest -> lacksRoom(newest) ? standIn(newest, survivors) : newest);
-  }
-
-  private static boolean lacksRoom(Log log) {
-    return log.node().gauges().refusing() && log.replica().lackingBytes() > 0;
+  private static Loss carriedOnBy(Log heir, List<String> silent, @Nullable Loss ifFull) {
+    NodeReport.Replica replica = heir.replica();
+    return new Loss(
+        replica.group(),
+        silent,
+        heir.node().address(),
+        true,
+        replica.heldEvents(),
+        replica.lackingBytes(),
+        ifFull);
   }
 
   /**
-   * Of the logs that have every put of the newest, the one with the least to fetch. If two logs end
-   * in one term, the shorter is a prefix of the longer.
+   * If the newest log's node is full: of the logs that have all its puts and less to fetch, the one
+   * with the least. If two logs end in one term, the shorter is a prefix of the longer.
    */
-  private static Log standIn(Log newest, List<Log> survivors) {
+  private static Optional<Log> standIn(Log newest, List<Log> survivors) {
+    if (!newest.node().gauges().refusing()) {
+      return Optional.empty();
+    }
     return survivors.stream()
         .filter(log -> log.replica().term() == newest.replica().term())
         .filter(log -> log.replica().lastIndex() >= newest.replica().lastPutIndex())
-        .max(LACKS_LEAST.thenComparing(GroupLogs.BY_END))
-        .orElseThrow();
+        .filter(log -> log.replica().lackingBytes() < newest.replica().lackingBytes())
+        .max(LACKS_LEAST.thenComparing(GroupLogs.BY_END));
   }
 
   /** The controller goes where the map is newest, and empty groups are spread out. */

@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,23 +108,39 @@ final class SalvageCommand extends ClientCommand {
   /**
    * Each group is salvaged by itself, so one refusal neither stops nor undoes the others. One whose
    * heir is still fetching is ordered again after them.
+   *
+   * <p>A fetch that doesn't fit uses up the heir's reserves. So the groups that another node could
+   * carry on go last and one at a time, the smallest fetch first.
    */
   static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<Void>> order) {
     List<Loss> salvaged = new ArrayList<>();
     List<Refused> refused = new ArrayList<>();
     Deque<Turn> left = new ArrayDeque<>();
-    losses.forEach(loss -> left.add(new Turn(loss, false)));
-    while (!left.isEmpty()) {
-      Turn turn = left.remove();
+    Deque<Turn> last = new ArrayDeque<>();
+    losses.stream()
+        .filter(loss -> loss.ifFull() == null)
+        .forEach(loss -> left.add(new Turn(loss, false)));
+    losses.stream()
+        .filter(loss -> loss.ifFull() != null)
+        .sorted(Comparator.comparingLong(Loss::lackingBytes))
+        .forEach(loss -> last.add(new Turn(loss, false)));
+    while (!left.isEmpty() || !last.isEmpty()) {
+      Turn turn = left.isEmpty() ? last.remove() : left.remove();
       int group = turn.loss.group();
       try {
         order.apply(turn.loss).join();
         salvaged.add(turn.loss);
       } catch (CompletionException failure) {
         EvbufException refusal = EvbufException.of(failure);
+        Loss ifFull = turn.loss.ifFull();
         if (refusal.detail().startsWith(Request.Salvage.FETCHING)) {
           Output.note("group " + group + " waits: " + refusal.detail());
           left.add(new Turn(turn.loss, refusal.answer() == Answer.UNKNOWN));
+        } else if (refusal.answer() == Answer.FULL && ifFull != null) {
+          Output.note(
+              "group %d doesn't fit at %s, so it goes to %s, whose log is older"
+                  .formatted(group, turn.loss.heir(), ifFull.heir()));
+          left.add(new Turn(ifFull, turn.inDoubt));
         } else {
           Answer answer = turn.inDoubt ? Answer.UNKNOWN : refusal.answer();
           refused.add(new Refused(group, answer, refusal.detail()));
@@ -175,6 +192,14 @@ final class SalvageCommand extends ClientCommand {
           String.join(",", loss.silent()),
           loss.heir(),
           loss.remains());
+      Loss ifFull = loss.ifFull();
+      if (ifFull != null) {
+        table.row(
+            "",
+            "",
+            "or " + ifFull.heir(),
+            "if that doesn't fit, an older log: " + ifFull.remains());
+      }
     }
     return """
         These groups have no majority:

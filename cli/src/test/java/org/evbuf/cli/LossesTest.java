@@ -10,7 +10,6 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 1 has the voters 1 to 5. Nodes 6 and 7 are outside it. */
 class LossesTest {
@@ -70,39 +69,49 @@ class LossesTest {
   }
 
   @Test
-  void aFullLearnerLeavesTheGroupToAVoterThatHasEveryPut() {
+  void aFullLearnerGivesWayToAVoterThatHasEveryPutOnlyIfTheRestDoesNotFit() {
+    List<String> silent = List.of("n2", "n3", "n4", "n5");
+    Loss atVoter = new Loss(1, silent, "n1", true, 90, 0);
+
     assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 90, 1_000, 3_096))))
-        .containsExactly(new Loss(1, List.of("n2", "n3", "n4", "n5"), "n1", true, 90, 0));
+        .containsExactly(new Loss(1, silent, "n6", true, 95, 1_000, atVoter));
+    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 90, 1_000, 5_000))))
+        .extracting(Loss::heir)
+        .containsExactly("n6");
   }
 
   @Test
   void soDoesAFullVoter() {
-    assertThat(heirOf(whole(1, 3, 90), node(2, 1, true, learning(95, 90, 1_000, 3_096))))
-        .isEqualTo("n1");
+    assertThat(heirsOf(whole(1, 3, 90), node(2, 1, true, learning(95, 90, 1_000, 3_096))))
+        .containsExactly("n2", "n1");
   }
 
   @Test
   void butNotToOneThatMayHaveMissedAPut() {
-    assertThat(heirOf(whole(1, 3, 90), node(6, 1, true, learning(95, 91, 4_000, 96))))
-        .isEqualTo("n6");
-    assertThat(heirOf(whole(1, 2, 90), node(6, 1, true, learning(95, 90, 4_000, 96))))
-        .isEqualTo("n6");
+    assertThat(heirsOf(whole(1, 3, 90), node(6, 1, true, learning(95, 91, 4_000, 96))))
+        .containsExactly("n6");
+    assertThat(heirsOf(whole(1, 2, 90), node(6, 1, true, learning(95, 90, 4_000, 96))))
+        .containsExactly("n6");
   }
 
   @Test
   void aFullNodeThatLacksNothingKeepsItsNewerLog() {
-    assertThat(heirOf(whole(1, 3, 90), node(6, 1, true, learning(95, 60, 0, 4_096))))
-        .isEqualTo("n6");
+    assertThat(heirsOf(whole(1, 3, 90), node(6, 1, true, learning(95, 60, 0, 4_096))))
+        .containsExactly("n6");
   }
 
   /** Its last five entries may be keeps and deletes. */
   @Test
-  @ExpectedToFail(
-      value = "A full node gives way without trying to fetch into its reserves",
-      withExceptions = AssertionError.class)
   void soDoesOneThatLacksASingleByte() {
     assertThat(heirOf(whole(1, 3, 90), node(2, 1, true, learning(95, 60, 1, 4_095))))
         .isEqualTo("n2");
+  }
+
+  /** In the order in which they are tried. */
+  private static List<String> heirsOf(NodeReport... answers) {
+    Loss loss = find(1, answers).get(0);
+    Loss ifFull = loss.ifFull();
+    return ifFull == null ? List.of(loss.heir()) : List.of(loss.heir(), ifFull.heir());
   }
 
   private static String heirOf(NodeReport... answers) {

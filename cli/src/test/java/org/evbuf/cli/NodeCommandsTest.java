@@ -124,6 +124,50 @@ class NodeCommandsTest {
         .exitCode();
   }
 
+  @Test
+  void salvageTakesAnOlderLogOnlyIfTheNewestDoesNotFit() {
+    Map<Integer, Answer> refusals =
+        Map.of(2, Answer.FULL, 3, Answer.NO_MAJORITY, 4, Answer.UNKNOWN);
+    List<Loss> losses = IntStream.rangeClosed(1, 4).mapToObj(id -> withStandIn(id, 1)).toList();
+
+    SalvageCommand.Outcome outcome =
+        SalvageCommand.salvage(
+            losses,
+            loss ->
+                loss.heir().equals("newest") && refusals.containsKey(loss.group())
+                    ? CompletableFuture.failedFuture(
+                        new EvbufException(refusals.get(loss.group()), "refused"))
+                    : CompletableFuture.completedFuture(null));
+
+    assertThat(SalvageCommand.warning(losses)).contains("newest", "or stand-in");
+    assertThat(outcome.salvaged()).extracting(Loss::heir).containsExactly("newest", "stand-in");
+    assertThat(outcome.refused()).extracting(SalvageCommand.Refused::group).containsExactly(3, 4);
+  }
+
+  @Test
+  void salvageSpendsReservesFirstOnGroupsThatHaveNoOtherHeirAndThenOnOneAtATime() {
+    List<Integer> orders = new ArrayList<>();
+
+    SalvageCommand.salvage(
+        List.of(
+            withStandIn(1, 20), withStandIn(2, 10), new Loss(3, List.of(), "newest", true, 1, 30)),
+        loss -> {
+          boolean fetched = orders.contains(loss.group());
+          orders.add(loss.group());
+          return fetched
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.failedFuture(
+                  new EvbufException(Answer.NO_MAJORITY, Request.Salvage.FETCHING));
+        });
+
+    assertThat(orders).containsExactly(3, 3, 2, 2, 1, 1);
+  }
+
+  private static Loss withStandIn(int group, long lackingBytes) {
+    Loss ifFull = new Loss(group, List.of(), "stand-in", true, 2, 0);
+    return new Loss(group, List.of(), "newest", true, 1, lackingBytes, ifFull);
+  }
+
   /** A survivor that was stopped on a refusal's advice is listed as gone. */
   @Test
   void salvageDoesNotSayToEmptyAStoppedSurvivor() {

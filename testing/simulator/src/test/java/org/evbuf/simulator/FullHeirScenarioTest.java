@@ -5,8 +5,12 @@ import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -69,6 +73,46 @@ class FullHeirScenarioTest {
     salvageBesideAHolderThatMissedPuts(25);
   }
 
+  @Test
+  void anHeirWithRoomKeepsTheVerdictsThatOnlyItKnows() {
+    salvageBesideAHolderThatMissedDeletes(40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A survivor with room can't take another's newer log",
+      withExceptions = AssertionError.class)
+  void alsoIfItIsTooSmallForThePayloads() {
+    salvageBesideAHolderThatMissedDeletes(25);
+  }
+
+  private void salvageBesideAHolderThatMissedDeletes(int segmentsOfHeir) {
+    fillWhileHeirIsAway(segmentsOfHeir);
+    holder.kill();
+    scenario.pass(3_000);
+    Map<Integer, Long> deletedByGroup = new HashMap<>();
+    while (deletedByGroup.size() < groups().size() - 1) {
+      Claim claim = scenario.claimOne();
+      assertThat(scenario.act(claim, Action.Kind.DELETE)).isEqualTo(Answer.OK);
+      deletedByGroup.put(scenario.groupOf(claim.event()), claim.event());
+    }
+    scenario.pass(1_000);
+    killThree();
+    holder.start();
+    scenario.pass(3_000);
+
+    for (int group : groups()) {
+      Answer answer = salvage(scenario, group, heir);
+      assertThat(answer == Answer.FULL ? salvage(scenario, group, holder) : answer)
+          .isEqualTo(Answer.OK);
+    }
+
+    scenario.pass(10_000);
+    assertThat(deletedByGroup.values())
+        .noneMatch(
+            event -> scenario.await(scenario.worker.unchecked().get(RUN, event, 0)).isPresent());
+  }
+
   private void salvageBesideAHolderThatMissedPuts(int segmentsOfHeir) {
     formAndStopHeir(segmentsOfHeir);
     assertThat(LongStream.iterate(0, event -> put(event, 0), event -> event + 1).count())
@@ -87,12 +131,16 @@ class FullHeirScenarioTest {
     assertAllKept();
   }
 
-  private void fillAndLoseThree(int segmentsOfHeir) {
+  private void fillWhileHeirIsAway(int segmentsOfHeir) {
     formAndStopHeir(segmentsOfHeir);
     fill();
     scenario.pass(8_000);
     heir.start();
     scenario.pass(10_000);
+  }
+
+  private void fillAndLoseThree(int segmentsOfHeir) {
+    fillWhileHeirIsAway(segmentsOfHeir);
     killThree();
     scenario.pass(3_000);
     assertThat(lackingBytes(holder)).isZero();
