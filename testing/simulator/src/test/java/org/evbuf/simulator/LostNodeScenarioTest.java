@@ -57,7 +57,7 @@ class LostNodeScenarioTest {
     scenario.save(1);
   }
 
-  private static Scenario withFiveReplicas() {
+  static Scenario withFiveReplicas() {
     Layout small = Layout.of(5, 1);
     Layout layout =
         new Layout(
