@@ -190,3 +190,11 @@ The uplink tester, a model that wrote neither form of this test, ran both on tha
 | Test | Change | Verdict |
 |---|---|---|
 | `NeedlessRefusalScenarioTest`: the cold readout, and the burst | After seeds 1 to 3 it adds seeds, up to 20, until a put is over 3 s late | The old test was wrong: it failed only its check that the trouble had happened. The cold readout's longest puts took 2.5 to 2.8 s, and none was refused. The figures are the same if owners never resign. As strict: the three seeds, the load and both limits stay, and seed 4 has a put of 3.6 s. With nodes made to refuse at 60% of the deadline, the burst's case fails. The cold readout's doesn't notice that |
+
+## In fded6952
+
+A developer, a model that wrote neither form of this test, ran both repeatedly with the Java worker, and the new one once in each language.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `WorkerScenariosTest.keepsThatWaitForRoomKeepTheirClaims` | Once new events are refused, it also uses up the reserves by completing events | The old test was wrong: 3 s of refusals don't show that a buffer stays full. It failed 2 of 32 runs, both at its check that some keeps wait. In the one that was probed, a new event of 200 kB was saved just then, so the keeps had rightly passed. As strict: the lease, the wait and the assertions stay, and 16 of the 24 keeps waited in each of 10 runs, as in the old form's good runs. Both forms fail if the worker stops renewing at `FULL`, or gives its keep up |
