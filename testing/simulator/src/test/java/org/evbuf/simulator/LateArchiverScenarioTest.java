@@ -15,6 +15,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One readout has filled the buffer, the filters keep every event, and no archiver runs yet. */
 class LateArchiverScenarioTest {
@@ -71,6 +72,46 @@ class LateArchiverScenarioTest {
     goOnFor(WAIT_MS, () -> putBefore(Long.MAX_VALUE, 2, 12_000), this::archive);
 
     assertThat(ledger().incomplete()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Events that were kept before the buffer filled are blamed for its reserves",
+      withExceptions = AssertionError.class)
+  void andBesideAFewThatNoArchiverTakes() {
+    loseAReadoutAfterKeeping(BYTES);
+
+    assertThat(ledger().incomplete()).isPositive();
+  }
+
+  @Test
+  void anOvertakenFragmentThatIsSentAgainIsAwaited() {
+    resendAnOvertakenFragmentEvery(1_000);
+
+    assertThat(ledger().incomplete()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A group forgets a refusal after 5 s, and takes its event for abandoned",
+      withExceptions = AssertionError.class)
+  void soItIsIfARoundOfResendsIsSlow() {
+    resendAnOvertakenFragmentEvery(8_000);
+
+    assertThat(ledger().incomplete()).isZero();
+  }
+
+  private void resendAnOvertakenFragmentEvery(int periodMs) {
+    start(Layout.of(3, 2), RunSettings.of(2).withRangeWidth(1));
+    long end = clog(BYTES);
+    // Those that were sent after it arrive first, and take the last room.
+    nextEvents[1] = 1;
+    goOnFor(10_000, () -> putUntilRefused(1, end, BYTES));
+    for (int waitedMs = 0; waitedMs < WAIT_MS; waitedMs += periodMs) {
+      assertThat(scenario.put(0, 1, new byte[BYTES])).isNotEqualTo(Answer.SAVED);
+      putUntilRefused(1, end, BYTES);
+      scenario.pass(periodMs);
+    }
   }
 
   private void loseAReadoutAfterKeeping(int bytes) {
