@@ -225,9 +225,12 @@ public final class ClientCore implements EvbufClient {
           CompletableFuture<RunPlacement> found = runs.find(action.run(), deadlineMs);
           // Gathering starts a new deadline, so an action that has had to wait goes at once.
           boolean waits = gathered && found.isDone();
-          return found.thenCompose(
-              placement ->
-                  actions.act(placement.groupOf(action.event()), action, copy, deadlineMs, !waits));
+          return actions.act(
+              found.thenApply(placement -> placement.groupOf(action.event())),
+              action,
+              copy,
+              deadlineMs,
+              !waits);
         });
   }
 

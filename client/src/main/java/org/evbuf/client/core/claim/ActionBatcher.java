@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
@@ -90,9 +91,28 @@ public final class ActionBatcher {
     return send(group, action, result, deadlineMs, awaited).thenApply(Answered::outcome);
   }
 
+  /** For an action whose group is being looked up. It takes its place in the order at once. */
+  public CompletableFuture<Outcome> act(
+      CompletableFuture<Integer> found,
+      Action action,
+      byte[] result,
+      long deadlineMs,
+      boolean awaited) {
+    return send(found, action, result, deadlineMs, awaited).thenApply(Answered::outcome);
+  }
+
   /** The deadline of an action that isn't awaited is extended by the linger. */
   CompletableFuture<Answered> send(
       int group, Action action, byte[] result, long deadlineMs, boolean awaited) {
+    return send(CompletableFuture.completedFuture(group), action, result, deadlineMs, awaited);
+  }
+
+  private CompletableFuture<Answered> send(
+      CompletableFuture<Integer> found,
+      Action action,
+      byte[] result,
+      long deadlineMs,
+      boolean awaited) {
     String problem = action.problem(result);
     if (!problem.isEmpty()) {
       Outcome invalid = new Outcome(Answer.INVALID, problem);
@@ -101,16 +121,26 @@ public final class ActionBatcher {
     Item item = new Item(action, result, new CompletableFuture<>());
     long endMs = deadlineMs + (awaited ? 0 : LINGER_MS);
     CompletableFuture<Answered> before = order.enter(action, item.answered);
+    Consumer<EvbufException> refuse =
+        failure -> settle(item, new Outcome(failure.answer(), failure.detail()), context.nowMs());
     if (before == null) {
-      gather(group, item, endMs, awaited);
+      ClientContext.when(found, group -> gather(group, item, endMs, awaited), refuse);
     } else {
-      await(group);
+      // Even a refusal waits its turn, or the next action would overtake the one before.
+      ClientContext.when(found, this::await, refusedInItsTurn -> {});
       ClientContext.when(
           before,
-          answered -> sendAfter(answered.outcome(), group, item, endMs),
+          answered ->
+              ClientContext.when(
+                  found, group -> sendAfter(answered.outcome(), group, item, endMs), refuse),
           item.answered::completeExceptionally);
     }
     return item.answered;
+  }
+
+  private void settle(Item item, Outcome outcome, long sentMs) {
+    order.leave(item.action, item.answered);
+    item.answered.complete(new Answered(outcome, sentMs));
   }
 
   /** If the earlier action has used up the time for want of room, this one says so too. */
@@ -223,8 +253,7 @@ public final class ActionBatcher {
           mayHaveActed
               ? ENDED_IN_DOUBT
               : new Outcome(answer, foreign.isEmpty() ? message : foreign);
-      order.leave(item.action, item.answered);
-      item.answered.complete(new Answered(outcome, sentMs));
+      settle(item, outcome, sentMs);
     }
   }
 }

@@ -13,6 +13,7 @@ import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -63,6 +64,58 @@ class ActionOrderTest {
     List<CompletableFuture<Outcome>> calls = List.of(claim.keep(), claim.delete());
     assertThat(calls).allMatch(call -> cluster.loop.await(call).answer() == Answer.FULL);
     assertThat(applied()).isEmpty();
+  }
+
+  @Test
+  void aKeepByTokenIsNotOvertakenWhileItsRunIsLookedUp() {
+    hideTheRun();
+    Claim claim = claim(1);
+    CompletableFuture<Outcome> keep = keepByToken(claim);
+    CompletableFuture<Outcome> delete = claim.delete();
+    cluster.loop.pass(500);
+    assertThat(keep).isNotDone();
+    cluster.nodes.forEach(node -> node.script = request -> null);
+    cluster.loop.await(CompletableFuture.allOf(keep, delete));
+    assertThat(applied()).containsExactly(Action.Kind.KEEP, Action.Kind.DELETE);
+  }
+
+  @Test
+  void aLookupThatFailsLetsTheNextActionGo() {
+    hideTheRun();
+    Claim claim = claim(1);
+    CompletableFuture<Outcome> keep = keepByToken(claim);
+    cluster.loop.pass(1_000);
+    CompletableFuture<Outcome> release = claim.release();
+    assertThat(cluster.loop.await(keep).answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(cluster.loop.await(release).ok()).isTrue();
+    assertThat(applied()).containsExactly(Action.Kind.RELEASE);
+  }
+
+  private CompletableFuture<Outcome> keepByToken(Claim claim) {
+    return client.act(new Action(Action.Kind.KEEP, claim.run(), claim.event(), claim.token(), ""));
+  }
+
+  /** Nodes give a map from before the run, and the controller has no majority. */
+  private void hideTheRun() {
+    ClusterMap map = cluster.map;
+    ClusterMap older =
+        new ClusterMap(
+            map.clusterId(),
+            map.version() - 1,
+            map.shape(),
+            map.nodes(),
+            map.groups(),
+            map.groupLists(),
+            List.of());
+    for (FakeNode node : cluster.nodes) {
+      node.script =
+          request ->
+              request instanceof Request.FetchMap
+                  ? new Reply.Map(ClusterMap.CODEC.encode(older))
+                  : request instanceof Request.FetchLatestMap
+                      ? new Reply.Busy(Answer.NO_MAJORITY, "")
+                      : null;
+    }
   }
 
   private void refuseKeeps() {
