@@ -1,6 +1,6 @@
 # A sign of life ends the trial of a detour
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the links' fixes, a model. It came with [the signs of life](large-put-taken-for-silence.md).
 
@@ -8,8 +8,9 @@ Status: open
 where [the manual](../../docs/failures.md) has them "wait for 3 s, once". Before the signs they were saved again after 3.6 s. At 500 Kbit/s the detour is found.
 
 **Cause.** A node sends a sign of life, an unasked `Reply.Done`, when a frame has been arriving for 100 ms. The probe of 10 KB can take that long.
-`Detour.onFrame` ends a trial at any reply but `Owner` and `Probed`, so each trial ends before its probe is answered. By the code, so does each trial of the way back to a direct link.
+`Detour.onFrame` ended a trial at any reply but `Owner` and `Probed`, so each trial ended before its probe was answered. By the code, so did each trial of the way back to a direct link.
 
-**What to try.** Have a trial pass over an unasked `Done`. An unasked `Busy`, which says that the address leads to another node, must still end it.
+**Fix.** A trial passes over unasked replies. An unasked `Busy`, which says that the address leads to another node, still ends it. Signs don't extend the trial's 5 s.
+In the tester's case, on real processes, all puts are saved again 4.2 s after the cut.
 
-**Tests.** `SlowProbeTest.soIsOneOnWhichASignOfLifeComesFirst` is expected to fail. The test beside it is its control.
+**Tests.** `SlowProbeTest.soIsOneOnWhichASignOfLifeComesFirst` fails without the fix. The test beside it is its control.

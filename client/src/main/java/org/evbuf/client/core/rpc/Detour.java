@@ -189,7 +189,12 @@ final class Detour implements Link.Listener {
       node.onFrame(link, frame);
       return;
     }
-    Reply reply = Response.CODEC.decode(frame).reply();
+    Response response = Response.CODEC.decode(frame);
+    Reply reply = response.reply();
+    // A slow probe draws signs of life. An unasked Busy says that this is another node.
+    if (response.id() == Response.UNASKED && !(reply instanceof Reply.Busy)) {
+      return;
+    }
     if (reply instanceof Reply.Probed) {
       onProven(link);
     } else if (!(reply instanceof Reply.Owner)) {

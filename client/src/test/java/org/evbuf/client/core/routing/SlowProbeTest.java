@@ -8,7 +8,6 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 3 owns group 3, and a client reaches it only through a peer. */
 class SlowProbeTest {
@@ -22,9 +21,6 @@ class SlowProbeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sign-of-life-ends-a-detour.md",
-      withExceptions = AssertionError.class)
   void soIsOneOnWhichASignOfLifeComesFirst() {
     probesAreSlow = true;
 
