@@ -7,7 +7,7 @@ Status: open
 **How it shows.** Three full nodes of 128M, a filter that keeps every event, and an archiver with `--file-time 60s`. A late readout pipelines 1,000 fragments in order, and sends the refused ones again every 8 s.
 All the events that it still held were marked `SPACE`, 293 and 184 in two trials, and their fragments got `EVENT_CLOSED`. With a resend every second none was. Before that fix 753 were.
 
-Four Python writers with their default buffers, one 1,100 events late, lost 9, 453 and 3 events in three trials on overloaded cores. Their rounds were not timed, so that this has the same cause is inferred.
+Four Python writers with their default buffers, one 1,100 events late, lost 9, 453 and 3 events in three trials on overloaded cores. With the cores nearly to themselves they lost none. Their rounds were not timed, so [a race](given-up-as-room-comes-free.md) may be the cause instead.
 
 **Cause.** Pipelined puts overtake each other, and later fragments take the last room. The readout has then gone past the earlier events (`Fronts.isPassed`).
 All that protects those is `Front.lowestRefused`, which forgets a refusal after `Front.RESEND_MS`, 5 s. But the readout counts as held up over gaps as long as `--full-after` (`LateReadouts.lasts`).

@@ -101,6 +101,36 @@ class LateArchiverScenarioTest {
     assertThat(ledger().incomplete()).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "One readout's loan wipes out the other's refusal",
+      withExceptions = AssertionError.class)
+  void soItIsIfAnotherReadoutGetsTheFirstRoom() {
+    start(Layout.of(3, 2), RunSettings.of(3).withRangeWidth(1));
+    long end = clog(BYTES);
+    nextEvents[1] = 1;
+    nextEvents[2] = 1;
+    goOnFor(20_000, () -> putBefore(end, 3, BYTES));
+    goOnFor(WAIT_MS, this::eitherGetsIntoTheFirstEvent, () -> putBefore(end, 3, BYTES));
+    if (ledger().incomplete() > 0) {
+      throw new IllegalStateException("an event was given up before the archiver came");
+    }
+    while (!eitherGetsIntoTheFirstEvent()) {
+      ClaimOptions one = Scenario.options(Queue.KEPT).withMax(1);
+      scenario.act(scenario.claim(one).get(0), Action.Kind.DELETE);
+      scenario.pass(ROUND_MS);
+    }
+    // A writer's longest pause.
+    scenario.pass(1_000);
+
+    assertThat(ledger().incomplete()).isZero();
+  }
+
+  private boolean eitherGetsIntoTheFirstEvent() {
+    return scenario.put(0, 1, new byte[BYTES]) == Answer.SAVED
+        || scenario.put(0, 2, new byte[BYTES]) == Answer.SAVED;
+  }
+
   private void resendAnOvertakenFragmentEvery(int periodMs) {
     start(Layout.of(3, 2), RunSettings.of(2).withRangeWidth(1));
     long end = clog(BYTES);
