@@ -104,3 +104,19 @@ In the same way. An owner with a slow uplink now resigns, so false elections wer
 | All elections | 64, 64, 64 | 67, 64, 64 |
 | Longest put, ms | 313, 336, 374 | 311, 318, 367 |
 | Server CPU, ms an event | 1.683, 1.679, 1.554 | 1.705, 1.640, 1.662 |
+
+| `steady.json` | 0.6.0 | `fe03262e` |
+|---|---|---|
+| Server CPU, ms an event | 1.021, 1.170, 1.075 | 1.207, 1.227, 1.299 |
+| Client CPU, ms an event | 0.918, 1.050, 0.966 | 1.038, 1.041, 1.128 |
+| Put wait p99, ms | 8.3, 10.2, 8.7 | 10.2, 10.2, 24.7 |
+| Longest put, ms | 21, 19, 15 | 19, 18, 43 |
+
+| `main.json` | 0.6.0 | `fe03262e` |
+|---|---|---|
+| Server CPU, ms an event | 1.738, 1.802, 1.811 | 1.868, 1.950, 1.943 |
+| Client CPU, ms an event | 1.423, 1.485, 1.471 | 1.431, 1.491, 1.531 |
+| Put wait p99, ms | 18.7, 20.8, 24.2 | 21.4, 21.7, 22.4 |
+| Longest put, ms | 49, 73, 69 | 72, 67, 126 |
+
+By the medians the nodes take 14% and 8% more CPU than 0.6.0's. Other tenants took the most CPU during the fixes' third run. No gateway was timed.

@@ -16,26 +16,33 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
 | | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
-| | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
+| | [A node in a crash loop puts off the last resort](crash-loop-puts-off-the-last-resort.md) |
+| | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
-| | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
-| | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
-| | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
+| | [A few kept events that no archiver takes stop the last resort](few-kept-events-stop-the-last-resort.md) |
+| | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
+| | [The events that the last resort gave up put off its next round](given-up-events-put-off-the-next-round.md) |
+| | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
 | | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
 | | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
+| | [A broken farm's older handlers send healthy events to quarantine](older-handlers-prove-a-broken-farm.md) |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
+| | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) |
+| | [Two readouts that skipped events wait at different groups, and completable events are given up](readouts-that-skipped-wait-apart.md) |
 | | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) |
-| | [A restart gives a skipped event a new turn, and completable events are given up](restart-renews-a-skipped-events-turn.md) |
-| | [Salvage drops copies that a running node can't read just then](salvage-drops-copies-behind-a-read-error.md) |
-| | [Salvage drops what a node holds that its heir can't hear](salvage-misses-a-holder-behind-a-cut.md) |
-| | [Short leases run out while their replies queue on a slow link](short-leases-on-a-slow-link.md) |
+| | [After a restart in a full buffer, deleted events put off the last resort](restart-blames-deleted-events.md) |
+| | [Salvage can't keep what two survivors hold, if the newer can't fit both](salvage-cannot-join-two-survivors.md) |
+| | [Salvage discards the intact copy of a payload that has rotted at its heir](salvage-discards-the-intact-copy.md) |
+| | [Salvage undoes keeps and deletes that a full survivor knows of](salvage-undoes-a-full-survivors-verdicts.md) |
+| | [Refused puts of a Java shutdown hook are missing from the summary](shutdown-hooks-refusals-are-not-counted.md) |
 | | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) |
-| | [One small reply lets filters' claims pile up on a slow link](small-reply-opens-the-claim-window.md) |
+| | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) |
+| | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) |
+| | [Events are given up as abandoned while their readout still sends them](slow-resends-count-as-abandoned.md) |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) |
-| | [A group in a swap stays stopped beside two half-dead voters and a rebooted one](swap-beside-two-sick-nodes.md) |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) |
 
 ## Fixed
@@ -122,6 +129,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 84 | [The page and the status said false things](84-false-status.md) |
 | 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
 | 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+| | [An action by token that looks its run up is overtaken by one on the `Claim`](action-by-token-is-overtaken.md) |
 | | [An operator's call outlives its deadline](admin-call-outlives-its-deadline.md) |
 | | [An archiver whose folder can't be synced fills its disk with repeats](archive-folder-cannot-be-synced.md) |
 | | [An archiver's work holds off the last resort](archiver-holds-off-the-last-resort.md) |
@@ -139,14 +147,18 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
 | | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
 | | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
+| | [A batch that never arrived whole counts in the run's summary](cut-off-batch-is-counted.md) |
 | | [A read gets `DAMAGED` while a peer has the good copy in its log](damaged-beside-an-unapplied-copy.md) |
 | | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
 | | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
+| | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [Deleted events used up the disk's reserves, and half-built ones were given up](deleted-events-use-up-the-reserves.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
+| | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
+| | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
 | | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
 | | [Filters' claims pile up on a slow link](filters-claims-on-a-slow-link.md) |
@@ -156,10 +168,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
 | | [A page that is frozen in a stall stretches the stall over the freeze](frozen-page-invents-an-outage.md) |
 | | [A buffer that fills up never makes its last late copies](full-buffer-lacks-late-copies.md) |
+| | [The test of keeps that wait for room lost its full buffer](full-node-regains-room-in-a-test.md) |
 | | [Workers lose their claims, and writers give up, if the gateway's machine drops packets during a restart](gateway-machine-drops-packets.md) |
 | | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
 | | [Large events are never archived over a slow link](giant-over-a-slow-link.md) |
 | | [Events were given up while their readout waited for deleted ones to be forgotten](given-up-in-an-overdrawn-index.md) |
+| | [Events were given up for space while kept ones held the reserves](given-up-while-the-archiver-waits.md) |
 | | [The manual's way to give up a kept event fails while an archiver runs](giving-up-beside-an-archiver.md) |
 | | [A new group can be laid out on two emptied disks](group-laid-out-on-emptied-disks.md) |
 | | [On 500 nodes, 240 different lists of groups fill the map, and then no run opens](group-lists-fill-the-map.md) |
@@ -183,6 +197,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [Java: two threads in `close` dropped refusals from the run's summary](java-two-closes.md) |
 | | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
 | | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
+| | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
 | | [A late denial counts as the answer of a peer that has the payload](late-denial-taken-for-anothers.md) |
 | | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
 | | [A full buffer gave up events while their late readout was at work on distant nodes](late-readout-on-distant-nodes.md) |
@@ -191,12 +206,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A rebuilt node stops fetching just short of the end in a full buffer](learner-stops-in-a-full-buffer.md) |
 | | [With a subdetector left out, a full buffer didn't wait for a late readout](leave-out-hides-a-late-readout.md) |
 | | [Many leave-outs wait in a full buffer, and hold up their run's changes](leave-outs-wait-in-a-full-buffer.md) |
+| | [The ledger doesn't count events that a salvage made incomplete](ledger-omits-salvaged-events.md) |
 | | [Events were marked `SPACE` while one waited for a paused farm](lent-event-waits-unseen.md) |
 | | [Loans that were granted at once ran a node out of heap](loans-granted-at-once-overdraw-the-index.md) |
 | | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
 | | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 | | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
 | | [With 2,000 runs in a full buffer, the last resort's check stalled the nodes](many-runs-stall-a-full-node.md) |
+| | [Clients with many seeds flood the nodes with pings](many-seeds-flood-the-nodes.md) |
 | | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
 | | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
 | | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
@@ -212,6 +229,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
 | | [One dropped fragment stopped a late readout for all of `--full-after`](one-dropped-fragment-ends-loans.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
+| | [The simulator's operator ignores a voter that was rebooted behind a cut](operator-ignores-a-voter-behind-a-cut.md) |
 | | [An order that waited at the controller acted after its deadline](order-acts-after-waiting.md) |
 | | [Ordinary events stall an archiver on a slow link](ordinary-events-over-a-slow-link.md) |
 | | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
@@ -226,30 +244,42 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A Python exit function that is the first to import the library loses its puts in silence](python-first-import-at-exit.md) |
 | | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
 | | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
+| | [A readout that had skipped events got no fragment in, and completable events were given up](readout-that-skipped-goes-unseen.md) |
 | | [A distant client's close got `READY` without end](ready-without-end.md) |
 | | [A group that was founded anew was served by its first founders too](refounded-group-has-two-lives.md) |
 | | [A refused `run open` showed the very retry window that was asked for](refused-open-showed-the-same-window.md) |
 | | [C++ misses a new password after a change of folder](relative-password-file.md) |
 | | [Marks through a gateway were off by one, or were never answered](relayed-order-leaves-the-loop.md) |
 | | [A removed owner that reboots keeps its old copy for ever](removed-owner-keeps-its-copy.md) |
+| | [The repeat of a large put in doubt is never sent if its comparisons use up the deadline](repeat-is-never-sent.md) |
 | | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
 | | [A mark that was sent again gave too low a count](resent-mark-counts-too-few.md) |
 | | [An order that was in force got `INVALID`](resent-proceed-is-refused.md) |
 | | [A restart just after a repair drops the last good copy of a fragment](restart-drops-the-last-copy.md) |
+| | [A restart gives a skipped event a new turn, and completable events are given up](restart-renews-a-skipped-events-turn.md) |
 | | [After a restart, a full buffer of large fragments drops the busy signal](restart-takes-segment-ends-for-room.md) |
+| | [A swap never ends once the target has neither of its nodes](retargeted-swap-never-ends.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
 | | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |
 | | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
 | | [Salvage drops fragments that a running learner has](salvage-drops-a-learners-copies.md) |
+| | [Salvage drops copies that a running node can't read just then](salvage-drops-copies-behind-a-read-error.md) |
 | | [Salvage drops fragments that a running node holds](salvage-drops-what-a-running-node-holds.md) |
+| | [Salvage into a full heir leaves only advice that loses fragments](salvage-into-a-full-heir.md) |
+| | [Salvage drops what a node holds that its heir can't hear](salvage-misses-a-holder-behind-a-cut.md) |
+| | [Salvage picks a stale voter, and destroys events that a running learner holds](salvage-picks-a-stale-voter.md) |
+| | [Salvage says to empty a survivor that it has said to stop](salvage-says-to-empty-a-survivor.md) |
+| | [Salvage stops waiting for a fetch, and ends in doubt](salvage-stops-waiting-in-doubt.md) |
 | | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
 | | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
 | | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
 | | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
+| | [Short leases run out while their replies queue on a slow link](short-leases-on-a-slow-link.md) |
 | | [A node that gets no data is replaced only if it shares a group with the controller](sick-node-far-from-the-controller.md) |
 | | [Beside an unreadable fragment, a voter whose reads hang is never replaced](sick-voter-stalls-repair.md) |
+| | [A sign of life ends the trial of a detour](sign-of-life-ends-a-detour.md) |
 | | [The busy signal stayed up beside a fill level of 84%](signal-held-under-85-percent.md) |
 | | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
 | | [Terminating a freshly forked helper kills the readout, and a paused child outlives SIGTERM](sigterm-of-a-helper-kills-the-readout.md) |
@@ -259,31 +289,42 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [One dead sector that is slow to fail stops every group of its node](slow-dead-sector.md) |
 | | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
 | | [A readout that tried every 20 s kept a full buffer from giving anything up](slow-resends-stop-the-last-resort.md) |
+| | [A node with a slow uplink can't hand its groups over](slow-uplink-keeps-groups.md) |
 | | [Small built events hide a clog from the last resort](small-built-events-hide-a-clog.md) |
+| | [Small fragments put a gateway into back-to-back full collections](small-fragments-exhaust-gateway.md) |
+| | [One small reply lets filters' claims pile up on a slow link](small-reply-opens-the-claim-window.md) |
 | | [A span's ledger fails for a group that has no share of it](span-ledger-needs-other-groups.md) |
 | | [A span whose last numbers were skipped was never finished through its end](span-ledger-stops-short.md) |
 | | [An action with an old token waits for another claim's keep, and gets `FULL`](stale-delete-waits-for-a-keep.md) |
 | | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
+| | [With credentials, a path that loses large packets gets no detour in time](stalled-key-exchange-delays-the-detour.md) |
 | | [A stalled reader of the log turns one node's crash into a stop of all groups](stalled-log-freezes-nodes.md) |
 | | [An owner whose disk stalls on reads keeps its groups](stalled-reads-keep-groups.md) |
 | | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
 | | [`cluster start` and `cluster stop` miss running nodes](start-and-stop-miss-nodes.md) |
 | | [A start deletes the markers of nodes in other containers](start-deletes-other-containers-markers.md) |
 | | [The status doesn't name the node that a stopped group awaits](status-hides-an-awaited-node.md) |
+| | [A stopped C++ or Python worker waits out its whole timeout](stopped-worker-waits-out-its-timeout.md) |
 | | [Events with wild numbers kept a clogged run from being given up](strays-stop-the-last-resort.md) |
 | | [A follower that takes nothing stays chosen beside a slow spare](stuck-follower-stays-chosen.md) |
 | | [An owner that could commit nothing hid the node that its group awaited](stuck-owner-hides-the-awaited-node.md) |
 | | [A run's summary counted no refusals while 16 lower runs had some](summary-misses-a-high-runs-refusals.md) |
+| | [A group in a swap stays stopped beside two half-dead voters and a rebooted one](swap-beside-two-sick-nodes.md) |
 | | [A take-back that ended in `UNKNOWN` acted long after its deadline](take-back-acts-after-its-deadline.md) |
+| | [A gateway's SIGTERM drops its last refusal counts](terminated-gateway-drops-counts.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
+| | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
 | | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 | | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
+| | [A put of an unknown subdetector threw in a full group under repair](unknown-subdetector-in-a-full-group.md) |
+| | [Puts that a gateway refuses unread are missing from the run's summary](unread-puts-are-not-counted.md) |
 | | [One fragment with no intact copy blocks every rolling restart](unreadable-fragment-blocks-restarts.md) |
 | | [One unreadable fragment keeps two votes in one zone](unreadable-fragment-doubles-a-zone.md) |
 | | [Beside an unreadable fragment, a restored disk never rejoins](unreadable-fragment-keeps-a-disk-out.md) |
 | | [A fragment that is found unreadable during a swap stalls its group's repair](unreadable-fragment-stalls-a-swap.md) |
 | | [An event above 20 MiB that can't be read holds an archiver's files up once](unreadable-giant-delays-files.md) |
 | | [`cluster wait` returned before the late copies were on disk](wait-ends-before-copies-are-saved.md) |
+| | [The benchmark, the audit and a test could wait for a stranger's process](wait-for-a-reused-process-id.md) |
 | | [Empty seeds don't rejoin while the controller waits for a dead node](waiting-controller-invites-no-seed.md) |
 | | [New events used up the room that was kept for completing others](whole-events-use-up-the-last-room.md) |
 | | [A worker that knows only nodes that serve nothing never finds the others](worker-keeps-a-stale-map.md) |

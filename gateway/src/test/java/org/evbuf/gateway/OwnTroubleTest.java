@@ -112,7 +112,7 @@ class OwnTroubleTest {
     try (Gateway gateway = Gateway.start(options);
         Wire wire = Wire.to(gateway)) {
       assertThat(wire.ask("EV.PUT " + run + " 1 0 x")).isEqualTo("+SAVED");
-      long floodBytes = options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2;
+      long floodBytes = options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2L;
       gateway.memory.take(floodBytes);
       deliver(gateway, wire, command);
       gateway.memory.release(floodBytes);
