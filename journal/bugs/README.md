@@ -21,6 +21,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
 | | [A few kept events that no archiver takes stop the last resort](few-kept-events-stop-the-last-resort.md) |
 | | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
+| | [Events are given up as abandoned just as an archiver frees room for them](given-up-as-room-comes-free.md) |
 | | [The events that the last resort gave up put off its next round](given-up-events-put-off-the-next-round.md) |
 | | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
