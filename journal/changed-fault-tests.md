@@ -198,3 +198,11 @@ A developer, a model that wrote neither form of this test, ran both repeatedly w
 | Test | Change | Verdict |
 |---|---|---|
 | `WorkerScenariosTest.keepsThatWaitForRoomKeepTheirClaims` | Once new events are refused, it also uses up the reserves by completing events | The old test was wrong: 3 s of refusals don't show that a buffer stays full. It failed 2 of 32 runs, both at its check that some keeps wait. In the one that was probed, a new event of 200 kB was saved just then, so the keeps had rightly passed. As strict: the lease, the wait and the assertions stay, and 16 of the 24 keeps waited in each of 10 runs, as in the old form's good runs. Both forms fail if the worker stops renewing at `FULL`, or gives its keep up |
+
+## In 9fbd08be
+
+The tester of the last fixes, a model, read these and did not run them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LossesTest`, with a full learner and a full voter | They demand both heirs, the newest first. Two others also forbid a second choice | The two old ones were wrong, as they demanded the older log without trying the reserves. Each new one is at least as strict |

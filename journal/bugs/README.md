@@ -23,6 +23,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
 | | [Events are given up as abandoned just as an archiver frees room for them](given-up-as-room-comes-free.md) |
 | | [The events that the last resort gave up put off its next round](given-up-events-put-off-the-next-round.md) |
+| | [After a salvage into a full node, events are given up though their readout offers the rest](half-built-events-given-up-after-a-salvage.md) |
 | | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
 | | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
@@ -36,6 +37,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [After a restart in a full buffer, deleted events put off the last resort](restart-blames-deleted-events.md) |
 | | [Salvage can't keep what two survivors hold, if the newer can't fit both](salvage-cannot-join-two-survivors.md) |
 | | [Salvage discards the intact copy of a payload that has rotted at its heir](salvage-discards-the-intact-copy.md) |
+| | [Salvage can skip its second choice, and advise giving data up](salvage-skips-its-second-choice.md) |
 | | [Salvage undoes keeps and deletes that a full survivor knows of](salvage-undoes-a-full-survivors-verdicts.md) |
 | | [Refused puts of a Java shutdown hook are missing from the summary](shutdown-hooks-refusals-are-not-counted.md) |
 | | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |

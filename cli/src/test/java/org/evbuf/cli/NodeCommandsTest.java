@@ -43,6 +43,7 @@ import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
 class NodeCommandsTest {
@@ -122,6 +123,27 @@ class NodeCommandsTest {
             List.of(new Loss(1, List.of(), "n", true, 1, 1)),
             loss -> fetching.getAndSet(false) ? CompletableFuture.failedFuture(doubt) : next)
         .exitCode();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/salvage-skips-its-second-choice.md",
+      withExceptions = AssertionError.class)
+  void salvageReachesItsSecondChoiceThoughASendWasUnanswered() {
+    AtomicBoolean first = new AtomicBoolean(true);
+
+    SalvageCommand.Outcome outcome =
+        SalvageCommand.salvage(
+            List.of(withStandIn(1, 1)),
+            loss ->
+                loss.heir().equals("newest")
+                    ? CompletableFuture.failedFuture(
+                        new EvbufException(
+                            first.getAndSet(false) ? Answer.UNKNOWN : Answer.FULL,
+                            "the node has no room for payloads"))
+                    : CompletableFuture.completedFuture(null));
+
+    assertThat(outcome.exitCode()).isEqualTo(Exit.OK);
   }
 
   @Test

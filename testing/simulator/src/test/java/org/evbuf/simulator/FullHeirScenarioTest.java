@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.Disk;
 import org.evbuf.simulator.check.Key;
@@ -84,6 +87,47 @@ class FullHeirScenarioTest {
       withExceptions = AssertionError.class)
   void alsoIfItIsTooSmallForThePayloads() {
     salvageBesideAHolderThatMissedDeletes(25);
+  }
+
+  @Test
+  void halfBuiltEventsAreCompletedAfterASalvage() {
+    finishHalfBuiltEventsAfterASalvage(40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/half-built-events-given-up-after-a-salvage.md",
+      withExceptions = AssertionError.class)
+  void alsoIfItHasFilledTheHeir() {
+    finishHalfBuiltEventsAfterASalvage(30);
+  }
+
+  private void finishHalfBuiltEventsAfterASalvage(int segmentsOfHeir) {
+    formAndStopHeir(segmentsOfHeir);
+    long begun = LongStream.iterate(0, event -> put(event, 0), event -> event + 1).count();
+    scenario.pass(8_000);
+    heir.start();
+    scenario.pass(3_000);
+    killThree();
+    scenario.pass(3_000);
+    List<Integer> refused =
+        groups().stream().filter(group -> salvage(scenario, group, heir) == Answer.FULL).toList();
+    heir.kill();
+    scenario.pass(10_000);
+    refused.forEach(group -> salvage(scenario, group, holder));
+    heir.start();
+
+    List<Answer> answers = new ArrayList<>();
+    for (int tries = 0; answers.size() < begun && tries < 10_000; tries++) {
+      Answer answer = scenario.put(answers.size(), 1, new byte[BYTES]);
+      if (answer == Answer.SAVED || answer == Answer.EVENT_CLOSED || answer == Answer.FINISHED) {
+        answers.add(answer);
+      }
+      scenario
+          .claim(Scenario.options(Queue.READY).withWait(Duration.ofMillis(100)))
+          .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
+    }
+    assertThat(Set.copyOf(answers)).containsOnly(Answer.SAVED);
   }
 
   private void salvageBesideAHolderThatMissedDeletes(int segmentsOfHeir) {
