@@ -208,7 +208,8 @@ class BlameTest {
             SeenSpacing.NONE,
             new NodeReport.Filtering(60_000, 60_000, 5),
             List.of(),
-            List.of());
+            List.of(),
+            Optional.empty());
     List<Reply.Heard> heard =
         cluster.status().nodes().stream()
             .map(Reply.Heard::report)

@@ -287,7 +287,8 @@ class DiagnosisTest {
             SeenSpacing.NONE,
             NodeReport.Filtering.NONE,
             List.of(),
-            List.of());
+            List.of(),
+            Optional.empty());
     heard.set(
         1,
         new Reply.Heard(

@@ -338,7 +338,8 @@ final class ModelCluster {
                 spacing,
                 NodeReport.Filtering.NONE,
                 node == 1 ? overdue : List.of(),
-                quarantinedEvents)),
+                quarantinedEvents,
+                Optional.empty())),
         changingOwner,
         recent(repairing > 0),
         new NodeReport.Costs(busy, busyTime, unservedPuts));

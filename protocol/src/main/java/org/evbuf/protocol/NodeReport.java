@@ -164,6 +164,7 @@ public record NodeReport(
    * @param overdue the oldest few claims that filters have held for far longer than their leases,
    *     or for long without a renewal
    * @param quarantined the numbers of a few such events, which are held or have only just gone
+   * @param holdup present while it has unbuilt events in a group with a replica that is 85% full
    */
   public record Run(
       long run,
@@ -176,7 +177,8 @@ public record NodeReport(
       SeenSpacing spacing,
       Filtering filtering,
       List<Overdue> overdue,
-      List<Long> quarantined) {
+      List<Long> quarantined,
+      Optional<Holdup> holdup) {
     /** The most overdue claims, and the most quarantined events, that it names. */
     public static final int MOST_NAMED = 5;
 
@@ -193,7 +195,8 @@ public record NodeReport(
           SeenSpacing.NONE,
           Filtering.NONE,
           List.of(),
-          List.of());
+          List.of(),
+          Optional.empty());
     }
 
     /** A long lease is not renewed for long, so such a claim is measured by those that ended. */
@@ -223,7 +226,8 @@ public record NodeReport(
               .distinct()
               .sorted(Long::compareUnsigned)
               .limit(MOST_NAMED)
-              .toList());
+              .toList(),
+          Stream.concat(holdup.stream(), other.holdup.stream()).reduce(Holdup::plus));
     }
   }
 

@@ -93,7 +93,8 @@ public final class RunSurvey {
         run.lastQuarantined.stream()
             .filter(event -> event.stage != Stage.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
             .map(event -> event.number)
-            .toList());
+            .toList(),
+        Optional.empty());
   }
 
   /** The oldest claims are at the end of the list. */
