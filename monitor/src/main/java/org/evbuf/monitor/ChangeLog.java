@@ -121,7 +121,7 @@ public final class ChangeLog {
     withoutOwner = node.withoutOwner();
     if (!lasting.isEmpty()) {
       String text = "this node finds no majority to elect an owner of " + named("group", lasting);
-      findings.add(Finding.acute("no owner", lasting.size(), text, ""));
+      findings.add(Finding.acute("no owner", lasting.size(), text, "").about(lasting));
     }
     if (gauges.repairPendingBytes() > 0) {
       String text =

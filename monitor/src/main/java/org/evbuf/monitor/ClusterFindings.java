@@ -55,9 +55,12 @@ final class ClusterFindings {
     return facts.nodes().stream().filter(node -> node.condition() == condition).toList();
   }
 
+  private static List<String> addresses(List<Summary.Node> nodes) {
+    return nodes.stream().map(Summary.Node::address).toList();
+  }
+
   private static String nodesAre(List<Summary.Node> nodes) {
-    return named("node", nodes.stream().map(Summary.Node::address).toList())
-        + verb(nodes.size(), " is", " are");
+    return named("node", addresses(nodes)) + verb(nodes.size(), " is", " are");
   }
 
   void histories() {
@@ -75,10 +78,11 @@ final class ClusterFindings {
               verb(nodes.size(), "keeps", "keep"));
       found.add(
           standing(
-              "histories",
-              groups.size(),
-              text,
-              "Choose one history, as \"Two histories\" in docs/operations.md says."));
+                  "histories",
+                  groups.size(),
+                  text,
+                  "Choose one history, as \"Two histories\" in docs/operations.md says.")
+              .about(nodes));
     }
   }
 
@@ -87,10 +91,11 @@ final class ClusterFindings {
     if (!lost.isEmpty()) {
       found.add(
           acute(
-              "majority",
-              lost.size(),
-              named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
-              lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK));
+                  "majority",
+                  lost.size(),
+                  named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
+                  lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK)
+              .about(lost));
     }
     restartWaits();
   }
@@ -113,11 +118,12 @@ final class ClusterFindings {
     if (!absent.isEmpty()) {
       found.add(
           acute(
-              "restart",
-              waiting.size(),
-              wait + " for " + named("node", absent) + " after a reboot or a restore",
-              "Start what is awaited on its own data, which may be the only copy. If that is gone for good, run "
-                  + declareLost(absent)));
+                  "restart",
+                  waiting.size(),
+                  wait + " for " + named("node", absent) + " after a reboot or a restore",
+                  "Start what is awaited on its own data, which may be the only copy. If that is gone for good, run "
+                      + declareLost(absent))
+              .about(absent));
     } else if (!waiting.isEmpty() && running.isEmpty()) {
       found.add(
           acute(
@@ -129,13 +135,14 @@ final class ClusterFindings {
     if (!running.isEmpty()) {
       found.add(
           acute(
-              "witness",
-              running.size(),
-              named("node", running)
-                  + verb(running.size(), " holds", " hold")
-                  + " groups up after a reboot or a restore, and can't be heard or elected",
-              "Mend the disk or the links there. Failing that, stop what holds them up and run "
-                  + declareLost(running)));
+                  "witness",
+                  running.size(),
+                  named("node", running)
+                      + verb(running.size(), " holds", " hold")
+                      + " groups up after a reboot or a restore, and can't be heard or elected",
+                  "Mend the disk or the links there. Failing that, stop what holds them up and run "
+                      + declareLost(running))
+              .about(running));
     }
   }
 
@@ -177,17 +184,19 @@ final class ClusterFindings {
     if (full.size() + away == facts.nodes().size() && !full.isEmpty()) {
       found.add(
           acute(
-              Finding.REFUSING,
-              Long.MAX_VALUE,
-              "the buffer is full and refuses new events",
-              MAKE_ROOM));
+                  Finding.REFUSING,
+                  Long.MAX_VALUE,
+                  "the buffer is full and refuses new events",
+                  MAKE_ROOM)
+              .about(addresses(full)));
     } else if (!full.isEmpty()) {
       found.add(
           acute(
-              Finding.REFUSING,
-              full.size(),
-              nodesAre(full) + " full and refusing new events",
-              MAKE_ROOM));
+                  Finding.REFUSING,
+                  full.size(),
+                  nodesAre(full) + " full and refusing new events",
+                  MAKE_ROOM)
+              .about(addresses(full)));
     } else if (refused > 0) {
       String text = number(refused) + " fragments/s are refused ";
       boolean shed = 2 * traffic.latest(Count.SHED_FRAGMENTS) > refused;
@@ -288,52 +297,57 @@ final class ClusterFindings {
     if (!down.isEmpty()) {
       found.add(
           standing(
-              Finding.DOWN,
-              down.size(),
-              nodesAre(down) + " down",
-              "Restart what is down, or give it up with evbuf node declare-lost."));
+                  "down",
+                  down.size(),
+                  nodesAre(down) + " down",
+                  "Restart what is down, or give it up with evbuf node declare-lost.")
+              .about(addresses(down)));
     }
     List<Summary.Node> incompatible = nodes(Condition.INCOMPATIBLE);
     if (!incompatible.isEmpty()) {
       found.add(
           standing(
-              "incompatible",
-              incompatible.size(),
-              nodesAre(incompatible)
-                  + " refusing links ("
-                  + Words.plain(incompatible.get(0).denial())
-                  + ")",
-              "Give every node the cluster's credentials and version."));
+                  "incompatible",
+                  incompatible.size(),
+                  nodesAre(incompatible)
+                      + " refusing links ("
+                      + Words.plain(incompatible.get(0).denial())
+                      + ")",
+                  "Give every node the cluster's credentials and version.")
+              .about(addresses(incompatible)));
     }
     List<Summary.Node> cutOff = nodes(Condition.CUT_OFF);
     if (!cutOff.isEmpty()) {
       found.add(
           standing(
-              "cut off",
-              cutOff.size(),
-              nodesAre(cutOff) + " up, but not heard by the controller",
-              "If that goes on, check the network between the nodes."));
+                  "cut off",
+                  cutOff.size(),
+                  nodesAre(cutOff) + " up, but not heard by the controller",
+                  "If that goes on, check the network between the nodes.")
+              .about(addresses(cutOff)));
     }
     boolean beyondRepair = !facts.groups().withoutDisks().isEmpty();
     List<Summary.Node> untrusted = nodes(Condition.UNTRUSTED);
     if (!untrusted.isEmpty()) {
       found.add(
           standing(
-              "untrusted",
-              untrusted.size(),
-              nodesAre(untrusted) + " back on damaged or older data",
-              beyondRepair ? SALVAGE : KEEP_NODES_UP));
+                  "untrusted",
+                  untrusted.size(),
+                  nodesAre(untrusted) + " back on damaged or older data",
+                  beyondRepair ? SALVAGE : KEEP_NODES_UP)
+              .about(addresses(untrusted)));
     }
     List<Summary.Node> replaced = nodes(Condition.REPLACED);
     if (!replaced.isEmpty()) {
       found.add(
           standing(
-              "replaced",
-              replaced.size(),
-              nodesAre(replaced)
-                  + " back on "
-                  + verb(replaced.size(), "an empty disk", "empty disks"),
-              beyondRepair ? SALVAGE : KEEP_NODES_UP));
+                  "replaced",
+                  replaced.size(),
+                  nodesAre(replaced)
+                      + " back on "
+                      + verb(replaced.size(), "an empty disk", "empty disks"),
+                  beyondRepair ? SALVAGE : KEEP_NODES_UP)
+              .about(addresses(replaced)));
     }
   }
 
@@ -351,20 +365,22 @@ final class ClusterFindings {
     if (!disks.isEmpty()) {
       found.add(
           standing(
-              "slow",
-              Math.max(waits.slowestSyncMs(), waits.slowestReadMs()),
-              nodesAre(disks)
-                  + " slow ("
-                  + Words.diskDelay(waits.slowestSyncMs(), waits.slowestReadMs())
-                  + ")",
-              "Check the slow disk, or drain its node."));
+                  "slow",
+                  Math.max(waits.slowestSyncMs(), waits.slowestReadMs()),
+                  nodesAre(disks)
+                      + " slow ("
+                      + Words.diskDelay(waits.slowestSyncMs(), waits.slowestReadMs())
+                      + ")",
+                  "Check the slow disk, or drain its node.")
+              .about(addresses(disks)));
     } else if (!slow.isEmpty()) {
       found.add(
           standing(
-              "slow",
-              0,
-              nodesAre(slow) + " slow (puts take " + duration(waits.slowestPutMs()) + ")",
-              "Run evbuf slow to see where the puts wait."));
+                  "slow",
+                  0,
+                  nodesAre(slow) + " slow (puts take " + duration(waits.slowestPutMs()) + ")",
+                  "Run evbuf slow to see where the puts wait.")
+              .about(addresses(slow)));
     }
   }
 

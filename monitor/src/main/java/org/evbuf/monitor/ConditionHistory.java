@@ -41,6 +41,9 @@ final class ConditionHistory {
 
     CostMeter costs = new CostMeter();
     long updatedMs;
+
+    /** The addresses of the cluster's nodes, by which a page with other seeds finds this. */
+    List<String> nodes = List.of();
   }
 
   final State state;
@@ -66,6 +69,9 @@ final class ConditionHistory {
 
   void update(long nowMs, Summary summary) {
     state.costs.read(summary.facts());
+    if (!summary.facts().nodes().isEmpty()) {
+      state.nodes = summary.facts().nodes().stream().map(Summary.Node::address).toList();
+    }
     List<Finding> findings = new ArrayList<>(summary.findings());
     noReadout(nowMs, summary).ifPresent(findings::add);
     long stepMs = nowMs - state.updatedMs;
@@ -149,14 +155,15 @@ final class ConditionHistory {
     }
   }
 
-  /** A row names the nodes that were down in its time, so a later change of them ends its spell. */
-  private void endSpellOfOtherNodes(long nowMs, Finding down) {
+  /** A row blames those at fault in its time, so a later change of them ends its spell. */
+  private void endSpellOfOthers(long nowMs, Finding finding) {
     for (Episode episode : state.open) {
-      Spell spell = episode.spells.get(down.key());
-      if (spell == null || spell.over || spell.cause.equals(down.text())) {
+      Spell spell = episode.spells.get(finding.key());
+      if (spell == null || spell.over || spell.subjects.equals(finding.subjects())) {
         continue;
       }
-      boolean returning = nowMs < episode.tailUntilMs && down.weight() < spell.weight;
+      boolean returning =
+          nowMs < episode.tailUntilMs && spell.subjects.containsAll(finding.subjects());
       if (!returning && !episode.takesNewConditions(nowMs)) {
         spell.goneMs = spell.goneMs == 0 ? nowMs : spell.goneMs;
         spell.over = true;
@@ -167,22 +174,13 @@ final class ConditionHistory {
 
   private void see(long nowMs, Finding finding) {
     String key = finding.key();
-    if (key.equals(Finding.DOWN)) {
-      endSpellOfOtherNodes(nowMs, finding);
-    }
+    endSpellOfOthers(nowMs, finding);
     Episode episode =
         state.open.stream()
             .filter(each -> each.spells.containsKey(key) && !each.spells.get(key).over)
             .findFirst()
             .orElseGet(() -> begin(nowMs, finding));
-    Spell spell = episode.spells.computeIfAbsent(key, any -> newSpell(nowMs, key));
-    spell.acute = finding.acute();
-    spell.goneMs = 0;
-    spell.over = false;
-    if (finding.weight() > spell.weight) {
-      spell.weight = finding.weight();
-      spell.cause = finding.text();
-    }
+    episode.spells.computeIfAbsent(key, any -> newSpell(nowMs, key)).see(finding);
   }
 
   private Spell newSpell(long nowMs, String key) {

@@ -8,7 +8,7 @@ import java.util.Map;
  * second or two before the finding that explains them. The history's file holds these fields.
  */
 final class CostMeter {
-  private String cluster = "";
+  String cluster = "";
   private Map<String, Long> refusedByNode = new HashMap<>();
   private long deadTotalMs;
   private long unservedTotal;

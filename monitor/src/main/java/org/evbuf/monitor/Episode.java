@@ -1,8 +1,10 @@
 package org.evbuf.monitor;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -17,10 +19,18 @@ final class Episode {
   /** A condition that passed sooner is a step between two others, and explains nothing. */
   private static final long BRIEF_MS = 2_000;
 
+  private static final int MOST_EARLIER = 4;
+
   /** One condition, from its first sight. */
   static final class Spell {
     /** What was found when it was at its worst. */
     String cause = "";
+
+    /** Whom that blames. */
+    Set<String> subjects = Set.of();
+
+    /** Earlier causes that blame others, with those. */
+    Map<String, Set<String>> earlier = new LinkedHashMap<>();
 
     long weight = Long.MIN_VALUE;
     boolean acute;
@@ -32,8 +42,33 @@ final class Episode {
     /** It has stayed away, so it is not just flapping. */
     boolean over;
 
+    void see(Finding finding) {
+      Set<String> unnamed = new HashSet<>(finding.subjects());
+      unnamed.removeAll(subjects);
+      earlier.values().forEach(unnamed::removeAll);
+      if (!unnamed.isEmpty() || finding.weight() > weight) {
+        earlier.put(cause, subjects);
+        earlier.values().removeIf(finding.subjects()::containsAll);
+        cause = finding.text();
+        subjects = finding.subjects();
+        weight = finding.weight();
+      }
+      acute = finding.acute();
+      goneMs = 0;
+      over = false;
+    }
+
+    private Stream<String> causes() {
+      int untold = earlier.size() - MOST_EARLIER;
+      return Stream.concat(
+          earlier.keySet().stream().limit(MOST_EARLIER),
+          Stream.of(untold > 0 ? cause + ", after " + untold + " more of the kind" : cause));
+    }
+
     Spell copy() {
       Spell copy = new Spell();
+      copy.subjects = subjects;
+      copy.earlier.putAll(earlier);
       copy.cause = cause;
       copy.weight = weight;
       copy.acute = acute;
@@ -114,10 +149,10 @@ final class Episode {
     List<String> lasting =
         spells.values().stream()
             .filter(spell -> spell.goneMs == 0 || spell.goneMs - spell.startMs >= BRIEF_MS)
-            .map(spell -> spell.cause)
+            .flatMap(Spell::causes)
             .toList();
     List<String> causes =
-        lasting.isEmpty() ? spells.values().stream().map(spell -> spell.cause).toList() : lasting;
+        lasting.isEmpty() ? spells.values().stream().flatMap(Spell::causes).toList() : lasting;
     return new Row(
         startMs(),
         startKnown,

@@ -95,7 +95,7 @@ final class EventFindings {
                   .sorted()
                   .map(Object::toString)
                   .collect(joining(",")));
-      found.add(acute("silent " + run.run(), stuck, text, advice));
+      found.add(acute("silent " + run.run(), stuck, text, advice).about(silent));
     }
   }
 
@@ -120,12 +120,13 @@ final class EventFindings {
               duration(stuck.oldestMs()));
       found.add(
           standing(
-              "stuck " + run.run(),
-              stuck.events(),
-              text,
-              "Resend the stuck events' fragments, or use evbuf mark-incomplete. evbuf run oldest "
-                  + run.run()
-                  + " lists them."));
+                  "stuck " + run.run(),
+                  stuck.events(),
+                  text,
+                  "Resend the stuck events' fragments, or use evbuf mark-incomplete. evbuf run oldest "
+                      + run.run()
+                      + " lists them.")
+              .about(awaited));
     }
   }
 
@@ -193,7 +194,9 @@ final class EventFindings {
           String.format(
               "Restart the worker, or run evbuf take-back %s %s. evbuf run oldest %s lists every claim.",
               run.run(), oldest.event(), run.run());
-      found.add(standing("overdue " + run.run(), oldest.heldMs(), text, advice));
+      found.add(
+          standing("overdue " + run.run(), oldest.heldMs(), text, advice)
+              .about(List.of(oldest.worker())));
     }
   }
 
@@ -258,14 +261,15 @@ final class EventFindings {
     } else if (oldestMs >= SLOW_AFTER_MS && !withoutWorkers().isEmpty()) {
       found.add(
           acute(
-              "no farm for a run",
-              ready,
-              "no worker claims the events of "
-                  + named("run", withoutWorkers())
-                  + " ("
-                  + backlog
-                  + ")",
-              "Check which runs the farm claims."));
+                  "no farm for a run",
+                  ready,
+                  "no worker claims the events of "
+                      + named("run", withoutWorkers())
+                      + " ("
+                      + backlog
+                      + ")",
+                  "Check which runs the farm claims.")
+              .about(withoutWorkers()));
     } else if (!isCatchingUp(rates)
         && oldestMs >= SLOW_AFTER_MS
         && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.built()

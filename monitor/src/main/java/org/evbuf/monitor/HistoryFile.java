@@ -32,11 +32,11 @@ final class HistoryFile implements AutoCloseable {
 
   HistoryFile(Path path) throws IOException {
     file = path.toAbsolutePath();
-    state = Files.exists(file) ? read() : new ConditionHistory.State();
+    state = Files.exists(file) ? read(file) : new ConditionHistory.State();
     saver = new Poller("evbuf-history", SAVE_MS, this::save);
   }
 
-  private ConditionHistory.State read() throws IOException {
+  static ConditionHistory.State read(Path file) throws IOException {
     try {
       Saved saved = JSON.readValue(file.toFile(), Saved.class);
       if (saved == null || saved.format != FORMAT || saved.state == null) {

@@ -11,6 +11,8 @@ import org.evbuf.protocol.BusySignal.Cause;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConditionHistoryTest {
   @TempDir Path folder;
@@ -33,12 +35,13 @@ class ConditionHistoryTest {
   }
 
   private void restart() throws IOException {
-    Path path = folder.resolve("new/history.json");
+    Path path = folder.resolve("new/history-1.json");
     try (HistoryFile file = new HistoryFile(path)) {
       file.state.open = history.state.open;
       file.state.ended = history.state.ended;
       file.state.costs = history.state.costs;
       file.state.updatedMs = history.state.updatedMs;
+      file.state.nodes = history.state.nodes;
       file.onChange();
     }
     try (HistoryFile file = new HistoryFile(path)) {
@@ -179,6 +182,39 @@ class ConditionHistoryTest {
   }
 
   @Test
+  void aSecondSilentSubdetectorIsNotChargedToTheFirst() {
+    pass(5);
+    cluster.lacking[3] = 600;
+    pass(60);
+    cluster.lacking[3] = 0;
+    cluster.lacking[1] = 60;
+    pass(60);
+    assertThat(causes())
+        .anyMatch(cause -> cause.startsWith("subdetector 3 of run 7 is silent"))
+        .anyMatch(cause -> cause.startsWith("subdetector 1 of run 7 is silent"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void nodesThatFailInTurnInOneEpisodeAreEachNamed(int secondsBetween) {
+    pass(5);
+    fillUp();
+    for (int node : List.of(2, 4, 2, 4)) {
+      cluster.down.add(node);
+      pass(10);
+      cluster.down.clear();
+      pass(secondsBetween);
+    }
+    assertThat(causes())
+        .filteredOn(cause -> cause.endsWith(" down"))
+        .containsExactly("node buffer2:7400 is down", "node buffer4:7400 is down");
+  }
+
+  private List<String> causes() {
+    return history.episodes().stream().flatMap(row -> row.causes().stream()).toList();
+  }
+
+  @Test
   void restartKeepsPastRowsAndTheStartAndCostsOfWhatGoesOn() throws IOException {
     pass(5);
     cluster.down.add(2);
@@ -215,6 +251,19 @@ class ConditionHistoryTest {
     assertThat(rows).map(Episode.Row::deadMs).containsExactly(10_000L, 0L);
     assertThat(rows.get(0).causes().get(0)).contains("server was down");
     assertThat(rows.get(1).endMs()).isEqualTo(lastSeenMs);
+  }
+
+  @Test
+  void aPageWithOtherSeedsFindsItsClustersHistoryAndNoOther() throws IOException {
+    pass(5);
+    restart();
+    Path histories = folder.resolve("new");
+    Path file = histories.resolve("history-1.json");
+    Files.writeString(histories.resolve("history-2.json"), "damaged");
+    String name = Diagnosis.of(cluster.sample()).facts().cluster();
+    assertThat(HistoryFolder.fileFor(histories, name, List.of("alias:7400"))).isEqualTo(file);
+    assertThat(HistoryFolder.fileFor(histories, "", List.of("buffer3:7400"))).isEqualTo(file);
+    assertThat(HistoryFolder.fileFor(histories, "other", List.of("far:7400"))).doesNotExist();
   }
 
   @Test
