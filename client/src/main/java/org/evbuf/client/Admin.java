@@ -61,6 +61,14 @@ public interface Admin {
   CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent);
 
   /**
+   * Marks a filling event incomplete for a replay, which has put every fragment that the event was
+   * archived with. The run's ledger counts such events apart.
+   *
+   * @return 1, or 0 if the event was not filling
+   */
+  CompletableFuture<Long> markReplayed(long run, long event);
+
+  /**
    * Takes subdetectors out of the expected set from an event on, or puts them back: all of them, or
    * none. It is answered as {@link #changeRun} is.
    */

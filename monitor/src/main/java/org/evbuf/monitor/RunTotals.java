@@ -160,6 +160,7 @@ final class RunTotals {
         a.deleted() - b.deleted(),
         a.archived() - b.archived(),
         a.incomplete() - b.incomplete(),
-        a.discarded() - b.discarded());
+        a.discarded() - b.discarded(),
+        a.replayed() - b.replayed());
   }
 }

@@ -12,5 +12,7 @@ public enum Incomplete {
   /** It lacks only subdetectors that an operator took out of the expected set. */
   LEFT_OUT,
   /** Its group lost its majority for good, and the surviving replica lacked some payloads. */
-  SALVAGED
+  SALVAGED,
+  /** A replay has put all that its archive holds of it. */
+  REPLAYED
 }

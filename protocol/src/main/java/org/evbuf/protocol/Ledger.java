@@ -9,6 +9,7 @@ package org.evbuf.protocol;
  * @param archived finished by an archiver
  * @param incomplete how many of those begun went on without all their fragments
  * @param discarded given up unfiltered, with the rest of their closed run
+ * @param replayed how many of the incomplete ones are {@link Incomplete#REPLAYED}
  */
 public record Ledger(
     long begun,
@@ -20,8 +21,35 @@ public record Ledger(
     long deleted,
     long archived,
     long incomplete,
-    long discarded) {
+    long discarded,
+    long replayed) {
   public static final Ledger EMPTY = new Ledger(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** Of a run in which no replay has marked an event. */
+  public Ledger(
+      long begun,
+      long filling,
+      long ready,
+      long claimed,
+      long kept,
+      long quarantined,
+      long deleted,
+      long archived,
+      long incomplete,
+      long discarded) {
+    this(
+        begun,
+        filling,
+        ready,
+        claimed,
+        kept,
+        quarantined,
+        deleted,
+        archived,
+        incomplete,
+        discarded,
+        0);
+  }
 
   public Ledger plus(Ledger other) {
     return new Ledger(
@@ -34,7 +62,8 @@ public record Ledger(
         deleted + other.deleted,
         archived + other.archived,
         incomplete + other.incomplete,
-        discarded + other.discarded);
+        discarded + other.discarded,
+        replayed + other.replayed);
   }
 
   /** The events that still take up space. */

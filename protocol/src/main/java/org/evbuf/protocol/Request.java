@@ -260,9 +260,11 @@ public sealed interface Request {
    * Marks the group's filling events in a span incomplete: {@link Reply.Receipt}.
    *
    * @param orderId random, and the same in all sends of a call
+   * @param replayed whether the reason is {@link Incomplete#REPLAYED}
    */
   @Tag(11)
-  record MarkIncomplete(int group, long run, long firstEvent, long lastEvent, long orderId)
+  record MarkIncomplete(
+      int group, long run, long firstEvent, long lastEvent, long orderId, boolean replayed)
       implements ToOwner, Order {}
 
   /** Ends the claim that has this token, if it still holds: {@link Reply.Receipt}. */

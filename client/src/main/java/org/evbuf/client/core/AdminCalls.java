@@ -197,7 +197,12 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
-    return context.call(() -> bookkeeping.markIncomplete(run, firstEvent, lastEvent));
+    return context.call(() -> bookkeeping.markIncomplete(run, firstEvent, lastEvent, false));
+  }
+
+  @Override
+  public CompletableFuture<Long> markReplayed(long run, long event) {
+    return context.call(() -> bookkeeping.markIncomplete(run, event, event, true));
   }
 
   @Override

@@ -111,7 +111,8 @@ final class Bookkeeping {
         .thenApply(all -> all.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
   }
 
-  CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
+  CompletableFuture<Long> markIncomplete(
+      long run, long firstEvent, long lastEvent, boolean replayed) {
     long deadlineMs = context.deadlineMs();
     return inGroups(
             run,
@@ -120,7 +121,10 @@ final class Bookkeeping {
             deadlineMs,
             group ->
                 new ReceiptedOrder(orders, group, deadlineMs)
-                    .give(id -> new Request.MarkIncomplete(group, run, firstEvent, lastEvent, id)))
+                    .give(
+                        id ->
+                            new Request.MarkIncomplete(
+                                group, run, firstEvent, lastEvent, id, replayed)))
         .thenCompose(calls -> Futures.allParts("some of the events may be marked", calls))
         .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
   }

@@ -5,6 +5,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Tag;
 
 /** What a group's log entries do. Applying one reads its {@link Stamped stamp}, never a clock. */
@@ -53,7 +54,17 @@ public sealed interface Command {
 
   /** A step of a mark, which adds to the order's {@link Receipts receipt}. */
   @Tag(44)
-  record Mark(MarkSpan span, long orderId) implements Command {}
+  record Mark(MarkSpan span, long orderId, Incomplete reason) implements Command {
+    @FormerComponents(before = 8)
+    public Mark(MarkSpan span, long orderId) {
+      this(span, orderId, Incomplete.MARKED);
+    }
+
+    /** The same order, for a part of its span. */
+    public Mark part(long firstEvent, long lastEvent) {
+      return new Mark(new MarkSpan(span.run(), firstEvent, lastEvent), orderId, reason);
+    }
+  }
 
   /** Gives a claim back for its holder, with a {@link Receipts receipt}. */
   @Tag(45)

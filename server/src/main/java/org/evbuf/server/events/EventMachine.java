@@ -222,9 +222,9 @@ public final class EventMachine implements StateMachine {
       index.snapshot.touch(index.counters);
       index.counters.leastMapVersion = Math.max(index.counters.leastMapVersion, required.version());
     } else if (command instanceof Command.MarkSpan span) {
-      return new Reply.Count(markSpan(span));
+      return new Reply.Count(markSpan(span, Incomplete.MARKED));
     } else if (command instanceof Command.Mark mark) {
-      return receipted(mark.orderId(), markSpan(mark.span()));
+      return receipted(mark.orderId(), markSpan(mark.span(), mark.reason()));
     } else if (command instanceof Command.TakeBack order) {
       Action giveBack =
           new Action(Action.Kind.GIVE_BACK, order.run(), order.event(), order.token(), "");
@@ -325,16 +325,17 @@ public final class EventMachine implements StateMachine {
       index.completedEvents++;
     }
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
+    event.run.replayed += reason == Incomplete.REPLAYED ? 1 : 0;
   }
 
-  private long markSpan(Command.MarkSpan span) {
+  private long markSpan(Command.MarkSpan span, Incomplete reason) {
     Run run = index.runs.get(span.run());
     long marked = 0;
     if (run != null) {
       for (Event event :
           run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).values()) {
         if (event.stage == Stage.FILLING) {
-          makeReady(event, Incomplete.MARKED);
+          makeReady(event, reason);
           marked++;
         }
       }
@@ -460,6 +461,9 @@ public final class EventMachine implements StateMachine {
         if (event.stage != Stage.FILLING && event.incomplete == Incomplete.NO) {
           index.snapshot.touch(event.run);
           event.run.incomplete++;
+        } else if (event.incomplete == Incomplete.REPLAYED) {
+          index.snapshot.touch(event.run);
+          event.run.replayed--;
         }
         event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
       }

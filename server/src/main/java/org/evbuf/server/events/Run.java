@@ -53,7 +53,34 @@ final class Run extends Item {
       long lowest,
       long highest,
       boolean discarding,
-      long discarded) {
+      long discarded,
+      long replayed) {
+    @FormerComponents(before = 8)
+    Saved(
+        RunConfig config,
+        boolean retired,
+        long begun,
+        long deleted,
+        long archived,
+        long incomplete,
+        long lowest,
+        long highest,
+        boolean discarding,
+        long discarded) {
+      this(
+          config,
+          retired,
+          begun,
+          deleted,
+          archived,
+          incomplete,
+          lowest,
+          highest,
+          discarding,
+          discarded,
+          0);
+    }
+
     @FormerComponents(before = 4)
     @SuppressWarnings("UnusedMethod") // The codec calls it.
     Saved(
@@ -115,6 +142,7 @@ final class Run extends Item {
   long archived;
   long incomplete;
   long discarded;
+  long replayed;
 
   /** Whether filters get no more of its events. See {@link Discards}. */
   boolean discarding;
@@ -268,7 +296,7 @@ final class Run extends Item {
   }
 
   Ledger ledger() {
-    return counts.ledger(begun, deleted, archived, incomplete, discarded);
+    return counts.ledger(begun, deleted, archived, incomplete, discarded, replayed);
   }
 
   /** How many of its events have gone, in any way. */
@@ -304,7 +332,8 @@ final class Run extends Item {
             lowest,
             highest,
             discarding,
-            discarded));
+            discarded,
+            replayed));
   }
 
   /** Reads its {@link #record}. */
@@ -320,6 +349,7 @@ final class Run extends Item {
     highest = saved.highest;
     discarding = saved.discarding;
     discarded = saved.discarded;
+    replayed = saved.replayed;
   }
 
   /** The payloads and the index of the events that are still filling. */

@@ -68,7 +68,7 @@ final class SpanCounter {
   private static Ledger ledgerOf(Collection<Event> events) {
     StageCounts counts = new StageCounts();
     events.forEach(event -> counts.add(event, 1));
-    return counts.ledger(0, 0, 0, 0, 0);
+    return counts.ledger(0, 0, 0, 0, 0, 0);
   }
 
   private void countForgotten() {

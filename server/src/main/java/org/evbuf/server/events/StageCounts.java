@@ -15,7 +15,8 @@ final class StageCounts {
     }
   }
 
-  Ledger ledger(long begun, long deleted, long archived, long incomplete, long discarded) {
+  Ledger ledger(
+      long begun, long deleted, long archived, long incomplete, long discarded, long replayed) {
     return new Ledger(
         begun,
         counts[Stage.FILLING.ordinal()],
@@ -26,6 +27,7 @@ final class StageCounts {
         deleted,
         archived,
         incomplete,
-        discarded);
+        discarded,
+        replayed);
   }
 }

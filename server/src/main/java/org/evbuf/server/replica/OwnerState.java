@@ -137,24 +137,20 @@ public final class OwnerState {
 
   /** Marks a span, in several entries if it holds many events, and answers with the receipt. */
   public void mark(
-      Command.MarkSpan span,
-      long orderId,
-      long markedBefore,
-      BooleanSupplier stillWanted,
-      Consumer<Reply> caller) {
+      Command.Mark order, long markedBefore, BooleanSupplier stillWanted, Consumer<Reply> caller) {
+    Command.MarkSpan span = order.span();
     long lastEvent = queries().endOfStep(span, store.sizes().stepEvents());
     propose(
-        new Command.Mark(new Command.MarkSpan(span.run(), span.firstEvent(), lastEvent), orderId),
+        order.part(span.firstEvent(), lastEvent),
         outcome -> {
           if (outcome instanceof Reply.Count marked && lastEvent == span.lastEvent()) {
-            caller.accept(receipt(orderId, markedBefore + marked.count()));
+            caller.accept(receipt(order.orderId(), markedBefore + marked.count()));
           } else if (outcome instanceof Reply.Count marked
               && lasts()
               && takesCommand()
               && stillWanted.getAsBoolean()) {
             mark(
-                new Command.MarkSpan(span.run(), lastEvent + 1, span.lastEvent()),
-                orderId,
+                order.part(lastEvent + 1, span.lastEvent()),
                 markedBefore + marked.count(),
                 stillWanted,
                 caller);

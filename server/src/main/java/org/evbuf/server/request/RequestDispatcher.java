@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
@@ -326,8 +327,10 @@ public final class RequestDispatcher {
       caller.accept(Refusals.NO_ROOM);
     } else {
       owner.mark(
-          new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()),
-          mark.orderId(),
+          new Command.Mark(
+              new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()),
+              mark.orderId(),
+              mark.replayed() ? Incomplete.REPLAYED : Incomplete.MARKED),
           0,
           permit::lasts,
           caller);

@@ -35,7 +35,7 @@ class AddressingTest {
         List.of(
             read(other, 0, 0),
             new Request.Act(other, List.of(delete)),
-            new Request.MarkIncomplete(other, 1, 0, 0, 1),
+            new Request.MarkIncomplete(other, 1, 0, 0, 1, false),
             new Request.TakeBack(other, 1, 0, 1, 2))) {
       assertThat(node.call(stray))
           .isEqualTo(Refusals.invalid("the event belongs to another group"));

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class TicketsTest {
   private static final long TERM = 3;
-  private static final Request.Order MARK = new Request.MarkIncomplete(1, 1, 0, 99, 1);
+  private static final Request.Order MARK = new Request.MarkIncomplete(1, 1, 0, 99, 1, false);
 
   private long nowMs;
   private final Tickets tickets = new Tickets(1, () -> nowMs);
@@ -42,7 +42,7 @@ class TicketsTest {
     Request.Ticketed slow = send(new Request.CloseRun(1));
     Request.Ticketed slowMark = send(MARK);
     tickets.spend(send(new Request.CloseRun(2)), TERM);
-    tickets.spend(send(new Request.MarkIncomplete(1, 1, 5, 5, 2)), TERM);
+    tickets.spend(send(new Request.MarkIncomplete(1, 1, 5, 5, 2, false)), TERM);
 
     assertThat(tickets.spend(slow, TERM)).isNotNull();
     assertThat(tickets.spend(slowMark, TERM)).isNotNull();

@@ -113,7 +113,7 @@ final class IndexedHistory {
           afterMs > 0
               && eventHistory.puts.stream().anyMatch(put -> put.when().mayBeOlder(afterMs, when));
       case SPACE -> firstFullUs <= when.endUs();
-      case NO, LEFT_OUT, SALVAGED -> false;
+      case NO, LEFT_OUT, SALVAGED, REPLAYED -> false;
     };
   }
 

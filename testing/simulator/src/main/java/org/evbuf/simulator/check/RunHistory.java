@@ -82,6 +82,7 @@ final class RunHistory {
       case TIMED_OUT -> lacks && mayTimeOut;
       case SPACE -> lacks && wasFull;
       case SALVAGED -> salvaged;
+      case REPLAYED -> false;
     };
   }
 
