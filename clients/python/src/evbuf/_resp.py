@@ -7,6 +7,7 @@ from functools import lru_cache
 from operator import index
 from typing import TYPE_CHECKING, Any
 
+from evbuf._buffers import copy_of
 from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome
 
@@ -23,14 +24,6 @@ _FOREIGN = "the reply is not an evbuf gateway's"
 
 # The gateway hangs up after these, and they say nothing about the command.
 _CONNECTION_ERRORS = ("ERR max number of clients", "ERR Protocol error")
-
-
-def copy_of(data: Buffer) -> bytes:
-    if type(data) is bytes:
-        return data
-    view = memoryview(data)
-    # The cast refuses a buffer that isn't contiguous.
-    return view.cast("B").tobytes() if view.nbytes else b""
 
 
 def put_command(run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> tuple[bytes, int]:

@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
+from evbuf._buffers import view_of
+
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
@@ -241,5 +243,5 @@ class Action(NamedTuple):
         """In up to 16 streams, with a result of up to 16 KiB, which is copied."""
         streams = stream if isinstance(stream, str) else ",".join(stream)
         words = ("EV.KEEP", claim.run, claim.event, claim.token, streams)
-        data = memoryview(result).tobytes()
+        data = view_of(result).tobytes()
         return cls((*words, data) if data else words)

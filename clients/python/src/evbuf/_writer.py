@@ -11,9 +11,9 @@ from operator import index
 from typing import TYPE_CHECKING
 
 from evbuf import _exit
+from evbuf._buffers import copy_of
 from evbuf._failures import Failures
 from evbuf._link import Link
-from evbuf._resp import copy_of
 from evbuf._sender import Entry, OnOutcome, Sender
 from evbuf._threads import start_daemon
 from evbuf._values import Answer, Fragment, RefusedError

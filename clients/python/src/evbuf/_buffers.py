@@ -1,0 +1,53 @@
+"""Takes the bytes of fragments and results out of a program's buffers."""
+
+from __future__ import annotations
+
+import re
+from functools import lru_cache
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+# In the formats of PEP 3118. Z begins a complex number, but alone it is a wide string of ctypes.
+_FIELD_NAME = re.compile(r":[^:]*:")
+_POINTER = re.compile(r"[OP&Xz]|Z(?![efdg])")
+
+
+def copy_of(data: Buffer) -> bytes:
+    if type(data) is bytes:
+        return data
+    view = view_of(data)
+    # The cast refuses a buffer that isn't contiguous.
+    return view.cast("B").tobytes() if view.nbytes else b""
+
+
+def view_of(data: Buffer) -> memoryview:
+    """Raises `TypeError` if it holds pointers, whose targets would not be saved."""
+    view = memoryview(data)
+    # A view that was cast no longer shows the format of its source.
+    source = memoryview(view.obj) if type(data) is memoryview and view.obj is not None else view
+    if _has_pointer(view.format, None) or (
+        source.nbytes == view.nbytes and _has_pointer(source.format, view.obj.__class__)
+    ):
+        raise TypeError(
+            f"this {type(view.obj).__name__} holds memory addresses, as an array of dtype object"
+            " does, and not the data behind them: join that into one flat array, or into bytes"
+        )
+    return view
+
+
+@lru_cache(maxsize=256)
+def _has_pointer(layout: str, kind: Any) -> bool:
+    return bool(_POINTER.search(_FIELD_NAME.sub("", layout))) or any(
+        _has_pointer(memoryview(part.__new__(part)).format, part) for part in _ctypes_parts(kind)
+    )
+
+
+def _ctypes_parts(kind: Any) -> list[Any]:
+    """The formats of ctypes leave out a union's fields, and packed or inherited ones."""
+    if not hasattr(kind, "from_buffer_copy"):
+        return []
+    if hasattr(kind, "_length_"):
+        return [kind._type_]
+    return [field[1] for each in kind.__mro__ for field in vars(each).get("_fields_", ())]
