@@ -21,8 +21,9 @@ public record NodeSettings(
     long indexBytes,
     StoreSizes sizes,
     ByteLimits limits,
-    BooleanSupplier warming) {
-  /** For a node that needs no warm-up. */
+    BooleanSupplier warming,
+    DumpReceipt dumped) {
+  /** For a node that needs no warm-up, and was never dumped. */
   public NodeSettings(
       String address,
       String zone,
@@ -30,6 +31,6 @@ public record NodeSettings(
       long indexBytes,
       StoreSizes sizes,
       ByteLimits limits) {
-    this(address, zone, seeds, indexBytes, sizes, limits, () -> false);
+    this(address, zone, seeds, indexBytes, sizes, limits, () -> false, DumpReceipt.NONE);
   }
 }

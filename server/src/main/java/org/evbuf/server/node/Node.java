@@ -29,6 +29,7 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.Relay;
 import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.peer.Markers;
@@ -138,6 +139,7 @@ public final class Node implements AutoCloseable {
         (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
     long madeBytes = DataFolder.madeBytes(options.dataFolder(), disk.sizeBytes());
     markers = wiring.markers(options.dataFolder());
+    DumpReceipt dumped = DumpReceiptFile.read(options.dataFolder());
     Runnable recovery =
         () -> {
           NodeSettings settings =
@@ -148,7 +150,8 @@ public final class Node implements AutoCloseable {
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
                   StoreSizes.forCapacity(madeBytes),
                   ByteLimits.DEFAULT,
-                  warming);
+                  warming,
+                  dumped);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();

@@ -2,15 +2,19 @@ package org.evbuf.server.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Remains;
 import org.evbuf.server.peer.RollbackDetector;
+import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.DamagedDiskException;
@@ -103,6 +107,23 @@ public final class RecoveredState {
     } else {
       rollbackDetector.restore(((LogRecord.PeerSequences) record).sequences());
     }
+  }
+
+  /**
+   * For a stopped node: adds the fragments of unapplied entries to each replica's events, and gives
+   * the receipt that a dump of all those events has earned. No node can start from this afterwards.
+   */
+  public DumpReceipt prepareDump() {
+    List<DumpReceipt.Replica> dumped = new ArrayList<>();
+    eventReplicas.forEach(
+        (group, replica) -> {
+          Remains remains = new Remains(replica.replicaState.machine());
+          RaftLog<StoredEntry> log = replica.raft.log();
+          log.between(log.commit(), log.lastIndex())
+              .forEach(entry -> remains.keepPutsOf(entry.command, entry.valuesPosition()));
+          dumped.add(new DumpReceipt.Replica(group, remains.fingerprint()));
+        });
+    return new DumpReceipt(dumped);
   }
 
   public Optional<Replica<MapMachine>> controller() {

@@ -7,10 +7,13 @@ import java.util.Map;
 import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.peer.Marker;
+import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.replica.Replica;
+import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.UnusableDiskException;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
@@ -61,6 +64,21 @@ public final class SimNode {
 
   /** Call while it is stopped. */
   public void setZone(String zone) {
+    configure(zone, settings.dumped());
+  }
+
+  /** Leaves the receipt of {@code evbuf dump --release}. Call while it is stopped. */
+  public void releaseByDump() {
+    RecoveredState state = new RecoveredState(new Recovery(disk, settings.sizes()), () -> 0);
+    state.load();
+    configure(zone(), state.prepareDump());
+  }
+
+  public boolean dumped() {
+    return !settings.dumped().equals(DumpReceipt.NONE);
+  }
+
+  private void configure(String zone, DumpReceipt dumped) {
     settings =
         new NodeSettings(
             settings.address(),
@@ -69,7 +87,8 @@ public final class SimNode {
             settings.indexBytes(),
             settings.sizes(),
             settings.limits(),
-            settings.warming());
+            settings.warming(),
+            dumped);
   }
 
   public boolean up() {
