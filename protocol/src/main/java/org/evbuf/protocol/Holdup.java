@@ -2,7 +2,9 @@ package org.evbuf.protocol;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -14,9 +16,17 @@ import java.util.stream.Stream;
  *     only for room
  * @param offeredBytes the length of the fragments that are offered for it
  * @param suspects what the half-built events lack and nobody offers, the lowest events first
+ * @param lowestOffered by subdetector, the lowest event with its offer, or {@link #NO_OFFER}; may
+ *     be empty
  */
 public record Holdup(
-    long event, List<Integer> unoffered, long offeredBytes, List<Suspect> suspects) {
+    long event,
+    List<Integer> unoffered,
+    long offeredBytes,
+    List<Suspect> suspects,
+    long[] lowestOffered) {
+  public static final long NO_OFFER = -1;
+
   /** Neither list is longer. */
   public static final int MOST_NAMED = 64;
 
@@ -25,7 +35,7 @@ public record Holdup(
     Suspect plus(Suspect other) {
       return new Suspect(
           subdetector,
-          Long.compareUnsigned(firstEvent, other.firstEvent) < 0 ? firstEvent : other.firstEvent,
+          lower(firstEvent, other.firstEvent),
           Long.compareUnsigned(lastEvent, other.lastEvent) > 0 ? lastEvent : other.lastEvent);
     }
   }
@@ -44,6 +54,36 @@ public record Holdup(
             .toList();
   }
 
+  public boolean isOffering(int subdetector) {
+    return lowestOfferOf(subdetector) != NO_OFFER;
+  }
+
+  /**
+   * If the lowest event lacks the subdetector: the events from that one on that it has skipped, or
+   * that are half built if it offers none.
+   */
+  public Optional<Suspect> unofferedSpan(int subdetector) {
+    if (!unoffered.contains(subdetector)) {
+      return Optional.empty();
+    }
+    long last =
+        suspects.stream()
+            .filter(each -> each.subdetector == subdetector)
+            .reduce(new Suspect(subdetector, event, event), Suspect::plus)
+            .lastEvent;
+    long offered = lowestOfferOf(subdetector);
+    return Optional.of(
+        new Suspect(subdetector, event, isOffering(subdetector) ? offered - 1 : last));
+  }
+
+  private long lowestOfferOf(int subdetector) {
+    return subdetector < lowestOffered.length ? lowestOffered[subdetector] : NO_OFFER;
+  }
+
+  private static long lower(long a, long b) {
+    return Long.compareUnsigned(a, b) < 0 ? a : b;
+  }
+
   /** The run in both sets of groups. */
   public Holdup plus(Holdup other) {
     Holdup lower = Long.compareUnsigned(event, other.event) <= 0 ? this : other;
@@ -51,6 +91,9 @@ public record Holdup(
         lower.event,
         lower.unoffered,
         lower.offeredBytes,
-        Stream.concat(suspects.stream(), other.suspects.stream()).toList());
+        Stream.concat(suspects.stream(), other.suspects.stream()).toList(),
+        IntStream.range(0, Math.max(lowestOffered.length, other.lowestOffered.length))
+            .mapToLong(each -> lower(lowestOfferOf(each), other.lowestOfferOf(each)))
+            .toArray());
   }
 }
