@@ -3,10 +3,13 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import javassist.CannotCompileException;
@@ -21,6 +24,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Plants a bug in a private copy of the server's classes, and runs seeds until one fails. */
 class PlantedBugTest {
   private static final int MOST_SEEDS = 1_000;
+
+  /**
+   * Only saves time: a seed that is missing there, or no longer catches its bug, is searched for.
+   */
+  private static final String CATCHING_SEEDS = "catching-seeds.properties";
+
   private static final String CONSTRUCTOR = "<init>";
   private static final String END_OF_CONSTRUCTOR = "</init>";
   private static final String NO_MAJORITY = "which is no majority";
@@ -32,6 +41,8 @@ class PlantedBugTest {
 
   /** A public test that must fail, and what its complaint contains. */
   private record Catcher(Class<?> type, String method, String complaint) {}
+
+  private record Catch(long seed, Throwable failure) {}
 
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
   enum Bug {
@@ -184,15 +195,40 @@ class PlantedBugTest {
     }
     Method trial =
         plant(bug).loadClass(Trial.class.getName()).getMethod("run", long.class, Consumer.class);
+    long last = lastCatchingSeed(bug);
 
-    Optional<Throwable> caught =
-        LongStream.range(0, MOST_SEEDS)
-            .boxed()
-            .flatMap(seed -> failureOf(trial, seed).stream())
-            .findFirst();
+    Optional<Catch> caught = catchOf(trial, last).or(() -> search(trial));
 
     assertThat(caught).isPresent();
-    System.out.println(bug + ": " + caught.get().getMessage().lines().findFirst().orElseThrow());
+    if (caught.get().seed != last) {
+      System.out.printf("For %s: %s=%d%n", CATCHING_SEEDS, bug, caught.get().seed);
+    }
+    System.out.println(
+        bug + ": " + caught.get().failure.getMessage().lines().findFirst().orElseThrow());
+  }
+
+  private static long lastCatchingSeed(Bug bug) throws IOException {
+    Properties seeds = new Properties();
+    try (InputStream file = PlantedBugTest.class.getResourceAsStream("/" + CATCHING_SEEDS)) {
+      seeds.load(file);
+    }
+    return Long.parseLong(seeds.getProperty(bug.name(), "0"));
+  }
+
+  /** Finds the lowest catching seed. The longer that takes, the more seeds run side by side. */
+  private static Optional<Catch> search(Method trial) {
+    List<Catch> catches = List.of();
+    for (long from = 0; from < MOST_SEEDS && catches.isEmpty(); ) {
+      long to = Math.min(from + 1 + from / 4, MOST_SEEDS);
+      catches =
+          LongStream.range(from, to)
+              .parallel()
+              .mapToObj(seed -> catchOf(trial, seed))
+              .flatMap(Optional::stream)
+              .toList();
+      from = to;
+    }
+    return catches.stream().findFirst();
   }
 
   /** For a bug that needs so many things at once that too few seeds would show it. */
@@ -227,7 +263,7 @@ class PlantedBugTest {
   /**
    * Only what the simulator's own checks find counts, and not a patch that makes the server throw.
    */
-  private static Optional<Throwable> failureOf(Method trial, long seed) {
+  private static Optional<Catch> catchOf(Method trial, long seed) {
     try {
       trial.invoke(null, seed, null);
       return Optional.empty();
@@ -237,7 +273,8 @@ class PlantedBugTest {
           .as("%s", failure)
           .isEqualTo(Trial.Failure.class.getName());
       return Optional.of(failure)
-          .filter(found -> found.getCause().getClass().getName().equals(Violation.class.getName()));
+          .filter(found -> found.getCause().getClass().getName().equals(Violation.class.getName()))
+          .map(found -> new Catch(seed, found));
     } catch (IllegalAccessException e) {
       throw new LinkageError("Trial.run must be public", e);
     }
