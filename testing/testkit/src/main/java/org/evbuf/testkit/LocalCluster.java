@@ -2,8 +2,6 @@ package org.evbuf.testkit;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -40,13 +36,6 @@ import org.evbuf.server.store.StoreSizes;
 public final class LocalCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int POLL_MS = 20;
-
-  /** Below the ports of outgoing connections, one of which could take a stopped node's. */
-  private static final int FIRST_PORT = 10_000;
-
-  private static final int PORTS = 10_000;
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
 
   private final Path folder;
   private final long capacityBytes;
@@ -98,7 +87,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void form(ClusterMap.Shape shape) throws IOException {
     for (int i = 0; i < shape.nodes(); i++) {
-      addresses.add(freeAddress());
+      addresses.add("127.0.0.1:" + PortPool.reserve(1));
     }
     startAndForm(shape);
   }
@@ -128,20 +117,6 @@ public final class LocalCluster implements AutoCloseable {
       throw new IOException("forming the cluster was refused: " + refused.message());
     }
     return reply instanceof Reply.Done;
-  }
-
-  private static String freeAddress() throws IOException {
-    for (int tries = 1; ; tries++) {
-      int port = FIRST_PORT + NEXT_PORT.getAndIncrement() % PORTS;
-      try (ServerSocket probe =
-          new ServerSocket(port, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
-        return "127.0.0.1:" + probe.getLocalPort();
-      } catch (IOException taken) {
-        if (tries == PORTS) {
-          throw taken;
-        }
-      }
-    }
   }
 
   /** Every node's address, running or not, by index. */
