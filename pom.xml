@@ -37,6 +37,8 @@
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone>
     <!-- A test's JVM, like Maven's own, ends before the optimising compiler has paid for itself. -->
     <argLine>-XX:TieredStopAtLevel=1</argLine>
+    <skipTests>false</skipTests>
+    <skipITs>${skipTests}</skipITs>
   </properties>
 
   <dependencyManagement>
@@ -228,6 +230,46 @@
   </build>
 
   <profiles>
+    <!-- -Dbuilt=NAME tests one module as it was last built, so several can run in one checkout. -->
+    <profile>
+      <id>compile-nothing</id>
+      <activation>
+        <property>
+          <name>built</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>skip-other-modules</id>
+      <activation>
+        <property>
+          <name>built</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/main/java/org/evbuf/${built}</missing>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
     <!-- The formatter and Error Prone on all code, NullAway on the source. -->
     <profile>
       <id>lint</id>
