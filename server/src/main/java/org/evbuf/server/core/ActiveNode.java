@@ -425,9 +425,10 @@ final class ActiveNode implements NodeState {
       controllerClient.reportSoon();
     }
     if (ticks % 2 == 0) {
+      long unreadMs = Math.max(environment.scheduler().unreadMs(), load.putWaitMs());
       for (OwnerState owner : replicas.ownerStates()) {
         owner.followMap();
-        owner.runTimers(environment.scheduler().unreadMs(), lateReadouts, lateReadouts);
+        owner.runTimers(unreadMs, lateReadouts, lateReadouts);
       }
     }
     if (ticks % 4 == 0) {

@@ -18,17 +18,8 @@ public final class Timers {
   private static final int MAX_EXPIRIES = 512;
   private static final int MAX_STEPS = 2;
 
-  /** How long a new owner leaves clients to find it before it ends a lease or marks an event. */
-  private static final int GRACE_MS = 10_000;
-
   /** However short its lease, a worker may have to give up a silent link, and dial this node. */
   private static final int MIN_LEASE_GRACE_MS = 3_000;
-
-  /** The most that the grace of all owners together adds to one timer. */
-  private static final int MAX_TOTAL_GRACE_MS = 30_000;
-
-  /** An owner that runs its timers no further apart than this has been serving meanwhile. */
-  private static final int USUAL_GAP_MS = 100;
 
   /** The bounds of the wait for a quiet group's first tick. */
   private static final int MIN_TICK_MS = 250;
@@ -36,6 +27,7 @@ public final class Timers {
   private static final int SETTLED_TICK_MS = 10_000;
 
   private final EventIndex index;
+  private final Deadlines deadlines;
   private final RetryWindow retryWindow;
   private final LastResort lastResort = new LastResort();
   private final long startMs;
@@ -43,16 +35,6 @@ public final class Timers {
   /** When this owner last proposed anything but a tick. */
   private long busyMs;
 
-  /** For how long a renewal may have been waiting in its socket. */
-  private long unreadMs;
-
-  /** When this owner was last known to take renewals. */
-  private long servedMs;
-
-  /** After a lapse in its service, until when it ends no lease, and when the lapse began. */
-  private long lapseGraceEndMs;
-
-  private long lapsedMs;
   private int nextRun;
 
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
@@ -65,34 +47,18 @@ public final class Timers {
     index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
     busyMs = startMs;
-    servedMs = startMs;
-    lapseGraceEndMs = startMs;
+    deadlines = new Deadlines(index);
     for (Event event = index.leased.first; event != null; event = event.next) {
-      event.deadlineMs = withGrace(event.dueMs, Math.max(MIN_LEASE_GRACE_MS, 2 * event.leaseMs));
+      event.deadlineMs =
+          deadlines.withGrace(event.dueMs, Math.max(MIN_LEASE_GRACE_MS, 2 * event.leaseMs));
     }
     index.earliestDeadlineMs = startMs;
     index.active.inUse().forEach(run -> run.mayHaveCompleted = true);
   }
 
-  /** The end of a timer of this length, which may have been started by an earlier owner. */
-  private long withGrace(long dueMs, int lengthMs) {
-    long graceEndMs = Math.min(startMs + Math.min(lengthMs, GRACE_MS), dueMs + MAX_TOTAL_GRACE_MS);
-    return Math.max(dueMs, graceEndMs);
-  }
-
-  /**
-   * Call it whenever this owner takes renewals and commits. After a lapse, as when it was frozen or
-   * tried in vain to hand over, workers get as long again to reach it, up to a new owner's grace.
-   */
+  /** Call it whenever this owner takes calls and commits, with how long those wait at its node. */
   public void onServing(long unreadMs) {
-    this.unreadMs = unreadMs;
-    long nowMs = index.clockMs.getAsLong();
-    long lapseMs = nowMs - servedMs;
-    if (lapseMs > USUAL_GAP_MS && nowMs + Math.min(lapseMs, GRACE_MS) > lapseGraceEndMs) {
-      lapseGraceEndMs = nowMs + Math.min(lapseMs, GRACE_MS);
-      lapsedMs = servedMs;
-    }
-    servedMs = nowMs;
+    deadlines.onServing(unreadMs);
   }
 
   /** The log entry for a command that is being proposed. */
@@ -117,12 +83,13 @@ public final class Timers {
     List<Command> commands = new ArrayList<>();
     index.endDelays(nowMs);
     if (index.earliestDeadlineMs < nowMs) {
-      expire(nowMs, commands);
+      expire(commands);
     }
     addSteps(nowMs, stuckMs, filters, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
     retryWindow.addMerges(fillPermille, commands);
-    if (commands.isEmpty() && tickDue(nowMs)) {
+    boolean awaitsCommit = deadlines.takeAwaitsCommit();
+    if (commands.isEmpty() && (awaitsCommit || tickDue(nowMs))) {
       commands.add(new Command.Tick());
     }
     return commands;
@@ -141,7 +108,7 @@ public final class Timers {
         int events = Discards.addDue(run, step, commands) + markLeftOut(run, step, commands);
         if (!awaitsMarks(run)) {
           events += timeOut(run, nowMs, step, commands);
-          if (nowMs >= withGrace(startMs, run.config().settings().fullAfterMs())) {
+          if (nowMs >= startMs + Math.min(10_000, run.config().settings().fullAfterMs())) {
             events += lastResort.addDue(run, nowMs, stuckMs, filters, step, commands);
           }
         }
@@ -168,31 +135,20 @@ public final class Timers {
     return run.config().leftOutInMap() && run.mayHaveCompleted;
   }
 
-  private void expire(long nowMs, List<Command> commands) {
+  private void expire(List<Command> commands) {
     List<Command.Lease> expired = new ArrayList<>();
     long earliestMs = Long.MAX_VALUE;
-    boolean unconfirmed = false;
     for (Event event = index.leased.last;
         event != null && expired.size() < MAX_EXPIRIES;
         event = event.previous) {
       earliestMs = Math.min(earliestMs, event.deadlineMs);
-      if (event.deadlineMs >= nowMs - unreadMs
-          || (nowMs < lapseGraceEndMs && lapsedMs < event.dueMs + MAX_TOTAL_GRACE_MS)) {
-        continue;
-      }
-      // An owner that is cut off gets no renewals, yet a successor may commit what it proposes. So
-      // an entry from after the lease's end must have been committed first.
-      if (event.deadlineMs < index.counters.timeMs) {
+      if (deadlines.leaseEnded(event)) {
         expired.add(new Command.Lease(event.key(), event.token, event.renewals));
-      } else {
-        unconfirmed = true;
       }
     }
     index.earliestDeadlineMs = earliestMs;
     if (!expired.isEmpty()) {
       commands.add(new Command.Expire(expired));
-    } else if (unconfirmed) {
-      commands.add(new Command.Tick());
     }
   }
 
@@ -253,7 +209,7 @@ public final class Timers {
       return 0;
     }
     List<Event> overdue =
-        run.filling.leading(step, event -> nowMs > withGrace(event.sinceMs + afterMs, afterMs));
+        run.filling.leading(step, event -> deadlines.passed(event.sinceMs + afterMs, afterMs));
     if (!overdue.isEmpty()) {
       commands.add(new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
       index.count(RecentCounts.Count.TIMED_OUT, overdue.size());

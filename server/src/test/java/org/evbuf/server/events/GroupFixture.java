@@ -78,8 +78,12 @@ abstract class GroupFixture {
   void pass(int durationMs) {
     for (int passedMs = 0; passedMs < durationMs; passedMs += STEP_MS) {
       localMs += STEP_MS;
-      timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
+      due().forEach(this::propose);
     }
+  }
+
+  List<Command> due() {
+    return timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true);
   }
 
   void fill(long... numbers) {

@@ -79,7 +79,7 @@ class PutRulesTest extends GroupFixture {
     put(0, 1);
     pass(FILL_MS);
     assertThat(claim(1, 8)).isEmpty();
-    pass(25);
+    pass(50);
     assertGrant(0, Incomplete.TIMED_OUT, List.of(0), List.of());
   }
 

@@ -80,6 +80,7 @@ class RunSurveyTest {
     open(60_000);
     put(0, 0);
     localMs += 60_100;
+    propose(new Command.Tick());
     timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
     assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
     assertThat(counts()[Count.TIMED_OUT.ordinal()]).isEqualTo(1);
@@ -91,6 +92,7 @@ class RunSurveyTest {
     localMs += 300;
     put(0, 0);
     localMs += 300;
+    propose(new Command.Tick());
     timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
     assertThat(survey.describe(RUN, 0, 2).lacking()).containsExactly(0, 1);
   }

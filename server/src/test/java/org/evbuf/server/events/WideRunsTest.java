@@ -95,6 +95,7 @@ class WideRunsTest extends GroupFixture {
       begin(run, 70);
     }
     localMs += 2_000;
+    propose(new Command.Tick());
     for (long before = 0; before < 8 * 70; before = built()) {
       timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> false).forEach(this::propose);
       assertThat(built() - before).isBetween(1L, 3 * 64L);
