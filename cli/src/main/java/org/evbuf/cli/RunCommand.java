@@ -254,12 +254,22 @@ final class RunCommand {
         description = "The first event that this holds for.")
     long from;
 
+    @Option(
+        names = "--through",
+        paramLabel = "EVENT",
+        converter = Values.Event.class,
+        description = "The last event that this holds for. Without it, there is no end.")
+    @Nullable Long through;
+
     RunRecord expect(EvbufClient client, boolean expected) {
-      return client.admin().expect(key.run, subdetectors.each(), from, expected).join();
+      long last = through == null ? -1 : through;
+      return client.admin().expect(key.run, subdetectors.each(), from, last, expected).join();
     }
   }
 
-  @Command(name = "leave-out", description = "Stop waiting for a dead subdetector.")
+  @Command(
+      name = "leave-out",
+      description = "Let events go on without a dead readout's subdetector.")
   static final class LeaveOut extends Expect {
     @Override
     RunRecord change(EvbufClient client) {

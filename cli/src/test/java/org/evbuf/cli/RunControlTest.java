@@ -120,6 +120,14 @@ class RunControlTest {
   }
 
   @Test
+  void aLeaveOutAndAPutBackMayHaveAnEnd() {
+    evbuf("run open 1 --subdetectors 4");
+    evbuf("run leave-out 1 2 --from 10 --through 99");
+    assertThat(evbuf("run put-back 1 2 --from 20 --through 29"))
+        .contains("2 is left out from event 10 to 19", "2 is left out from event 30 to 99");
+  }
+
+  @Test
   void aLostMajorityRaisesTheBusySignalUntilItIsBack() throws IOException {
     evbuf("run open 1 --subdetectors 1");
     cluster.stop(0);

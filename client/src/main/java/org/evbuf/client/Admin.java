@@ -69,11 +69,18 @@ public interface Admin {
   CompletableFuture<Long> markReplayed(long run, long event);
 
   /**
-   * Takes subdetectors out of the expected set from an event on, or puts them back: all of them, or
-   * none. It is answered as {@link #changeRun} is.
+   * Takes subdetectors out of the expected set for a span of events, with both its ends, or puts
+   * them back: all of them, or none. Other events stay as they were. It is answered as {@link
+   * #changeRun} is.
    */
   CompletableFuture<RunRecord> expect(
-      long run, List<Integer> subdetectors, long fromEvent, boolean expected);
+      long run, List<Integer> subdetectors, long fromEvent, long throughEvent, boolean expected);
+
+  /** The same from an event on. */
+  default CompletableFuture<RunRecord> expect(
+      long run, List<Integer> subdetectors, long fromEvent, boolean expected) {
+    return expect(run, subdetectors, fromEvent, -1, expected);
+  }
 
   default CompletableFuture<RunRecord> expect(
       long run, int subdetector, long fromEvent, boolean expected) {

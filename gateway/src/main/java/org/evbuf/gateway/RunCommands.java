@@ -1,5 +1,6 @@
 package org.evbuf.gateway;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Admin;
 import org.evbuf.protocol.Ledger;
@@ -102,8 +103,18 @@ final class RunCommands {
           case "NO" -> false;
           default -> throw arguments.unknownKeyword(keyword);
         };
+    long throughEvent = -1;
+    if (arguments.remaining() > 0) {
+      String option = arguments.keyword();
+      if (!option.equals("THROUGH")) {
+        throw arguments.unknownKeyword(option);
+      }
+      throughEvent = arguments.event("last-event");
+    }
     arguments.end();
-    return admin.expect(run, subdetector, fromEvent, expected).thenApply(changed -> Result.OK);
+    return admin
+        .expect(run, List.of(subdetector), fromEvent, throughEvent, expected)
+        .thenApply(changed -> Result.OK);
   }
 
   static CompletableFuture<Result> ledger(Session session, Arguments arguments) {

@@ -139,7 +139,9 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           order("EV.DISCARD run CONFIRM", RunCommands::discard),
           forAnyRole("EV.SUMMARY run", BusyCommands::summary),
           order("EV.INCOMPLETE run first-event last-event", RunCommands::markIncomplete),
-          order("EV.EXPECT run subdetector from-event YES|NO", RunCommands::expect),
+          order(
+              "EV.EXPECT run subdetector from-event YES|NO [THROUGH last-event]",
+              RunCommands::expect),
           of(
               "EV.LEDGER run [first-event last-event]",
               new Request.CountEvents(0, 0),

@@ -161,6 +161,8 @@ class CommandsTest {
             run -> run.settings().equals(new RunSettings(3, 8, 600_000, 9000, 70_000, 5, 0, 0)));
     assertThat(wire.ask("EV.DISCARD 3")).startsWith("-INVALID").contains("needs CONFIRM");
     assertThat(wire.ask("EV.DISCARD 3 CONFIRM")).startsWith("-INVALID run 3 is not closed");
+    assertThat(wire.ask("EV.EXPECT 3 1 2 NO UNTIL 9")).startsWith("-INVALID unknown keyword");
+    assertThat(wire.ask("EV.EXPECT 3 1 0 NO through 0")).isEqualTo("+OK");
     assertThat(wire.ask("EV.EXPECT 3 2 0 NO")).isEqualTo("+OK");
     assertThat(wire.ask("EV.PUT 3 1 0 a")).isEqualTo("+SAVED");
     assertThat(wire.ask("EV.PUT 3 1 0 b")).startsWith("-CONFLICT ");

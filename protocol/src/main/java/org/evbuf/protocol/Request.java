@@ -298,12 +298,17 @@ public sealed interface Request {
   record CloseRun(long run) implements RunOrder {}
 
   /**
-   * Takes subdetectors out of the expected set from an event on, or puts them back: {@link
+   * Takes subdetectors out of the expected set for a span of events, or puts them back: {@link
    * Reply.Run}. The groups follow later; see {@link ConfirmRevision}.
    */
   @Tag(16)
-  record Expect(long run, List<Integer> subdetectors, long fromEvent, boolean expected)
-      implements RunOrder {}
+  record Expect(
+      long run, List<Integer> subdetectors, long fromEvent, long throughEvent, boolean expected)
+      implements RunOrder {
+    public Expect(long run, List<Integer> subdetectors, long fromEvent, boolean expected) {
+      this(run, subdetectors, fromEvent, -1, expected);
+    }
+  }
 
   /**
    * {@link Reply.Done} once the group can do nothing more under an earlier revision of the run, and

@@ -87,8 +87,9 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<RunRecord> expect(
-      long run, List<Integer> subdetectors, long fromEvent, boolean expected) {
-    return revise(run, new Request.Expect(run, List.copyOf(subdetectors), fromEvent, expected));
+      long run, List<Integer> subdetectors, long fromEvent, long throughEvent, boolean expected) {
+    return revise(
+        run, new Request.Expect(run, List.copyOf(subdetectors), fromEvent, throughEvent, expected));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.evbuf.server.controller;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -257,6 +256,7 @@ public final class AdminCommands {
   private Reply expect(RunRecord run, Request.Expect expect) {
     Set<Integer> subdetectors = new TreeSet<>(expect.subdetectors());
     long from = expect.fromEvent();
+    long through = expect.throughEvent();
     if (run.state() != State.OPEN) {
       return closed(run);
     }
@@ -265,18 +265,14 @@ public final class AdminCommands {
         return invalid("run " + run.run() + " has no subdetector " + subdetector);
       }
     }
-    List<LeftOut> spans = new ArrayList<>();
-    for (LeftOut span : run.leftOut()) {
-      if (!subdetectors.contains(span.subdetector())
-          || Long.compareUnsigned(span.last(), from) < 0) {
-        spans.add(span);
-      } else if (Long.compareUnsigned(span.first(), from) < 0) {
-        spans.add(new LeftOut(span.subdetector(), span.first(), from - 1));
-      }
+    if (Long.compareUnsigned(from, through) > 0) {
+      return invalid(
+          "the last event, %s, comes before the first, %s"
+              .formatted(Long.toUnsignedString(through), Long.toUnsignedString(from)));
     }
-    if (!expect.expected()) {
-      subdetectors.forEach(subdetector -> spans.add(new LeftOut(subdetector, from, -1)));
-    }
+    LeftOutEdit change = new LeftOutEdit(subdetectors, from, through);
+    List<LeftOut> spans =
+        expect.expected() ? change.putBack(run.leftOut()) : change.leaveOut(run.leftOut());
     if (spans.size() > Limits.MAX_LEAVE_OUTS) {
       return invalid("a run can leave subdetectors out " + Limits.MAX_LEAVE_OUTS + " times");
     }

@@ -2,7 +2,9 @@ package org.evbuf.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -148,6 +150,30 @@ class AdminCommandsTest {
 
     assertThat(run.leftOut()).containsExactly(new LeftOut(2, 100, 199));
     assertThat(run.revision()).isEqualTo(3);
+  }
+
+  @Test
+  void anOrderChangesItsOwnEventsAloneAndLeavesTheFewestSpans() {
+    cluster.open(1);
+    Random random = new Random(1);
+    long base = Long.MAX_VALUE - 20;
+    BitSet model = new BitSet();
+    for (int order = 0; order < 200; order++) {
+      int first = random.nextInt(40);
+      int last = first + random.nextInt(6);
+      boolean expected = random.nextBoolean();
+      model.set(first, last + 1, !expected);
+      List<LeftOut> wanted = new ArrayList<>();
+      for (int at = model.nextSetBit(0); at >= 0; at = model.nextSetBit(model.nextClearBit(at))) {
+        wanted.add(new LeftOut(2, base + at, base + model.nextClearBit(at) - 1));
+      }
+
+      Reply reply =
+          cluster.order(new Request.Expect(1, List.of(2), base + first, base + last, expected));
+
+      assertThat(((Reply.Run) reply).run().leftOut()).containsExactlyInAnyOrderElementsOf(wanted);
+    }
+    assertInvalid(new Request.Expect(1, List.of(2), 9, 8, false), "8, comes before the first, 9");
   }
 
   @Test
