@@ -7,18 +7,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.util.BitSet;
 
 /** Reads a file of {@link Hdf5Layout}, also after HDF5's tools have compressed it. */
 final class ArchiveFile implements AutoCloseable {
   /** Fragments lie in order, so a compressed chunk is unpacked once for many of them. */
   private static final int WINDOW_BYTES = 16 << 20;
 
+  final Path path;
   final long run;
   final int events;
   final int subdetectors;
 
-  private final Path path;
   private final HdfFile file;
   private final DatasetBase data;
   private final ByteBuffer event;
@@ -63,7 +63,7 @@ final class ArchiveFile implements AutoCloseable {
         int bytes = length.getInt(cell * Integer.BYTES);
         sound &=
             switch (state.get(cell)) {
-              case Hdf5Layout.PRESENT -> at == dataBytes;
+              case Hdf5Layout.PRESENT, Hdf5Layout.LACKING, Hdf5Layout.DAMAGED -> at == dataBytes;
               case Hdf5Layout.MISSING, Hdf5Layout.LEFT_OUT -> at == 0 && bytes == 0;
               default -> false;
             };
@@ -118,22 +118,52 @@ final class ArchiveFile implements AutoCloseable {
     return event.getLong(row * Long.BYTES);
   }
 
-  /** Nothing if it is missing or was left out. */
-  Optional<byte[]> fragment(int row, int subdetector) throws IOException {
-    int cell = row * subdetectors + subdetector;
-    if (state.get(cell) != Hdf5Layout.PRESENT) {
-      return Optional.empty();
+  boolean isDump() {
+    return file.getChild(Hdf5Layout.UNCONFIRMED) != null;
+  }
+
+  BitSet subdetectorsIn(int row, byte wanted) {
+    BitSet found = new BitSet();
+    for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+      found.set(subdetector, state.get(row * subdetectors + subdetector) == wanted);
     }
+    return found;
+  }
+
+  int crc32(int row, int subdetector) {
+    return crc32.getInt((row * subdetectors + subdetector) * Integer.BYTES);
+  }
+
+  /** Reads every fragment and result, and fails at one that doesn't match its CRC. */
+  void checkValues() throws IOException {
+    ByteBuffer results = table("result_data");
+    ByteBuffer lengths = table("result_length");
+    ByteBuffer crcs = table("result_crc32");
+    for (int row = 0; row < events; row++) {
+      for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+        var unused = fragment(row, subdetector);
+      }
+      byte[] result = new byte[Math.max(0, Math.min(lengths.getInt(), results.remaining()))];
+      results.get(result);
+      if ((int) Hdf5Layout.crc32Of(result) != crcs.getInt()) {
+        throw new IOException(damaged(row));
+      }
+    }
+  }
+
+  /** One that is absent has no bytes. */
+  byte[] fragment(int row, int subdetector) throws IOException {
+    int cell = row * subdetectors + subdetector;
     byte[] value;
     try {
       value = read(offset.getLong(cell * Long.BYTES), length.getInt(cell * Integer.BYTES));
     } catch (RuntimeException e) {
       throw new IOException(damaged(row), e);
     }
-    if ((int) Hdf5Layout.crc32Of(value) != crc32.getInt(cell * Integer.BYTES)) {
+    if ((int) Hdf5Layout.crc32Of(value) != crc32(row, subdetector)) {
       throw new IOException(damaged(row));
     }
-    return Optional.of(value);
+    return value;
   }
 
   private String damaged(int row) {

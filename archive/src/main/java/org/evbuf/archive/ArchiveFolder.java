@@ -12,20 +12,28 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 
 /** The folder of files, which archivers may share. A file appears in it whole or not at all. */
 final class ArchiveFolder {
   private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+  private static final String PARTIAL = ".partial";
 
   /** Makes a folder's entries durable. */
   interface Sync {
     void force(Path folder) throws IOException;
   }
 
+  /** Writes a file, which is at {@code draft} meanwhile. */
+  interface Content {
+    void write(FileChannel channel, Path draft) throws IOException;
+  }
+
   private final Sync sync;
+  private final Volumes volumes;
   private final Path root;
-  private final Path partials;
 
   /** Creates the folder if need be, so that a wrong path shows before any event is claimed. */
   ArchiveFolder(Path out) throws IOException {
@@ -33,9 +41,14 @@ final class ArchiveFolder {
   }
 
   ArchiveFolder(Path out, Sync sync) throws IOException {
+    this(out, sync, Volumes.local());
+  }
+
+  ArchiveFolder(Path out, Sync sync, Volumes volumes) throws IOException {
+    checkName(out);
     this.sync = sync;
+    this.volumes = volumes;
     root = out.toAbsolutePath();
-    partials = root.resolve(".partial");
     try {
       createFolders();
     } catch (IOException failure) {
@@ -43,25 +56,30 @@ final class ArchiveFolder {
     }
   }
 
+  static void checkName(Path folder) {
+    if (folder.toString().isEmpty()) {
+      throw new IllegalArgumentException("the folder's name is empty: write . for the current one");
+    }
+    LocalPath.check(folder.toString());
+  }
+
+  Path resolve(Path relative) {
+    return root.resolve(relative);
+  }
+
   /** Returns once the file would survive a power cut. After a failure, assume that it would not. */
   Path store(Batch batch) throws IOException {
-    createFolders();
-    removeAbandoned();
-    String first = Long.toUnsignedString(batch.events().get(0).grant().event());
-    String name = "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID();
-    Path partial = partials.resolve(name + ".partial");
-    Path folder = root.resolve("run-" + batch.key().run()).resolve(batch.key().stream());
-    Path file = folder.resolve(name + ".h5");
+    return store(batch.key(), batch.events(), Map.of());
+  }
+
+  /** Likewise, for what {@link Hdf5Layout#write} takes. */
+  Path store(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags)
+      throws IOException {
+    String first = Long.toUnsignedString(rows.get(0).grant().event());
+    String name = "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID() + ".h5";
+    Path file = resolve(Path.of("run-" + key.run(), key.stream(), name));
     try {
-      writeAndSync(batch, partial);
-      publish(partial, folder, file);
-    } finally {
-      Files.deleteIfExists(partial);
-    }
-    try {
-      // Every level, every time: another archiver may have made a folder and died before its sync.
-      sync.force(root);
-      syncBelowRoot(folder);
+      add(file, (channel, draft) -> Hdf5Layout.write(key, rows, flags, channel));
     } catch (IOException failure) {
       // Its events stay in the buffer, and each further try would leave another copy.
       throw afterRemoving(List.of(file), failure);
@@ -69,9 +87,46 @@ final class ArchiveFolder {
     return file;
   }
 
+  /** Makes a file anywhere below the root durable. After a failure it may be there, whole. */
+  void add(Path file, Content content) throws IOException {
+    Path folder = Objects.requireNonNull(file.getParent());
+    createFolders();
+    Path partials = partialsFor(folder);
+    removeAbandoned(partials);
+    Path partial = partials.resolve(UUID.randomUUID() + PARTIAL);
+    try {
+      writeAndSync(content, partial);
+      publish(partial, folder, file);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+    // Every level, every time: another archiver may have made a folder and died before its sync.
+    sync.force(root);
+    syncBelowRoot(folder);
+    // The volume may have gone just after the first look.
+    volumes.require(folder);
+  }
+
+  /** The highest place from which a file can be renamed into the folder. */
+  private Path partialsFor(Path folder) throws PartialFailure {
+    try {
+      Volumes.Volume volume = volumes.require(folder);
+      Path level = root;
+      for (Path name : root.relativize(folder)) {
+        if (volumes.require(level).equals(volume)) {
+          break;
+        }
+        level = level.resolve(name);
+      }
+      return Files.createDirectories(level.resolve(PARTIAL));
+    } catch (IOException failure) {
+      throw new PartialFailure("can't add to " + folder + ": " + failure, failure);
+    }
+  }
+
   private static void publish(Path partial, Path folder, Path file) throws PartialFailure {
     try {
-      Files.createDirectories(folder);
+      Files.createDirectories(Volumes.realPath(folder));
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
       throw new PartialFailure("can't add to " + folder + ": " + failure, failure);
@@ -99,6 +154,8 @@ final class ArchiveFolder {
 
   /** Before every file too, as whoever moves the files away may take the folders along. */
   private synchronized void createFolders() throws IOException {
+    volumes.require(root);
+    Path partials = root.resolve(PARTIAL);
     List<Path> made = new ArrayList<>(List.of(partials));
     Path existing = root;
     while (!Files.exists(existing) && existing.getParent() != null) {
@@ -119,16 +176,16 @@ final class ArchiveFolder {
   /**
    * Linux promises to report a failed write-back only to descriptors that were open at the time.
    */
-  private static void writeAndSync(Batch batch, Path file) throws IOException {
+  private static void writeAndSync(Content content, Path file) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      Hdf5Layout.write(batch, channel);
+      content.write(channel, file);
       channel.force(true);
     }
   }
 
   /** Safe even if the file's archiver is only paused: its rename fails, and it deletes nothing. */
-  private void removeAbandoned() throws IOException {
+  private static void removeAbandoned(Path partials) throws IOException {
     Instant cutoff = Instant.now().minus(ABANDONED_AFTER);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(partials, "*.partial")) {
       for (Path file : files) {

@@ -6,7 +6,8 @@ import org.evbuf.protocol.Runs;
 /**
  * An archiver's settings.
  *
- * @param fileBytes once it holds this much, it writes its largest file
+ * @param fileBytes once it holds this much, it writes its largest file; less if its heap is too
+ *     small for that
  * @param fileMs the longest that an event waits for its file to fill
  * @param leaseMs how long the events of an archiver that was killed stay out of reach
  * @param runs the events that it takes
@@ -16,6 +17,14 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
 
   /** Well inside the ten minutes for which the client renews a claim. */
   static final long MAX_FILE_MS = 300_000;
+
+  /** For claims and reads that are under way. */
+  private static final long BASE_HEAP_BYTES = 256L << 20;
+
+  /** One file fills while another is written, and the collector needs as much again. */
+  private static final int HEAP_PER_FILE_BYTE = 4;
+
+  private static final long LEAST_FITTED_BYTES = 16L << 20;
 
   public ArchiveOptions {
     if (fileBytes < 1 || fileBytes > MAX_FILE_BYTES) {
@@ -31,6 +40,12 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
   /** Files of up to 128 MiB or 5 s, and leases of 15 s. */
   public static ArchiveOptions of(Path out) {
     return new ArchiveOptions(out, 128L << 20, 5_000, 15_000, Runs.ALL);
+  }
+
+  /** The same, with files no larger than an archiver with this heap can hold. */
+  ArchiveOptions within(long heapBytes) {
+    long fitting = Math.max(LEAST_FITTED_BYTES, (heapBytes - BASE_HEAP_BYTES) / HEAP_PER_FILE_BYTE);
+    return withFileBytes(Math.min(fileBytes, fitting));
   }
 
   public ArchiveOptions withFileBytes(long bytes) {

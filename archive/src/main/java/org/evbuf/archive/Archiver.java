@@ -76,7 +76,10 @@ public final class Archiver {
    */
   public Archiver(EvbufClient client, ArchiveOptions options) throws IOException {
     this.client = client;
-    this.options = options;
+    this.options = options.within(Runtime.getRuntime().maxMemory());
+    if (this.options.fileBytes() < options.fileBytes()) {
+      LOG.info("Files will have up to {} MiB, to fit the heap", this.options.fileBytes() >> 20);
+    }
     claimOptions =
         ClaimOptions.of(Queue.KEPT)
             .withLease(Duration.ofMillis(options.leaseMs()))

@@ -16,15 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A claimed event. Of a very large one only the first page is held, and the rest is read as it is
  * written.
  */
-final class Event {
-  /** Takes an event's fragments, in order. */
-  interface Sink {
-    void accept(Fragment fragment) throws IOException;
-  }
-
-  /** What the file's tables, and our memory, spend on each subdetector of each event. */
-  private static final int CELL_BYTES = 64;
-
+final class Event implements Row {
   private final Claim claim;
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
@@ -55,7 +47,8 @@ final class Event {
     return claim;
   }
 
-  Grant grant() {
+  @Override
+  public Grant grant() {
     return claim.grant();
   }
 
@@ -90,14 +83,14 @@ final class Event {
     return --filesLeft == 0;
   }
 
-  /** It fails unless the sink got every fragment. */
-  void writeTo(Sink sink) throws IOException {
+  @Override
+  public void writeTo(Sink sink) throws IOException {
     payloadBytes.set(bytesOf(held.fragments()));
     try {
       int count = 0;
       for (FragmentPage page = held; page != null; page = after(page)) {
         for (Fragment fragment : page.fragments()) {
-          sink.accept(fragment);
+          sink.accept(fragment.subdetector(), Hdf5Layout.PRESENT, fragment.value());
           count++;
         }
       }
@@ -109,16 +102,9 @@ final class Event {
   }
 
   /** For a very large event, only what has been read so far. Any thread may ask. */
-  long payloadBytes() {
+  @Override
+  public long payloadBytes() {
     return payloadBytes.get();
-  }
-
-  /** What it counts toward a file's size; never 0, so that empty fragments fill a file too. */
-  long weightBytes() {
-    return payloadBytes()
-        + grant().result().length
-        + grant().stream().length()
-        + (long) CELL_BYTES * (grant().subdetectors() + 8);
   }
 
   private @Nullable FragmentPage after(FragmentPage page) {

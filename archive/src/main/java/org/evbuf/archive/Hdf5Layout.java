@@ -8,9 +8,9 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32;
-import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
 
 /**
@@ -23,11 +23,16 @@ final class Hdf5Layout {
   static final byte MISSING = 1;
   static final byte LEFT_OUT = 2;
 
+  // Only a dump has these two states, and this dataset.
+  static final byte LACKING = 3;
+  static final byte DAMAGED = 4;
+  static final String UNCONFIRMED = "unconfirmed";
+
   /** Files of 0.6.0 and earlier lack this dataset. */
   static final String ROW_CHECKS = "row_crc32";
 
   private final Hdf5Writer file;
-  private final List<Event> events;
+  private final List<? extends Row> events;
   private final int columns;
   private final ByteBuf state;
   private final ByteBuf offset;
@@ -35,7 +40,7 @@ final class Hdf5Layout {
   private final ByteBuf crc32;
   private long dataBytes;
 
-  private Hdf5Layout(Hdf5Writer file, List<Event> events) {
+  private Hdf5Layout(Hdf5Writer file, List<? extends Row> events) {
     this.file = file;
     this.events = events;
     columns = events.get(0).grant().subdetectors();
@@ -45,12 +50,15 @@ final class Hdf5Layout {
     crc32 = table(Integer.BYTES);
   }
 
-  static void write(Batch batch, FileChannel channel) throws IOException {
+  /** {@code flags} are further datasets by name, with a byte for each row. */
+  static void write(
+      Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, FileChannel channel)
+      throws IOException {
     Hdf5Writer file = new Hdf5Writer(channel);
     file.intAttribute("format_version", FORMAT_VERSION, true);
-    file.intAttribute("run", (int) batch.key().run(), false);
-    file.textAttribute("stream", batch.key().stream());
-    Hdf5Layout layout = new Hdf5Layout(file, batch.events());
+    file.intAttribute("run", (int) key.run(), false);
+    file.textAttribute("stream", key.stream());
+    Hdf5Layout layout = new Hdf5Layout(file, rows);
     layout.writeFragments();
     layout.writeColumn("event", Long.BYTES, Grant::event);
     layout.writeColumn("filter_attempts", Integer.BYTES, Grant::filterAttempts);
@@ -60,13 +68,17 @@ final class Hdf5Layout {
     layout.writeRowChecks();
     layout.writeResults();
     layout.writeStreams();
+    for (Map.Entry<String, byte[]> column : flags.entrySet()) {
+      file.write(column.getValue());
+      file.endDataset(column.getKey(), Byte.BYTES, rows.size());
+    }
     file.finish();
   }
 
   private void writeColumn(String name, int elementBytes, ToLongFunction<Grant> field)
       throws IOException {
     ByteBuf value = zeros(Long.BYTES);
-    for (Event event : events) {
+    for (Row event : events) {
       value.setLongLE(0, field.applyAsLong(event.grant()));
       file.write(Arrays.copyOf(value.array(), elementBytes));
     }
@@ -94,7 +106,7 @@ final class Hdf5Layout {
   private void writeResults() throws IOException {
     ByteBuf offsets = zeros(events.size() * Long.BYTES).clear();
     long bytes = 0;
-    for (Event event : events) {
+    for (Row event : events) {
       offsets.writeLongLE(bytes);
       file.write(event.grant().result());
       bytes += event.grant().result().length;
@@ -139,7 +151,7 @@ final class Hdf5Layout {
       }
       events
           .get(row)
-          .writeTo(fragment -> writeFragment(firstCell + fragment.subdetector(), fragment));
+          .writeTo((subdetector, found, value) -> writeCell(firstCell + subdetector, found, value));
     }
     endBytes("data", dataBytes);
     writeTable("state", Byte.BYTES, state);
@@ -148,9 +160,8 @@ final class Hdf5Layout {
     writeTable("crc32", Integer.BYTES, crc32);
   }
 
-  private void writeFragment(int cell, Fragment fragment) throws IOException {
-    byte[] value = fragment.value();
-    state.setByte(cell, PRESENT);
+  private void writeCell(int cell, byte found, byte[] value) throws IOException {
+    state.setByte(cell, found);
     offset.setLongLE(cell * Long.BYTES, dataBytes);
     length.setIntLE(cell * Integer.BYTES, value.length);
     crc32.setIntLE(cell * Integer.BYTES, (int) crc32Of(value));

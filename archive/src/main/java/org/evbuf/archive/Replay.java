@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -17,6 +16,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
@@ -57,6 +57,12 @@ public final class Replay {
 
   private final EvbufClient client;
   private final long run;
+  private final ReplaySource source;
+
+  /** All of an archiver's copies of an event have the same fragments. A dump's may have others. */
+  private final boolean copiesAgree;
+
+  private final Roaring64Bitmap notInFiles = new Roaring64Bitmap();
   private final Set<Long> saidFinished = new HashSet<>();
   private final Roaring64Bitmap closed = new Roaring64Bitmap();
   private final Roaring64Bitmap tooLate = new Roaring64Bitmap();
@@ -73,9 +79,11 @@ public final class Replay {
   private long finished;
   private long bytes;
 
-  private Replay(EvbufClient client, long run) {
+  private Replay(EvbufClient client, long run, ReplaySource source) {
     this.client = client;
     this.run = run;
+    this.source = source;
+    copiesAgree = source.files.stream().noneMatch(ReplaySource.Entry::dump);
   }
 
   /**
@@ -90,11 +98,11 @@ public final class Replay {
   public static Totals into(EvbufClient client, long run, List<Path> paths)
       throws IOException, InterruptedException {
     ReplaySource source = new ReplaySource(paths);
-    Replay replay = new Replay(client, run);
+    Replay replay = new Replay(client, run, source);
     replay.check(source.files);
-    try {
+    try (source) {
       for (var slice = source.nextSlice(); !slice.isEmpty(); slice = source.nextSlice()) {
-        replay.put(slice, source.filesOf(slice));
+        replay.put(slice);
       }
     } catch (EvbufException | CompletionException failure) {
       EvbufException cause = EvbufException.of(failure);
@@ -105,17 +113,9 @@ public final class Replay {
         source.files.size(), source.events(), replay.incomplete, replay.finished, replay.bytes);
   }
 
-  private void put(NavigableSet<Long> slice, List<Path> files)
-      throws IOException, InterruptedException {
-    Set<Long> left = new HashSet<>(slice);
-    for (Path path : files) {
-      try (ArchiveFile file = ArchiveFile.open(path)) {
-        for (int row = 0; row < file.events; row++) {
-          if (left.remove(file.event(row))) {
-            add(file, row);
-          }
-        }
-      }
+  private void put(NavigableSet<Long> slice) throws IOException, InterruptedException {
+    for (ArchivedEvent event : source.eventsOf(slice)) {
+      add(event);
     }
     send();
     if (!saidFinished.isEmpty()) {
@@ -149,12 +149,13 @@ public final class Replay {
     if (!tooLate.isEmpty()) {
       losses.add(describe(tooLate, "are too old for it to tell whether it has had them"));
     }
-    // A finished event leaves only the run's count of incomplete ones. Any that this replay didn't
-    // see may have been marked half put, also if the archive lacks some of its fragments.
-    long unexplained =
-        finished == 0
-            ? 0
-            : client.admin().ledger(run).join().incomplete() - seenIncomplete.getLongCardinality();
+    if (!notInFiles.isEmpty()) {
+      losses.add(
+          describe(
+              notInFiles,
+              "have fragments that are lacking or damaged in these dumps, and that another node's may have"));
+    }
+    long unexplained = finished == 0 ? 0 : unexplainedIncomplete();
     if (unexplained > 0) {
       losses.add(
           "up to %d may have been finished without all their fragments, as it no longer knows what its earlier incomplete events lacked"
@@ -165,6 +166,16 @@ public final class Replay {
           "run %d is not known to have all of the %d events: %s. The others were put. For these, replay into a new run"
               .formatted(run, events, String.join("; ", losses)));
     }
+  }
+
+  /**
+   * A finished event leaves only the run's counts. An incomplete one may have been marked half put,
+   * unless this replay has seen it, or a replay has marked it. Those two sets may overlap.
+   */
+  private long unexplainedIncomplete() {
+    Ledger ledger = client.admin().ledger(run).join();
+    return ledger.incomplete()
+        - Math.max(seenIncomplete.getLongCardinality(), copiesAgree ? ledger.replayed() : 0);
   }
 
   private static String describe(Roaring64Bitmap events, String fate) {
@@ -206,8 +217,7 @@ public final class Replay {
     return new EvbufException(Answer.INVALID, reason);
   }
 
-  private void add(ArchiveFile file, int row) throws IOException, InterruptedException {
-    long event = file.event(row);
+  private void add(ArchivedEvent event) throws IOException, InterruptedException {
     // Like a trigger, it starts no event while the signal is up, but finishes those begun.
     if (sentSinceLook) {
       send();
@@ -216,23 +226,25 @@ public final class Replay {
       }
       sentSinceLook = false;
     }
-    int present = 0;
-    for (int subdetector = 0; subdetector < file.subdetectors; subdetector++) {
-      Optional<byte[]> value = file.fragment(row, subdetector);
-      if (value.isPresent()) {
-        present++;
-        unsent.add(new Put(event, subdetector, value.get()));
-        unsentBytes += value.get().length;
-      }
-      if (unsentBytes >= MOST_HELD_BYTES) {
-        send();
+    for (ArchivedEvent.Part part : event.parts) {
+      ArchiveFile file = source.open(part.file());
+      for (int subdetector : part.subdetectors().stream().toArray()) {
+        byte[] value = file.fragment(part.row(), subdetector);
+        unsent.add(new Put(event.number, subdetector, value));
+        unsentBytes += value.length;
+        if (unsentBytes >= MOST_HELD_BYTES) {
+          send();
+        }
       }
     }
-    if (present < file.subdetectors) {
-      unmarked.add(event);
-      if (present > 0) {
-        seenIncomplete.addLong(event);
+    if (!event.isWhole()) {
+      unmarked.add(event.number);
+      if (!event.parts.isEmpty()) {
+        seenIncomplete.addLong(event.number);
       }
+    }
+    if (event.lacksSavedFragment()) {
+      notInFiles.addLong(event.number);
     }
     // Between events, so that a replay that is cut short leaves none half-built if it can help it.
     if (unsentBytes >= MOST_BYTES || unsent.size() >= MOST_PUTS) {
@@ -259,7 +271,11 @@ public final class Replay {
       unmarked.stream()
           .skip(from)
           .limit(MOST_MARKS)
-          .map(event -> client.admin().markIncomplete(run, event, event))
+          .map(
+              event ->
+                  copiesAgree
+                      ? client.admin().markReplayed(run, event)
+                      : client.admin().markIncomplete(run, event, event))
           .toList()
           .forEach(CompletableFuture::join);
     }

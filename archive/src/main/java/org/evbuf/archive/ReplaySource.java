@@ -6,9 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.roaringbitmap.longlong.LongIterator;
@@ -18,14 +23,19 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  * The events of a replay's files, in slices of rising numbers. A run takes its events only roughly
  * in order, and the files of its streams and archivers all overlap.
  */
-final class ReplaySource {
+final class ReplaySource implements AutoCloseable {
   private static final int SLICE_EVENTS = 4096;
 
+  /** One for each replica that an event may have been dumped from. */
+  private static final int MOST_OPEN_FILES = 5;
+
   /** What is known of a file without opening it again. */
-  record Entry(Path path, long run, int subdetectors, long firstEvent, long lastEvent) {}
+  record Entry(
+      Path path, long run, int subdetectors, long firstEvent, long lastEvent, boolean dump) {}
 
   final List<Entry> files = new ArrayList<>();
   private final Roaring64Bitmap events = new Roaring64Bitmap();
+  private final Map<Path, ArchiveFile> opened = new LinkedHashMap<>();
   private final LongIterator unsliced;
 
   /** Opens each file once, so that a damaged table shows before anything is put. */
@@ -37,7 +47,12 @@ final class ReplaySource {
         }
         files.add(
             new Entry(
-                path, file.run, file.subdetectors, file.event(0), file.event(file.events - 1)));
+                path,
+                file.run,
+                file.subdetectors,
+                file.event(0),
+                file.event(file.events - 1),
+                file.isDump()));
       }
     }
     unsliced = events.getLongIterator();
@@ -74,10 +89,47 @@ final class ReplaySource {
     return slice;
   }
 
-  List<Path> filesOf(NavigableSet<Long> slice) {
-    return files.stream()
-        .filter(file -> !slice.subSet(file.firstEvent, true, file.lastEvent, true).isEmpty())
-        .map(Entry::path)
+  /** In the order in which they are best read: file by file. */
+  List<ArchivedEvent> eventsOf(NavigableSet<Long> slice) throws IOException {
+    Map<Long, ArchivedEvent> found = new TreeMap<>(Long::compareUnsigned);
+    for (Entry entry : files) {
+      if (slice.subSet(entry.firstEvent, true, entry.lastEvent, true).isEmpty()) {
+        continue;
+      }
+      ArchiveFile file = open(entry.path);
+      for (int row = 0; row < file.events; row++) {
+        if (slice.contains(file.event(row))) {
+          found
+              .computeIfAbsent(
+                  file.event(row), event -> new ArchivedEvent(event, file.subdetectors))
+              .add(file, row);
+        }
+      }
+    }
+    return found.values().stream()
+        .sorted(
+            Comparator.comparing(
+                event -> event.parts.isEmpty() ? Path.of("") : event.parts.get(0).file()))
         .toList();
+  }
+
+  /** The file stays open until the next call, at least. */
+  ArchiveFile open(Path path) throws IOException {
+    ArchiveFile file = opened.remove(path);
+    if (file == null) {
+      file = ArchiveFile.open(path);
+    }
+    opened.put(path, file);
+    if (opened.size() > MOST_OPEN_FILES) {
+      Iterator<ArchiveFile> oldest = opened.values().iterator();
+      oldest.next().close();
+      oldest.remove();
+    }
+    return file;
+  }
+
+  @Override
+  public void close() {
+    opened.values().forEach(ArchiveFile::close);
   }
 }

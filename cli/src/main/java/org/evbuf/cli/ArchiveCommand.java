@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
+import org.evbuf.archive.Mover;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.MetricsEndpoint;
 import org.evbuf.protocol.Runs;
@@ -51,6 +52,19 @@ final class ArchiveCommand extends ClientCommand {
       description = "Take only these streams' events. Also _default and _quarantined.")
   List<String> streams = List.of();
 
+  @Option(
+      names = "--move-to",
+      paramLabel = "DIR",
+      description = "Move each file on to this folder: copy, sync, compare, and only then remove.")
+  @Nullable Path moveTo;
+
+  @Option(
+      names = "--move-only",
+      description = "Only move the files that are there, and exit. It needs no cluster.")
+  boolean moveOnly;
+
+  private @Nullable Mover mover;
+
   @Mixin final MetricsPort metricsPort = new MetricsPort();
 
   @Option(
@@ -69,14 +83,60 @@ final class ArchiveCommand extends ClientCommand {
           metrics.counter("archiver_bytes", "Payload written.", totals.bytes());
           metrics.counter(
               "archiver_failed_files", "Files that could not be written.", totals.failedFiles());
+          if (mover != null) {
+            metrics.counter("archiver_moved_files", "Files moved on.", mover.totals().files());
+          }
         },
-        () ->
-            archiver.failing()
-                ? Optional.of("the last file could not be written")
-                : Optional.empty(),
+        () -> trouble(archiver),
         client::busy,
         ListenHost.lookUp(host).toBind(metricsPort.number, credentials),
         credentials);
+  }
+
+  private Optional<String> trouble(Archiver archiver) {
+    if (archiver.failing()) {
+      return Optional.of("the last file could not be written");
+    }
+    return mover != null && mover.totals().failures() > 0
+        ? Optional.of("some files could not be moved")
+        : Optional.empty();
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!moveOnly) {
+      return super.call();
+    } else if (moveTo == null) {
+      throw new IllegalArgumentException("--move-only needs --move-to");
+    } else if (runs != null || !streams.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--move-only takes all files: for one run or stream, name its folder in --out and --move-to");
+    }
+    Mover.Totals moved = Mover.between(out, moveTo).moveAll();
+    output.print(describe(moved), moved);
+    return moved.failures() == 0 ? Exit.OK : Exit.FAILED;
+  }
+
+  private String describe(Mover.Totals moved) {
+    return "moved %s (%s) to %s%s"
+        .formatted(
+            Values.count(moved.files(), "file"),
+            Values.size(moved.bytes()),
+            moveTo,
+            moved.failures() == 0 ? "" : ", and had to leave " + moved.failures() + " in " + out);
+  }
+
+  /** The mover's last pass follows the archiver's last file. */
+  private Archiver.Totals archiveAndMove(Archiver archiver) throws InterruptedException {
+    if (mover == null) {
+      return archiver.run();
+    }
+    mover.start();
+    try {
+      return archiver.run();
+    } finally {
+      Output.note(describe(mover.finish()));
+    }
   }
 
   @Override
@@ -91,6 +151,7 @@ final class ArchiveCommand extends ClientCommand {
     options = fileBytes == null ? options : options.withFileBytes(fileBytes);
     options = fileTime == null ? options : options.withFileMs(fileTime.toMillis());
     Archiver archiver = new Archiver(client, options);
+    mover = moveTo == null ? null : Mover.between(out, moveTo);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     // On Ctrl-C the JVM waits while the events in hand are written and deleted.
     Runtime.getRuntime()
@@ -101,7 +162,7 @@ final class ArchiveCommand extends ClientCommand {
                   finished.join();
                 }));
     try (MetricsEndpoint unused = metricsPort.given() ? serveHttp(archiver, client) : null) {
-      Archiver.Totals totals = archiver.run();
+      Archiver.Totals totals = archiveAndMove(archiver);
       output.print(
           "archived %s (%s) in %s"
               .formatted(
@@ -112,6 +173,6 @@ final class ArchiveCommand extends ClientCommand {
     } finally {
       finished.complete(true);
     }
-    return Exit.OK;
+    return mover == null || mover.totals().failures() == 0 ? Exit.OK : Exit.FAILED;
   }
 }

@@ -30,7 +30,7 @@ abstract class ClientCommand implements Callable<Integer> {
   }
 
   @Override
-  public final Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     try (EvbufClient client = connect()) {
       return run(client);
     } catch (EvbufException | CompletionException failure) {

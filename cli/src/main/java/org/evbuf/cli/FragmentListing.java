@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.evbuf.archive.Volumes;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class FragmentListing {
   @Option(names = "--values", description = "With --json, include the bytes, in base64.")
   boolean values;
 
+  private final Volumes volumes = Volumes.local();
+
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Row(long run, BigInteger event, int subdetector, int bytes, byte @Nullable [] base64) {
     static Row of(long run, Fragment fragment, boolean withValue) {
@@ -50,6 +53,7 @@ final class FragmentListing {
 
   void print(Output output, long run, List<Fragment> fragments) throws IOException {
     if (folder != null) {
+      volumes.require(folder);
       Files.createDirectories(folder);
     }
     for (Fragment fragment : fragments) {

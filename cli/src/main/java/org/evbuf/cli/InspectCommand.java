@@ -1,26 +1,20 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.server.inspect.DiskInspection;
-import org.evbuf.server.node.DataFolder;
-import org.evbuf.server.node.FileDisk;
+import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.StoreSizes;
-import org.evbuf.server.store.UnusableDiskException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "inspect", description = "Check and list a stopped node's data, changing nothing.")
 final class InspectCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "The node's data folder.")
-  Path dir = Path.of("");
-
+  @Mixin final StoppedNode node = new StoppedNode();
   @Mixin final Output output = new Output();
 
   /** An {@link DiskInspection}, with the identities spelled as {@code evbuf status} spells them. */
@@ -35,25 +29,22 @@ final class InspectCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Found found;
-    try (FileDisk disk = DataFolder.openReadOnly(dir)) {
-      StoreSizes sizes = StoreSizes.forCapacity(DataFolder.madeBytes(dir, disk.sizeBytes()));
-      DiskInspection inspection = DiskInspection.of(disk, sizes);
-      String damage = damageOf(inspection);
-      found =
-          new Found(
-              damage.isEmpty(),
-              damage,
-              Values.id(inspection.nodeId()),
-              Values.id(inspection.clusterId()),
-              inspection.formatVersion(),
-              disk.sizeBytes(),
-              inspection.replicas());
-    } catch (UnusableDiskException | IllegalArgumentException e) {
-      throw new Failure("can't use the data in " + dir + ": " + e.getMessage(), e);
-    }
+    Found found = node.read(InspectCommand::inspect);
     output.print(text(found), found);
     return found.intact ? Exit.OK : Exit.FAILED;
+  }
+
+  private static Found inspect(Disk disk, StoreSizes sizes) {
+    DiskInspection inspection = DiskInspection.of(disk, sizes);
+    String damage = damageOf(inspection);
+    return new Found(
+        damage.isEmpty(),
+        damage,
+        Values.id(inspection.nodeId()),
+        Values.id(inspection.clusterId()),
+        inspection.formatVersion(),
+        disk.sizeBytes(),
+        inspection.replicas());
   }
 
   private static String damageOf(DiskInspection inspection) {
@@ -64,13 +55,19 @@ final class InspectCommand implements Callable<Integer> {
         : "wrong bytes in " + Values.count(fragments, "fragment");
   }
 
+  private static String setAside(Found found) {
+    return found.replicas.stream().anyMatch(DiskInspection.Replica::setAside)
+        ? "SET ASIDE: some replicas are kept until `evbuf dump --release` has saved their events.\n"
+        : "";
+  }
+
   private static String text(Found found) {
     Table groups = new Table("GROUP", "TERM", "APPLIED", "LAST", "STORED", "LACKING", "DAMAGED");
     Map<Long, Ledger> ledgers = new TreeMap<>();
     for (DiskInspection.Replica replica : found.replicas) {
       groups.row(
           replica.group(),
-          replica.term(),
+          replica.setAside() ? "set aside" : replica.term(),
           replica.appliedIndex(),
           replica.lastIndex(),
           Values.size(replica.storedBytes()),
@@ -103,7 +100,7 @@ final class InspectCommand implements Callable<Integer> {
             Values.size(found.capacityBytes),
             groups,
             runs,
-            lacking,
+            lacking + setAside(found),
             found.intact
                 ? "INTACT: every stored fragment matches its hash."
                 : "DAMAGED: " + found.damage + ". Once started, the node repairs from its peers.");

@@ -1,5 +1,6 @@
 package org.evbuf.cli;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
@@ -48,6 +49,7 @@ public final class Main implements Runnable {
           ReplayCommand.class,
           WebCommand.class,
           InspectCommand.class,
+          DumpCommand.class,
           CredentialsCommand.class,
           Completion.class);
 
@@ -101,6 +103,7 @@ public final class Main implements Runnable {
     return evbuf
         .registerConverter(int.class, new Values.Count())
         .registerConverter(Integer.class, new Values.Count())
+        .registerConverter(Path.class, new PathConverter())
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(28)

@@ -51,7 +51,7 @@ class ArchitectureTest {
           uses("metrics", "support store"),
           uses("peer", "support scheduler raft store events controller metrics"),
           uses("replica", "support scheduler raft store events controller metrics peer"),
-          uses("inspect", "raft store events controller replica"),
+          uses("inspect", "raft store events controller config replica"),
           uses("capacity", "support scheduler store events controller config metrics peer replica"),
           uses(
               "maintenance",

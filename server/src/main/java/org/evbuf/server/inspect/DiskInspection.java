@@ -35,6 +35,7 @@ public record DiskInspection(
    * One replica, as of its last entry that is known to have committed.
    *
    * @param lackingBytes payload that it had yet to fetch from its peers
+   * @param setAside it has no log any more, and keeps its events for a dump
    */
   public record Replica(
       int group,
@@ -44,7 +45,8 @@ public record DiskInspection(
       long storedBytes,
       long lackingBytes,
       long damagedFragments,
-      Map<Long, Ledger> runs) {}
+      Map<Long, Ledger> runs,
+      boolean setAside) {}
 
   /** Reads the whole disk and writes nothing. Throws {@link UnusableDiskException}. */
   public static DiskInspection of(Disk disk, StoreSizes sizes) {
@@ -65,7 +67,7 @@ public record DiskInspection(
                 state.controller().stream().map(DiskInspection::inspectController),
                 state.eventReplicas.values().stream()
                     .map(replica -> inspect(replica, state.recovery)))
-            .filter(replica -> replica.lastIndex() > 0)
+            .filter(replica -> replica.lastIndex() > 0 || replica.setAside())
             .toList();
     return new DiskInspection(
         format, root.nodeId(), root.clusterId(), state.map.map().version(), "", replicas);
@@ -81,7 +83,8 @@ public record DiskInspection(
         0,
         0,
         0,
-        Map.of());
+        Map.of(),
+        false);
   }
 
   private static Replica inspect(RecoveredState.Replica<EventMachine> replica, Recovery recovery) {
@@ -105,6 +108,7 @@ public record DiskInspection(
         storedBytes,
         lackingBytes,
         events.payloads().takeDamagedFragments(),
-        runs);
+        runs,
+        log.lastIndex() == 0 && events.queries().heldEvents() > 0);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.config.DumpReceipt;
@@ -33,6 +34,7 @@ public final class RecoveredState {
   public final RollbackDetector rollbackDetector = new RollbackDetector();
   public final Map<Integer, Replica<EventMachine>> eventReplicas = new TreeMap<>();
   private final LongSupplier clockMs;
+  private final IntPredicate wanted;
   private @Nullable Replica<MapMachine> controller;
 
   /** Whether this is the state of an earlier run, and not that of a new identity. */
@@ -40,6 +42,14 @@ public final class RecoveredState {
 
   /** The state of a node that holds nothing. */
   public RecoveredState(Recovery recovery, LongSupplier clockMs) {
+    this(recovery, clockMs, group -> true);
+  }
+
+  /**
+   * One that loads only some groups, and the map only with the controller's. No node can use it.
+   */
+  public RecoveredState(Recovery recovery, LongSupplier clockMs, IntPredicate wanted) {
+    this.wanted = wanted;
     this.recovery = recovery;
     this.clockMs = clockMs;
     map = new MapMachine(recovery.segments());
@@ -65,14 +75,20 @@ public final class RecoveredState {
     loaded = true;
     ByteBuf bytes = Unpooled.wrappedBuffer(recovery.manifest());
     Manifest manifest = Manifest.CODEC.read(bytes);
-    recovery.load(List.of(new Recovery.Saved(map, manifest.map())));
+    List<Manifest.Replica> replicas =
+        manifest.replicas().stream().filter(saved -> wanted.test(saved.group())).toList();
+    if (wanted.test(ClusterMap.CONTROLLER)) {
+      recovery.load(List.of(new Recovery.Saved(map, manifest.map())));
+    }
     rollbackDetector.restore(manifest.sequences());
-    recovery.load(manifest.replicas().stream().map(this::restore).toList());
+    recovery.load(replicas.stream().map(this::restore).toList());
     while (bytes.isReadable()) {
       Manifest.Fork saved = Manifest.Fork.CODEC.read(bytes);
-      replicaOf(saved.group(), RaftState.BLANK).raft.log().forks().add(saved.fork());
+      if (wanted.test(saved.group())) {
+        replicaOf(saved.group(), RaftState.BLANK).raft.log().forks().add(saved.fork());
+      }
     }
-    manifest.replicas().forEach(this::replayUnapplied);
+    replicas.forEach(this::replayUnapplied);
   }
 
   private Recovery.Saved restore(Manifest.Replica saved) {
@@ -93,7 +109,7 @@ public final class RecoveredState {
 
   public void replay(Frame frame, long position) {
     LogRecord record = frame.head(LogRecord.CODEC);
-    if (record instanceof LogRecord.AnyEntry head) {
+    if (record instanceof LogRecord.AnyEntry head && wanted.test(head.group())) {
       Replica<?> replica = replicaOf(head.group(), RaftState.BLANK);
       StoredEntry entry = new StoredEntry(head, frame, position, 0, recovery.segments());
       replica.raft.entry(
@@ -102,10 +118,10 @@ public final class RecoveredState {
           head.commit(),
           replica.replicaState::apply,
           replica.replicaState::abandon);
-    } else if (record instanceof LogRecord.Vote vote) {
+    } else if (record instanceof LogRecord.Vote vote && wanted.test(vote.group())) {
       replicaOf(vote.group(), RaftState.BLANK).raft.vote(vote.term(), vote.votedFor());
-    } else {
-      rollbackDetector.restore(((LogRecord.PeerSequences) record).sequences());
+    } else if (record instanceof LogRecord.PeerSequences peers) {
+      rollbackDetector.restore(peers.sequences());
     }
   }
 

@@ -1,0 +1,169 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.StoredEvent;
+import org.evbuf.server.store.Recovery;
+
+/** The events of a stopped node's replica, for a dump. */
+public final class StoredEvents {
+  private final EventIndex index;
+  private final Recovery disk;
+  private final Map<Command.Key, Held> held = new LinkedHashMap<>();
+
+  /** The machine must have taken in its unapplied puts, as {@link Remains} does. */
+  public StoredEvents(EventMachine machine, Recovery disk) {
+    this.disk = disk;
+    index = machine.index;
+    index.payloads.damagedCopies().trustAll();
+    for (Run run : index.runs.from(0)) {
+      run.held.values().forEach(event -> held.put(event.key(), new Held(event)));
+    }
+  }
+
+  /** In key order. */
+  public Collection<Held> held() {
+    return held.values();
+  }
+
+  /** Takes note of the next unapplied entry. A verdict in it may have been acknowledged. */
+  public void noteUnapplied(byte[] entry) {
+    for (PayloadKey key : PayloadKey.ofEntry(entry)) {
+      Held event = held.get(new Command.Key(key.run(), key.event()));
+      if (event != null) {
+        event.unappliedPut = true;
+      }
+    }
+    Command command = entry.length == 0 ? null : Stamped.commandOf(entry);
+    if (command instanceof Command.Act act) {
+      noteVerdicts(act.actions(), action -> Decision.NO_RESULT);
+    } else if (command instanceof Command.ActWithResults act) {
+      noteVerdicts(act.actions(), act.results()::get);
+    }
+  }
+
+  /** A verdict's own entry shows that its claim was committed, so the token is in the index. */
+  private void noteVerdicts(List<Action> actions, IntFunction<byte[]> resultOf) {
+    for (int i = 0; i < actions.size(); i++) {
+      Action action = actions.get(i);
+      Held event = held.get(new Command.Key(action.run(), action.event()));
+      if (event != null) {
+        event.note(action, resultOf.apply(i));
+      }
+    }
+  }
+
+  /** Of the runs that are not yet retired. */
+  public void listFinished(FinishedEvents.Sink sink) {
+    index.runs.from(0).forEach(run -> FinishedEvents.list(run, sink));
+    held.forEach(
+        (key, event) -> {
+          if (event.unappliedDelete) {
+            sink.accept(key.run(), key.event(), key.event(), false);
+          }
+        });
+  }
+
+  /** An event that has not been deleted, as far as the replica knows. */
+  public final class Held implements StoredEvent {
+    private final Event event;
+    private final BitSet damaged = new BitSet(0);
+    private Optional<Decision> decision;
+    private boolean unappliedPut;
+    private boolean unappliedKeep;
+    private boolean unappliedDelete;
+
+    private Held(Event event) {
+      this.event = event;
+      decision = Decision.of(event.stream, event.result);
+    }
+
+    private void note(Action action, byte[] result) {
+      if (event.token == 0 || action.token() != event.token || unappliedKeep || unappliedDelete) {
+        return;
+      }
+      unappliedDelete = action.kind() == Action.Kind.DELETE;
+      unappliedKeep = action.kind() == Action.Kind.KEEP && event.stage == Stage.CLAIMED;
+      decision = unappliedKeep ? Decision.of(action.stream(), result) : decision;
+    }
+
+    @Override
+    public Grant grant() {
+      return new Grant(
+          event.run.number,
+          event.number,
+          /* token= */ 0,
+          event.archiveAttempts,
+          event.filterAttempts,
+          event.subdetectors,
+          event.incomplete,
+          event.absent(false),
+          event.absent(true),
+          event.quarantined,
+          decision,
+          event.failures.workers(),
+          /* suspect= */ false,
+          /* ageMs= */ 0,
+          /* inline= */ false,
+          /* rows= */ 0);
+    }
+
+    @Override
+    public Progress progress() {
+      if (event.stage == Stage.FILLING) {
+        return Progress.FILLING;
+      }
+      return unappliedKeep || event.stage.isKept() ? Progress.KEPT : Progress.UNFILTERED;
+    }
+
+    @Override
+    public boolean unconfirmed() {
+      return unappliedPut || unappliedKeep || unappliedDelete;
+    }
+
+    @Override
+    public int[] saved() {
+      return IntStream.range(0, event.subdetectors).filter(event::has).toArray();
+    }
+
+    @Override
+    public long payloadBytes() {
+      return event.payloadBytes() - IntStream.of(lacking()).mapToLong(event::length).sum();
+    }
+
+    @Override
+    public Copy read(int subdetector) {
+      if (!event.stores(subdetector)) {
+        return new Copy(
+            event.lacks(subdetector) ? Condition.LACKING : Condition.INTACT, new byte[0]);
+      }
+      ByteBuf value = disk.read(event.position(subdetector), event.length(subdetector));
+      boolean intact = index.payloads.matches(event, subdetector, value, 0);
+      if (!intact) {
+        damaged.set(subdetector);
+      }
+      return new Copy(intact ? Condition.INTACT : Condition.DAMAGED, ByteBufUtil.getBytes(value));
+    }
+
+    /** The subdetectors whose payloads the replica had yet to fetch. */
+    public int[] lacking() {
+      return IntStream.range(0, event.subdetectors).filter(event::lacks).toArray();
+    }
+
+    /** The subdetectors whose payloads a {@link #read} has found damaged. */
+    public int[] damaged() {
+      return damaged.stream().toArray();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.evbuf.server.inspect;
+
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.config.DumpReceipt;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.StoredEvents;
+import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.replica.RecoveredState;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.store.DamagedDiskException;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.Superblock;
+
+/**
+ * Reads a stopped node's replicas one at a time, and writes nothing. So the heap holds only one
+ * group's index, and damage to that costs no other group.
+ */
+public final class StoredGroups {
+  /**
+   * What the disk holds of one group.
+   *
+   * @param events nothing if its checkpoint is damaged; if the log is, those up to that place
+   * @param damage why the events are not all there, or empty
+   * @param receipt what a dump of them earns
+   */
+  public record Group(Optional<StoredEvents> events, String damage, DumpReceipt receipt) {}
+
+  private record Loaded(RecoveredState state, boolean hasCheckpoint, String damage) {}
+
+  private final Disk disk;
+  private final StoreSizes sizes;
+  private final SortedSet<Integer> groups = new TreeSet<>();
+  private final long nodeId;
+  private final Loaded common;
+
+  /** Throws {@link org.evbuf.server.store.UnusableDiskException}. */
+  public StoredGroups(Disk disk, StoreSizes sizes) {
+    this.disk = disk;
+    this.sizes = sizes;
+    common =
+        load(
+            group -> {
+              groups.add(group);
+              return group == ClusterMap.CONTROLLER;
+            });
+    groups.remove(ClusterMap.CONTROLLER);
+    Superblock root = common.state.recovery.root();
+    nodeId = root == null ? 0 : root.nodeId();
+  }
+
+  public long nodeId() {
+    return nodeId;
+  }
+
+  public SortedSet<Integer> groups() {
+    return groups;
+  }
+
+  /** What is wrong with the list of groups, the map or the log, or empty. */
+  public String damage() {
+    return common.damage;
+  }
+
+  /** Takes one of the {@link #groups}. */
+  public Group read(int group) {
+    Loaded loaded = load(each -> each == group);
+    RecoveredState.Replica<EventMachine> replica = loaded.state.eventReplicas.get(group);
+    if (!loaded.hasCheckpoint || replica == null) {
+      return new Group(Optional.empty(), loaded.damage, DumpReceipt.NONE);
+    }
+    DumpReceipt receipt = loaded.state.prepareDump();
+    EventMachine machine = replica.replicaState().machine();
+    machine.followMap(common.state.map.map());
+    StoredEvents events = new StoredEvents(machine, loaded.state.recovery);
+    RaftLog<StoredEntry> log = replica.raft().log();
+    log.between(log.commit(), log.lastIndex())
+        .forEach(entry -> events.noteUnapplied(entry.command));
+    return new Group(
+        Optional.of(events), loaded.damage, loaded.damage.isEmpty() ? receipt : DumpReceipt.NONE);
+  }
+
+  private Loaded load(IntPredicate wanted) {
+    RecoveredState state = new RecoveredState(new Recovery(disk, sizes), () -> 0, wanted);
+    boolean hasCheckpoint = false;
+    try {
+      if (state.recovery.root() != null) {
+        state.loadCheckpoint();
+        hasCheckpoint = true;
+        state.recovery.replay(state::replay);
+      }
+      return new Loaded(state, hasCheckpoint, "");
+    } catch (DamagedDiskException e) {
+      return new Loaded(state, hasCheckpoint, String.valueOf(e.getMessage()));
+    }
+  }
+}
