@@ -36,7 +36,9 @@ final class Layouts {
           byte[].class,
           new BytesLayout(),
           int[].class,
-          new IntsLayout());
+          new IntsLayout(),
+          long[].class,
+          new LongsLayout());
 
   /** One for each type, so that a record in many messages is looked into once. */
   private static final ClassValue<Layout> BY_CLASS =
@@ -206,6 +208,31 @@ final class Layouts {
         ints[i] = in.readInt();
       }
       return ints;
+    }
+  }
+
+  private static final class LongsLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 4 + 8 * ((long[]) value).length;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      long[] longs = (long[]) value;
+      out.writeInt(longs.length);
+      for (long each : longs) {
+        out.writeLong(each);
+      }
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      long[] longs = new long[count(in, 8)];
+      for (int i = 0; i < longs.length; i++) {
+        longs[i] = in.readLong();
+      }
+      return longs;
     }
   }
 
