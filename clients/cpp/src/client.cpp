@@ -144,6 +144,7 @@ Options Options::from_environment() {
     options.password_file = {std::filesystem::absolute(file), options.password};
   }
   if (const char* file = std::getenv("EVBUF_CA_FILE")) options.ca_file = file;
+  if (const char* given = std::getenv("EVBUF_NAME")) options.name = given;
   return options;
 }
 

@@ -25,6 +25,13 @@ Options with_absolute_files(Options options) {
   return options;
 }
 
+std::string name_in(const Options& options) {
+  if (!options.name.empty()) return options.name;
+  char host[256] = {};
+  gethostname(host, sizeof host - 1);
+  return std::string(host) + ":" + std::to_string(getpid());
+}
+
 Reply checked(Reply reply) {
   if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
   return reply;
@@ -65,6 +72,8 @@ auto Link::connected(Deadline deadline, Exchange exchange) {
         Outcome outcome = outcome_of(*socket_->read_reply(limit));
         if (!outcome.ok()) throw Refused(outcome);
       }
+      socket_->send(Command("CLIENT", "SETNAME", name_in(options_)).encoded(), limit);
+      socket_->read_reply(limit);  // If this is refused, the call itself will hear why.
     }
     return exchange(*socket_, limit);
   } catch (const ConnectionError& error) {

@@ -29,6 +29,7 @@ class ScriptedGateway {
       pthread_sigmask(SIG_BLOCK, &all, nullptr);
       for (const Script& script : scripts) {
         int connection = accept(listener_, nullptr, nullptr);
+        take_name(connection);
         script(connection);
         for (char ignored[65536]; recv(connection, ignored, sizeof ignored, 0) > 0;) continue;
         close(connection);
@@ -45,6 +46,13 @@ class ScriptedGateway {
   evbuf::Options options;
 
  private:
+  // Answers the CLIENT SETNAME that opens each connection.
+  static void take_name(int connection) {
+    char byte = 0;
+    for (int lines = 0; lines < 7 && recv(connection, &byte, 1, 0) == 1;) lines += byte == '\n';
+    send(connection, "+OK\r\n", 5, MSG_NOSIGNAL);
+  }
+
   int listener_ = socket(AF_INET, SOCK_STREAM, 0);
   std::thread server_;
 };

@@ -15,6 +15,7 @@ def scripted_gateway(*scripts: Script) -> Iterator[int]:
     def serve() -> None:
         for script in scripts:
             with contextlib.suppress(OSError), listener.accept()[0] as connection:
+                take_name(connection)
                 script(connection)
                 while connection.recv(1 << 20):
                     pass
@@ -22,6 +23,14 @@ def scripted_gateway(*scripts: Script) -> Iterator[int]:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve, daemon=True).start()
         yield listener.getsockname()[1]
+
+
+def take_name(connection: socket.socket) -> None:
+    """Answers the CLIENT SETNAME that opens each connection."""
+    command = b""
+    while command.count(b"\r\n") < 7 and (more := connection.recv(1024)):
+        command += more
+    connection.sendall(b"+OK\r\n")
 
 
 def saying(replies: bytes) -> Script:

@@ -5,12 +5,13 @@ import math
 import signal
 import socket
 import struct
+import threading
 import time
 import unittest
 from collections.abc import Iterator
 from unittest import mock
 
-from scripted_gateway import saying, scripted_gateway
+from scripted_gateway import saying, scripted_gateway, take_name
 
 from evbuf import Answer, Client, RefusedError
 
@@ -80,6 +81,7 @@ class LinkTest(unittest.TestCase):
             listener,
             listener.accept()[0] as first,
         ):
+            take_name(first)
             first.recv(1 << 16)
             drop_packets(first)
             listener.settimeout(20)
@@ -95,6 +97,7 @@ class LinkTest(unittest.TestCase):
             listener,
             listener.accept()[0] as news,
         ):
+            take_name(news)
             news.recv(1 << 16)
             news.sendall(b"*2\r\n:1\r\n:100\r\n")
             news.recv(1 << 16)
@@ -114,10 +117,12 @@ class LinkTest(unittest.TestCase):
         ):
             writer.put(1, 0, b"")
             with listener.accept()[0] as first:
+                take_name(first)
                 first.recv(1 << 16)
                 drop_packets(first)
                 listener.settimeout(11)
                 with listener.accept()[0] as second:
+                    take_name(second)
                     second.sendall(SAVED)
                     writer.flush()
 
@@ -129,9 +134,16 @@ class LinkTest(unittest.TestCase):
             socket.create_server(("127.0.0.1", 0)) as listener,
             Client(port=listener.getsockname()[1]) as client,
         ):
+
+            def hang_up_after_a_batch() -> None:
+                with listener.accept()[0] as connection:
+                    take_name(connection)
+                    connection.recv(1 << 16)
+
+            gateway = threading.Thread(target=hang_up_after_a_batch)
+            gateway.start()
             client.send_batch(1, [(1, 0, b"")])
-            with listener.accept()[0] as connection:
-                connection.recv(1 << 16)
+            gateway.join()
             with self.assertRaises(ConnectionError):
                 while True:
                     client.send_batch(1, [(1, 0, b"")])

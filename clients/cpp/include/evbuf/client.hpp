@@ -25,7 +25,10 @@ struct Options {
     std::string as_read;
   } password_file{};
 
-  // Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set.
+  // What the status calls this readout or worker. If empty, host:pid.
+  std::string name{};
+
+  // Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE, EVBUF_CA_FILE and EVBUF_NAME, if set.
   static Options from_environment();
 };
 
@@ -92,7 +95,7 @@ class Client {
   // Reads up to `count` of the newest complete events, without claiming them.
   std::vector<Sample> sample(Run run, unsigned count = 1, const Selection& subdetectors = {});
 
-  // Its name in Claim::failed_workers. It stays the same when the client reconnects.
+  // Its number in Claim::failed_workers. It stays the same when the client reconnects.
   std::int64_t worker() const;
 
   // Reads fragments that the claim didn't bring along.

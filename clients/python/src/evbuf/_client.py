@@ -58,17 +58,21 @@ class Client:
         password: str | Path | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        name: str | None = None,
     ) -> None:
         """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait.
 
         A `Path` as the password names its file, which each new connection reads again.
+        `name` is what the status calls this readout or worker, by default host:pid.
         """
         secret = PasswordFile(password) if isinstance(password, Path) else password
-        self._link = Link(host, port, secret, ca_file, timeout_s)
+        self._link = Link(host, port, secret, ca_file, timeout_s, name)
 
     @classmethod
-    def from_environment(cls, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Client:
-        """Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set."""
+    def from_environment(
+        cls, *, timeout_s: float = DEFAULT_TIMEOUT_S, name: str | None = None
+    ) -> Client:
+        """Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE, EVBUF_CA_FILE and EVBUF_NAME."""
         address = os.environ.get("EVBUF_GATEWAY", f"127.0.0.1:{DEFAULT_PORT}")
         host, _, port = address.rpartition(":")
         if not host or not port.isdecimal():
@@ -80,6 +84,7 @@ class Client:
             password=Path(password_file) if password_file else None,
             ca_file=os.environ.get("EVBUF_CA_FILE"),
             timeout_s=timeout_s,
+            name=name or os.environ.get("EVBUF_NAME"),
         )
 
     def __enter__(self) -> Client:
@@ -128,7 +133,7 @@ class Client:
 
     @property
     def worker(self) -> int:
-        """Its name in `Claim.failed_workers`. It stays the same when the client reconnects."""
+        """Its number in `Claim.failed_workers`. It stays the same when the client reconnects."""
         return self._link.worker
 
     def watch_busy(self) -> BusyWatch:

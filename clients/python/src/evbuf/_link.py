@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from socket import gethostname
 from typing import Any
 
 from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
@@ -59,13 +60,17 @@ class Link:
         password: str | PasswordFile | None,
         ca_file: str | os.PathLike[str] | None,
         timeout_s: float,
+        name: str | None,
         silence_s: float | None = None,
     ) -> None:
         if password is not None and ca_file is None:
             raise ValueError("a password needs a ca_file, so that it isn't sent in the clear")
         if not timeout_s > 0:
             raise ValueError(f"timeout_s must be above 0, not {timeout_s}")
+        if not isinstance(name, (str, type(None))):
+            raise TypeError(f"name must be a str, not {type(name).__name__}")
         self._host, self._port, self._password = host, port, password
+        self._name = name
         self._ca_file = None if ca_file is None else Path(ca_file).absolute()
         self.timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
         self._silence_s = silence_s and min(max(silence_s, _LEAST_SILENCE_S), _LONGEST_SILENCE_S)
@@ -82,8 +87,18 @@ class Link:
         long. TCP would resend ever later, or wait in vain for a machine that was reset.
         """
         return Link(
-            self._host, self._port, self._password, self._ca_file, self.timeout_s, silence_s
+            self._host,
+            self._port,
+            self._password,
+            self._ca_file,
+            self.timeout_s,
+            self._name,
+            silence_s,
         )
+
+    @property
+    def name(self) -> str:
+        return self._name or f"{gethostname()}:{os.getpid()}"
 
     @property
     def batches_in_flight(self) -> int:
@@ -204,6 +219,8 @@ class Link:
             password = given.read() if isinstance(given, PasswordFile) else given
             socket.send(encode([("AUTH", password)]), deadline)
             checked(outcome_of(read_reply(socket, deadline)))
+        socket.send(encode([("CLIENT", "SETNAME", self.name.encode(errors="replace"))]), deadline)
+        read_reply(socket, deadline)  # If this is refused, the call itself will hear why.
         return socket
 
     def _drop(self) -> None:

@@ -2,6 +2,7 @@ package org.evbuf.client;
 
 import java.time.Duration;
 import java.util.Optional;
+import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
@@ -16,6 +17,7 @@ import org.evbuf.protocol.Selection;
  * @param longestHold the client renews the lease until the claim is ended or this long has passed,
  *     so that a hung filter can't keep an event for ever; zero leaves renewal to the caller
  * @param worker tells workers that share a client apart; 0 is the client's own random identity
+ * @param name of that worker in the status; if empty, the client's
  * @param runs the runs to take events of, or nothing for any
  */
 public record ClaimOptions(
@@ -26,7 +28,12 @@ public record ClaimOptions(
     Selection selection,
     Duration longestHold,
     long worker,
+    String name,
     Optional<Runs> runs) {
+
+  public ClaimOptions {
+    name = ClientName.of(name);
+  }
 
   /** One whole event, a wait of 5 s, and a lease of 30 s that is renewed for up to 10 minutes. */
   public static ClaimOptions of(Queue queue) {
@@ -38,31 +45,32 @@ public record ClaimOptions(
         Selection.ALL,
         Duration.ofMinutes(10),
         0,
+        "",
         Optional.empty());
   }
 
   public ClaimOptions withQueue(Queue queue) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   public ClaimOptions withMax(int max) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   public ClaimOptions withLease(Duration lease) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   public ClaimOptions withWait(Duration maxWait) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   public ClaimOptions withSelection(Selection selection) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   public ClaimOptions withLongestHold(Duration longestHold) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   public ClaimOptions withManualRenewal() {
@@ -70,7 +78,11 @@ public record ClaimOptions(
   }
 
   public ClaimOptions withWorker(long worker) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
+  }
+
+  public ClaimOptions withName(String name) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, name, runs);
   }
 
   /** Takes only this run's events. */
@@ -86,6 +98,6 @@ public record ClaimOptions(
   /** Likewise, and from the kept queue only the events of the streams that it names, if any. */
   public ClaimOptions withRuns(Runs only) {
     return new ClaimOptions(
-        queue, max, lease, maxWait, selection, longestHold, worker, Optional.of(only));
+        queue, max, lease, maxWait, selection, longestHold, worker, name, Optional.of(only));
   }
 }

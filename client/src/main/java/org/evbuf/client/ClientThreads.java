@@ -2,6 +2,9 @@ package org.evbuf.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -54,7 +57,7 @@ public final class ClientThreads implements AutoCloseable {
         };
     ClientCore client =
         new ClientCore(
-            options,
+            options.name().isEmpty() ? options.withName(hostAndProcess()) : options,
             new NettyLoop(loop),
             transport,
             new SplittableRandom(),
@@ -79,6 +82,16 @@ public final class ClientThreads implements AutoCloseable {
   public void close() {
     clients.values().forEach(EvbufClient::close);
     stop();
+  }
+
+  /** The JDK gives the host's name only after a look-up, which may block or fail. */
+  private static String hostAndProcess() {
+    long pid = ProcessHandle.current().pid();
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip() + ":" + pid;
+    } catch (IOException notLinux) {
+      return "process:" + pid;
+    }
   }
 
   /** A client's own thread can't wait for itself. */

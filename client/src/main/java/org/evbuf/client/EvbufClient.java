@@ -129,10 +129,11 @@ public interface EvbufClient extends AutoCloseable {
    * Opens a loop for a worker in another process. The relay takes the listener's place.
    *
    * @param worker as in {@link ClaimOptions}
+   * @param name likewise
    * @param patience how long a verdict is resent while the loop is stopping
    */
   RemoteLoop workRemotely(
-      WorkOptions options, long worker, Duration patience, RemoteLoop.Relay relay);
+      WorkOptions options, long worker, String name, Duration patience, RemoteLoop.Relay relay);
 
   /** Renews, releases, deletes or keeps by a bare token, as {@link Claim}'s methods do. */
   CompletableFuture<Outcome> act(Action action);

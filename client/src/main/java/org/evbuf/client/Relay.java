@@ -4,18 +4,50 @@ import java.util.function.Consumer;
 
 /**
  * The calls of a program that puts for others, as the gateway does. Those keep their fragments, and
- * can wait out an outage in their own memory. Any thread may call it.
+ * can wait out an outage in their own memory. Any thread may call it. A {@code readout} is the
+ * {@link org.evbuf.protocol.ClientName} of the one that a put is made for.
  */
 public interface Relay {
+  /** As {@link EvbufClient#put}. */
+  void put(
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult);
+
+  /** As {@link EvbufClient#putIfSaved}. */
+  void putIfSaved(
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult);
+
   /**
    * As {@link EvbufClient#put}, but it ends with its {@link PutResult#outage} as soon as that has
    * lasted 0.1 s. The run's summary doesn't count such an end.
    */
-  void offer(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
+  void offer(
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult);
 
   /** The same for {@link EvbufClient#putIfSaved}. */
   void offerIfSaved(
-      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult);
 
   /** Adds to the run's summary the offered fragments that their writer has given up. */
   void countGivenUp(long run, long refused, long inDoubt);

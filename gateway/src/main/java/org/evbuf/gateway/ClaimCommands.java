@@ -65,7 +65,7 @@ final class ClaimCommands {
   }
 
   static ClaimOptions defaults(Session session) {
-    return ClaimOptions.of(Queue.READY).withWorker(session.worker);
+    return ClaimOptions.of(Queue.READY).withWorker(session.worker).withName(session.name());
   }
 
   /** Reads one of the options that claims and worker loops have in common. */

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outage;
@@ -30,19 +29,23 @@ final class FragmentCommands {
           arguments.digestOfLast());
     }
 
-    void put(EvbufClient client, long run, Consumer<PutResult> onResult) {
+    void put(Session session, long run, Consumer<PutResult> onResult) {
+      Relay relay = session.client.relay();
       if (digest == null) {
-        client.put(run, event, subdetector, value, onResult);
+        relay.put(session.name(), run, event, subdetector, value, onResult);
       } else {
-        client.putIfSaved(run, event, subdetector, digest.length(), digest.hash(), onResult);
+        relay.putIfSaved(
+            session.name(), run, event, subdetector, digest.length(), digest.hash(), onResult);
       }
     }
 
-    void offer(Relay relay, long run, Consumer<PutResult> onResult) {
+    void offer(Session session, long run, Consumer<PutResult> onResult) {
+      Relay relay = session.client.relay();
       if (digest == null) {
-        relay.offer(run, event, subdetector, value, onResult);
+        relay.offer(session.name(), run, event, subdetector, value, onResult);
       } else {
-        relay.offerIfSaved(run, event, subdetector, digest.length(), digest.hash(), onResult);
+        relay.offerIfSaved(
+            session.name(), run, event, subdetector, digest.length(), digest.hash(), onResult);
       }
     }
   }
@@ -56,7 +59,7 @@ final class FragmentCommands {
     spareMemory(session);
     CompletableFuture<Result> reply = new CompletableFuture<>();
     item.put(
-        session.client,
+        session,
         run,
         result -> reply.complete(unlessWrongCluster(out -> write(out, result), result)));
     return reply;
@@ -67,7 +70,7 @@ final class FragmentCommands {
     List<Item> fragments = new ArrayList<>(List.of(Item.read(arguments)));
     readRest(arguments, fragments);
     spareMemory(session);
-    return answerEach(fragments, (item, onResult) -> item.put(session.client, run, onResult));
+    return answerEach(fragments, (item, onResult) -> item.put(session, run, onResult));
   }
 
   /** A writer's batch. What has no owner goes back to the writer, and so holds up no reply. */
@@ -84,7 +87,7 @@ final class FragmentCommands {
     spareMemory(session);
     return fragments.isEmpty()
         ? CompletableFuture.completedFuture(out -> out.array(0))
-        : answerEach(fragments, (item, onResult) -> item.offer(relay, run, onResult));
+        : answerEach(fragments, (item, onResult) -> item.offer(session, run, onResult));
   }
 
   /**

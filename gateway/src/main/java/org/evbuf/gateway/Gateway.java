@@ -222,6 +222,7 @@ public final class Gateway implements AutoCloseable {
                 cluster,
                 channel.eventLoop(),
                 new OpenConnection(channel),
+                ((InetSocketAddress) channel.remoteAddress()).getHostString(),
                 credentials,
                 memory,
                 workerLoops),

@@ -45,7 +45,8 @@ final class LoopCommands {
             new WorkerLoop.Listener() {},
             claim.runs());
     RelayedLoop opened =
-        new RelayedLoop(session.client, session.memory, options, claim.worker(), patience);
+        new RelayedLoop(
+            session.client, session.memory, options, claim.worker(), claim.name(), patience);
     long id = session.open(opened);
     // Asking any node shows whether the cluster has been replaced, before the session is tied to
     // it.

@@ -57,11 +57,12 @@ final class RelayedLoop implements RemoteLoop.Relay {
       MemoryBudget memory,
       WorkOptions options,
       long worker,
+      String name,
       Duration patience) {
     this.client = client;
     this.memory = memory;
     this.options = options;
-    loop = client.workRemotely(options, worker, patience, this);
+    loop = client.workRemotely(options, worker, name, patience, this);
     loop.ended().whenComplete((ended, failure) -> onEnd(failure));
   }
 

@@ -16,6 +16,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Requester;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,10 @@ final class Session {
   /** Never 0, which would stand for the whole gateway. */
   final long worker = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
+  /** The address that the connection came from. */
+  private final String host;
+
+  private String givenName = "";
   private @Nullable Role role;
   private String password = "";
   int respVersion = 2;
@@ -66,10 +71,12 @@ final class Session {
       ClusterFollower cluster,
       ScheduledExecutorService thread,
       Requester connection,
+      String host,
       Credentials credentials,
       MemoryBudget memory,
       Map<Long, RelayedLoop> loops) {
     this.loops = loops;
+    this.host = host;
     this.memory = memory;
     this.cluster = cluster;
     this.thread = thread;
@@ -77,6 +84,23 @@ final class Session {
     this.client = cluster.current();
     this.credentials = credentials;
     role = credentials.secured() ? null : credentials.role();
+  }
+
+  /**
+   * Its readout's or worker's name. The default leaves out the port, so that a client that
+   * reconnects stays the same.
+   */
+  String name() {
+    return givenName.isEmpty() ? host : givenName;
+  }
+
+  /** Empty if it has given none. */
+  String givenName() {
+    return givenName;
+  }
+
+  void setName(String name) {
+    givenName = ClientName.of(name);
   }
 
   /** Replaces the connection's worker loop, and returns a number for it that nobody can guess. */

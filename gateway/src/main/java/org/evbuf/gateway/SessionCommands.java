@@ -36,7 +36,7 @@ final class SessionCommands {
             return completedFuture(WRONG_PASSWORD);
           }
         }
-        case "SETNAME" -> arguments.bytes("name");
+        case "SETNAME" -> session.setName(arguments.text("name"));
         // Not quoted: it may be a misplaced password.
         default -> throw arguments.invalid("unknown keyword");
       }
@@ -70,11 +70,22 @@ final class SessionCommands {
     return completedFuture(out -> out.bytes(message));
   }
 
-  /** Clients announce their names and versions, for which the gateway has no use. */
   static CompletableFuture<Result> client(Session session, Arguments arguments) {
     String keyword = arguments.keyword();
-    if (!keyword.equals("SETNAME") && !keyword.equals("SETINFO")) {
-      throw arguments.unknownKeyword(keyword);
+    switch (keyword) {
+      case "SETNAME" -> {
+        String name = arguments.text("name");
+        arguments.end();
+        session.setName(name);
+      }
+      case "GETNAME" -> {
+        arguments.end();
+        String name = session.givenName();
+        return completedFuture(name.isEmpty() ? RespWriter::nil : out -> out.text(name));
+      }
+      // A library's name and version, for which the gateway has no use.
+      case "SETINFO" -> {}
+      default -> throw arguments.unknownKeyword(keyword);
     }
     return completedFuture(Result.OK);
   }

@@ -169,7 +169,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           new Verb("QUIT", null, Overlap.NONE, SessionCommands::quit),
           forAnyRole("PING [message]", SessionCommands::ping),
           forAnyRole("ECHO message", SessionCommands::echo),
-          forAnyRole("CLIENT SETNAME|SETINFO ...", SessionCommands::client),
+          forAnyRole("CLIENT SETNAME|GETNAME|SETINFO ...", SessionCommands::client),
           forAnyRole("INFO [section ...]", SessionCommands::info),
           forAnyRole("EV.HELP", SessionCommands::help));
 

@@ -166,6 +166,7 @@ class OwnTroubleTest {
               cluster,
               null,
               null,
+              "",
               options.cluster().credentials(),
               new MemoryBudget(0),
               new HashMap<>());

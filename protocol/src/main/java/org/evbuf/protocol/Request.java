@@ -162,6 +162,7 @@ public sealed interface Request {
    * @param minAgeMs it claims nothing unless the oldest event has waited this long
    * @param patienceMs a node whose last round was less long ago may keep the claim for its next
    * @param takesSuspect false for a worker that holds one, which gets the events behind them
+   * @param name the worker's {@link ClientName}
    */
   @Tag(7)
   record Claim(
@@ -173,18 +174,24 @@ public sealed interface Request {
       Optional<Runs> runs,
       long minAgeMs,
       int patienceMs,
-      boolean takesSuspect)
+      boolean takesSuspect,
+      String name)
       implements Request {
     public Claim(Queue queue, int max, int leaseMs, long worker, Selection with) {
-      this(queue, max, leaseMs, worker, with, Optional.empty(), 0, 0, true);
+      this(queue, max, leaseMs, worker, with, Optional.empty(), 0, 0, true, "");
     }
   }
 
   /** Saves fragments whose keys all lie in the group: {@link Reply.Answers}, one a fragment. */
   @Tag(8)
-  record Put(int group, long run, Fragments fragments, Age age) implements ToOwner {
+  record Put(int group, long run, Fragments fragments, Age age, List<Sender> senders)
+      implements ToOwner {
+    public Put {
+      Sender.check(senders, fragments.table());
+    }
+
     public Put(int group, long run, Fragments fragments) {
-      this(group, run, fragments, Age.NEW);
+      this(group, run, fragments, Age.NEW, List.of());
     }
   }
 
@@ -380,8 +387,10 @@ public sealed interface Request {
    *     obeys the busy signal.
    */
   @Tag(20)
-  record Compare(int group, long run, byte[] table, Age age, long idleMs) implements ToOwner {
+  record Compare(int group, long run, byte[] table, Age age, long idleMs, List<Sender> senders)
+      implements ToOwner {
     public Compare {
+      Sender.check(senders, table);
       if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
         throw new IllegalArgumentException("too many fragments to compare");
       }
@@ -404,10 +413,17 @@ public sealed interface Request {
   /** Claims one event if it is waiting in the queue: {@link Reply.Claimed}, with it or without. */
   @Tag(43)
   record ClaimEvent(
-      int group, long run, long event, Queue queue, int leaseMs, long worker, Selection with)
+      int group,
+      long run,
+      long event,
+      Queue queue,
+      int leaseMs,
+      long worker,
+      Selection with,
+      String name)
       implements ToOwner {
     public Claim asClaim() {
-      return new Claim(queue, 1, leaseMs, worker, with);
+      return new Claim(queue, 1, leaseMs, worker, with, Optional.empty(), 0, 0, true, name);
     }
   }
 

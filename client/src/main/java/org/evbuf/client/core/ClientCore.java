@@ -130,14 +130,14 @@ public final class ClientCore implements EvbufClient {
   public void put(
       long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
     Consumer<PutResult> watched = putWatch.before().apply(onResult);
-    puts.put(run, event, subdetector, value, watched);
+    puts.put(context.options.name(), run, event, subdetector, value, watched);
     putWatch.after().accept(this, watched);
   }
 
   @Override
   public void putIfSaved(
       long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    puts.putIfSaved(run, event, subdetector, length, hash, onResult);
+    puts.putIfSaved(context.options.name(), run, event, subdetector, length, hash, onResult);
   }
 
   @Override
@@ -202,8 +202,8 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public RemoteLoop workRemotely(
-      WorkOptions options, long worker, Duration patience, RemoteLoop.Relay relay) {
-    return loops.open(options, worker, patience, relay);
+      WorkOptions options, long worker, String name, Duration patience, RemoteLoop.Relay relay) {
+    return loops.open(options, worker, name, patience, relay);
   }
 
   @Override

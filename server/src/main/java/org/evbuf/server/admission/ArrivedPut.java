@@ -122,7 +122,8 @@ final class ArrivedPut {
             request.group(),
             request.run(),
             new Fragments(request.fragments().table(), copy),
-            request.age());
+            request.age(),
+            request.senders());
   }
 
   void release() {

@@ -52,7 +52,11 @@ class AdmissionTest {
 
   private Request.Put aged(Request.Put put, int waitedMs) {
     return new Request.Put(
-        put.group(), put.run(), put.fragments(), new Request.Age(waitedMs, 5000 - waitedMs));
+        put.group(),
+        put.run(),
+        put.fragments(),
+        new Request.Age(waitedMs, 5000 - waitedMs),
+        put.senders());
   }
 
   private byte[] codes(Request request) {
@@ -63,7 +67,12 @@ class AdmissionTest {
     Request.Put put = node.put(event, events, 1);
     return codes(
         new Request.Compare(
-            put.group(), put.run(), put.fragments().table(), new Request.Age(3000, 2000), 0));
+            put.group(),
+            put.run(),
+            put.fragments().table(),
+            new Request.Age(3000, 2000),
+            0,
+            put.senders()));
   }
 
   /** All puts have waited 2.9 s of their 5. */

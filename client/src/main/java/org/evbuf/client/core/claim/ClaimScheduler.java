@@ -281,7 +281,10 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
         NodeOffer node, List<PendingClaim> callers, int max, int share, int queueMs, long sentMs) {
       this.node = node;
       this.callers = callers;
-      this.request = callers.get(0).request(max, worker, offers.minAgeMs(node, sentMs));
+      this.request =
+          callers
+              .get(0)
+              .request(max, worker, context.options.name(), offers.minAgeMs(node, sentMs));
       this.sentMs = sentMs;
       this.serial = offers.nextSerial(node);
       this.share = share;

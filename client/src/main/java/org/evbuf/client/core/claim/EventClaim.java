@@ -44,7 +44,8 @@ public final class EventClaim extends RetryingCall {
             options.queue(),
             (int) options.lease().toMillis(),
             options.worker() == 0 ? defaultWorker : options.worker(),
-            options.selection());
+            options.selection(),
+            options.name().isEmpty() ? context.options.name() : options.name());
     this.longestHoldMs = PendingClaim.ms(options.longestHold());
   }
 

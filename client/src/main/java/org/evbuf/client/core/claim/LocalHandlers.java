@@ -37,7 +37,7 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
       AsyncHandler handler,
       Consumer<Runnable> listenerThread) {
     this.context = shared.context;
-    this.slots = new SlotScheduler(shared, options, 0, context.timeoutMs(), this);
+    this.slots = new SlotScheduler(shared, options, 0, "", context.timeoutMs(), this);
     this.handler = handler;
     this.listener = options.listener();
     this.listenerThread = listenerThread;

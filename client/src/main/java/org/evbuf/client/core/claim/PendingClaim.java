@@ -71,13 +71,14 @@ public final class PendingClaim {
   /** Whether the two calls can share a request, because its events would suit either. */
   boolean mergesWith(PendingClaim other) {
     return options.worker() == other.options.worker()
+        && options.name().equals(other.options.name())
         && options.lease().equals(other.options.lease())
         && (patienceMs == 0) == (other.patienceMs == 0)
         && takesSuspect.getAsBoolean() == other.takesSuspect.getAsBoolean()
         && options.selection().equals(other.options.selection());
   }
 
-  Request.Claim request(int max, long defaultWorker, long minAgeMs) {
+  Request.Claim request(int max, long defaultWorker, String defaultName, long minAgeMs) {
     long worker = options.worker() == 0 ? defaultWorker : options.worker();
     return new Request.Claim(
         options.queue(),
@@ -88,6 +89,7 @@ public final class PendingClaim {
         options.runs(),
         minAgeMs,
         patienceMs,
-        takesSuspect.getAsBoolean());
+        takesSuspect.getAsBoolean(),
+        options.name().isEmpty() ? defaultName : options.name());
   }
 }

@@ -53,10 +53,15 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   private boolean abandoned;
 
   RemoteHandlers(
-      WorkerLoops shared, WorkOptions options, long worker, long patienceMs, Relay relay) {
+      WorkerLoops shared,
+      WorkOptions options,
+      long worker,
+      String name,
+      long patienceMs,
+      Relay relay) {
     this.shared = shared;
     this.context = shared.context;
-    this.slots = new SlotScheduler(shared, options, worker, patienceMs, this);
+    this.slots = new SlotScheduler(shared, options, worker, name, patienceMs, this);
     this.relay = relay;
     this.silence = new CoalescingTimer(context.loop, this::checkSilence);
   }

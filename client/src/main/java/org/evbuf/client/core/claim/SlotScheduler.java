@@ -66,6 +66,7 @@ final class SlotScheduler {
   private final ClientContext context;
   private final WorkOptions options;
   private final long worker;
+  private final String name;
   private final long patienceMs;
   private final Handlers handlers;
   private final CoalescingTimer timer;
@@ -95,11 +96,17 @@ final class SlotScheduler {
    * @param patienceMs how long a verdict is resent while the loop is stopping
    */
   SlotScheduler(
-      WorkerLoops shared, WorkOptions options, long worker, long patienceMs, Handlers handlers) {
+      WorkerLoops shared,
+      WorkOptions options,
+      long worker,
+      String name,
+      long patienceMs,
+      Handlers handlers) {
     this.shared = shared;
     this.context = shared.context;
     this.options = options;
     this.worker = worker;
+    this.name = name;
     this.patienceMs = patienceMs;
     this.handlers = handlers;
     this.leaseLength = new LeaseLength(options);
@@ -309,6 +316,7 @@ final class SlotScheduler {
             options.selection(),
             options.longestHold(),
             worker,
+            name,
             options.runs());
     PendingClaim call;
     try {

@@ -41,7 +41,7 @@ public final class WorkerLoops {
   }
 
   public RemoteLoop open(
-      WorkOptions options, long worker, Duration patience, RemoteLoop.Relay relay) {
-    return new RemoteHandlers(this, options, worker, PendingClaim.ms(patience), relay).open();
+      WorkOptions options, long worker, String name, Duration patience, RemoteLoop.Relay relay) {
+    return new RemoteHandlers(this, options, worker, name, PendingClaim.ms(patience), relay).open();
   }
 }

@@ -2,12 +2,14 @@ package org.evbuf.client.core.put;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Sender;
 import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class PendingPut {
   private static final String OVERLOADED =
       "Not stored: puts come faster than the cluster saves them. Slow the trigger.";
 
+  final String readout;
   final long run;
   final long event;
   final int subdetector;
@@ -36,6 +39,7 @@ final class PendingPut {
   private @Nullable Consumer<PutResult> onResult;
 
   PendingPut(
+      String readout,
       long run,
       long event,
       int subdetector,
@@ -45,6 +49,7 @@ final class PendingPut {
       RefusalReporter refusals,
       Consumer<PutResult> onResult) {
     this.refusals = refusals;
+    this.readout = readout;
     this.run = run;
     this.event = event;
     this.subdetector = subdetector;
@@ -62,6 +67,19 @@ final class PendingPut {
       FragmentTable.addRow(rows, put.event, put.subdetector, put.length, put.hash);
     }
     return table;
+  }
+
+  /** Who made the rows of {@link #table}. */
+  static List<Sender> senders(List<PendingPut> puts) {
+    List<Sender> senders = new ArrayList<>(1);
+    for (int first = 0, end = 1; end <= puts.size(); end++) {
+      String readout = puts.get(first).readout;
+      if (end == puts.size() || !puts.get(end).readout.equals(readout)) {
+        senders.add(new Sender(readout, end - first));
+        first = end;
+      }
+    }
+    return senders;
   }
 
   /** The memory that it holds. */

@@ -79,28 +79,50 @@ public final class PutAccumulator implements Relay {
     this.submitSoon = new CoalescingTimer(context.loop, this::submitOpenBatches);
   }
 
-  /** Any thread may call it. */
+  @Override
   public void put(
-      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
-    enqueue(withValue(run, event, subdetector, value, onResult), false);
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult) {
+    enqueue(withValue(readout, run, event, subdetector, value, onResult), false);
   }
 
-  /** As {@link #put}, for a fragment that is only compared with what is saved. */
+  @Override
   public void putIfSaved(
-      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    enqueue(withHash(run, event, subdetector, length, hash, onResult), false);
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult) {
+    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), false);
   }
 
   @Override
   public void offer(
-      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
-    enqueue(withValue(run, event, subdetector, value, onResult), true);
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult) {
+    enqueue(withValue(readout, run, event, subdetector, value, onResult), true);
   }
 
   @Override
   public void offerIfSaved(
-      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    enqueue(withHash(run, event, subdetector, length, hash, onResult), true);
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult) {
+    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), true);
   }
 
   @Override
@@ -122,18 +144,29 @@ public final class PutAccumulator implements Relay {
   }
 
   private PendingPut withValue(
-      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult) {
     // Hashed here, so that an array changed too early is refused instead of saved half changed.
     long hash = FragmentHasher.hash(value, 0, value.length);
-    PendingPut put = withHash(run, event, subdetector, value.length, hash, onResult);
+    PendingPut put = withHash(readout, run, event, subdetector, value.length, hash, onResult);
     put.value = value;
     return put;
   }
 
   private PendingPut withHash(
-      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult) {
     return new PendingPut(
-        run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult);
+        readout, run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult);
   }
 
   /** Runs on the caller's thread: checks the put, queues it, and wakes the loop if it has to. */

@@ -3,6 +3,7 @@ package org.evbuf.client.core.put;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.client.Outage;
@@ -28,6 +29,8 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   static final int FULL_BYTES = 256 << 10;
 
   private static final int MAX_STEPS = 24;
+  private static final Comparator<PendingPut> BY_READOUT =
+      Comparator.comparingInt(put -> put.readout.hashCode());
 
   private final int group;
   private final long run;
@@ -103,6 +106,9 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   }
 
   void submit() {
+    // A message names each readout once. The sort is stable, so each one's puts keep their order.
+    items.sort(BY_READOUT);
+    valueless.sort(BY_READOUT);
     if (!valueless.isEmpty()) {
       sender.submit(
           new PutComparison(
@@ -212,7 +218,8 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
         group,
         run,
         new Fragments(PendingPut.table(items), Unpooled.wrappedBuffer(values)),
-        sender.context.ageOf(deadlineMs));
+        sender.context.ageOf(deadlineMs),
+        PendingPut.senders(items));
   }
 
   @Override

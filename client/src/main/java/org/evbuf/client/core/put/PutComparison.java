@@ -71,7 +71,8 @@ final class PutComparison extends RetryingCall {
         run,
         PendingPut.table(puts),
         sender.context.ageOf(puts.get(0).deadlineMs),
-        sender.context.nowMs() - sender.context.newestBatchMs);
+        sender.context.nowMs() - sender.context.newestBatchMs,
+        PendingPut.senders(puts));
   }
 
   @Override

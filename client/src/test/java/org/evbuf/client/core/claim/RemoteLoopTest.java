@@ -29,6 +29,7 @@ class RemoteLoopTest implements RemoteLoop.Relay {
           .workRemotely(
               WorkOptions.of(Queue.READY, 4).withLease(Duration.ofMillis(LEASE_MS)),
               7,
+              "",
               Duration.ofSeconds(15),
               this);
 

@@ -211,7 +211,7 @@ class PutOutageTest extends PutFixture {
 
   private PutResult offer() {
     CompletableFuture<PutResult> result = new CompletableFuture<>();
-    client.relay().offer(RUN, event, 0, new byte[] {1}, result::complete);
+    client.relay().offer("", RUN, event, 0, new byte[] {1}, result::complete);
     return loop.await(result);
   }
 }

@@ -1,0 +1,25 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+
+/**
+ * The readout that made the next so many rows of a message of puts. A gateway's message has
+ * several.
+ */
+public record Sender(String name, int rows) {
+  public Sender {
+    if (rows < 1) {
+      throw new IllegalArgumentException("a sender has a row or more");
+    }
+  }
+
+  static void check(List<Sender> senders, byte[] table) {
+    long rows = 0;
+    for (Sender sender : senders) {
+      rows += sender.rows;
+    }
+    if (rows * FragmentTable.ROW_BYTES > table.length) {
+      throw new IllegalArgumentException("the senders have more rows than their message");
+    }
+  }
+}
