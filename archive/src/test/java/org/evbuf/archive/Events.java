@@ -2,6 +2,7 @@ package org.evbuf.archive;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,8 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.StoredEvent;
+import org.evbuf.protocol.StoredEvent.Condition;
 
 /** Events of run 7 that no cluster has held. */
 final class Events {
@@ -47,6 +50,44 @@ final class Events {
         Proxy.newProxyInstance(
             Claim.class.getClassLoader(), new Class<?>[] {Claim.class}, (p, m, a) -> grant);
     return new Event((Claim) onlyGrant, fragments);
+  }
+
+  /** An unconfirmed event on a node's disk, with one condition for each subdetector. */
+  static StoredEvent stored(long event, String value, Condition... conditions) {
+    return new StoredEvent() {
+      @Override
+      public Grant grant() {
+        return whole(event, conditions.length);
+      }
+
+      @Override
+      public Progress progress() {
+        return Progress.UNFILTERED;
+      }
+
+      @Override
+      public boolean unconfirmed() {
+        return true;
+      }
+
+      @Override
+      public int[] saved() {
+        return IntStream.range(0, conditions.length).toArray();
+      }
+
+      @Override
+      public long payloadBytes() {
+        return IntStream.of(saved()).mapToLong(each -> read(each).value().length).sum();
+      }
+
+      @Override
+      public Copy read(int subdetector) {
+        Condition condition = conditions[subdetector];
+        return new Copy(
+            condition,
+            (condition == Condition.LACKING ? "" : value).getBytes(StandardCharsets.UTF_8));
+      }
+    };
   }
 
   /** Stores one file of whole events, with a byte in each fragment. */

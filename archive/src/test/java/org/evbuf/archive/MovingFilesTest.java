@@ -1,20 +1,24 @@
 package org.evbuf.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive goes to another file system while it is being filled. */
 class MovingFilesTest {
@@ -34,14 +38,10 @@ class MovingFilesTest {
   }
 
   @Test
-  void theManualsLoopMovesEveryFile() throws Exception {
-    String manual = Files.readString(Path.of("../docs/archiving.md"));
-    int start = manual.indexOf("```sh\n") + "```sh\n".length();
-    String loop =
-        manual
-            .substring(start, manual.indexOf("```", start))
-            .replace("/data/kept", kept.toString())
-            .replace("/tape/kept", tape.toString());
+  void twoMoversMoveEveryFileWhileMoreAreAdded() throws Exception {
+    Mover one = Mover.between(kept, tape);
+    Mover other = Mover.between(kept, tape);
+    one.start();
     FutureTask<Void> filling =
         new FutureTask<>(
             () -> {
@@ -52,32 +52,88 @@ class MovingFilesTest {
             });
     new Thread(filling).start();
     while (!filling.isDone()) {
-      shell(loop);
+      other.moveAll();
     }
     filling.get();
-    shell(loop);
+    assertThat(one.finish().failures()).isZero();
     assertThat(eventsOnTape()).isEqualTo(LongStream.range(0, FILES).boxed().toList());
+    assertThat(kept.resolve("run-7/s0")).isEmptyDirectory();
   }
 
-  /** Across file systems, these two steps are what mv does. */
+  /** This is the file that mv would lose. */
   @Test
-  @ExpectedToFail(
-      value = "A folder that is moved to another file system loses the files that come meanwhile",
-      withExceptions = AssertionError.class)
-  void aFolderMayBeMovedWhileItIsFilled() throws Exception {
+  void aFileThatComesBetweenTheCopyAndTheRemovalIsMovedToo() throws Exception {
     Events.store(kept, "muons", LongStream.of(1), 1);
-    shell("cp -a %s/run-7 %s".formatted(kept, tape));
-    Events.store(kept, "muons", LongStream.of(2), 1);
-    shell("rm -r %s/run-7".formatted(kept));
+    AtomicBoolean came = new AtomicBoolean();
+    Mover mover =
+        moverThatSyncsBy(
+            folder -> {
+              if (!came.getAndSet(true)) {
+                Events.store(kept, "muons", LongStream.of(2), 1);
+              }
+            });
+    mover.moveAll();
     Events.store(kept, "muons", LongStream.of(3), 1);
-    shell("cp -a %s/run-7 %s".formatted(kept, tape));
+    mover.moveAll();
     assertThat(eventsOnTape()).containsExactly(1L, 2L, 3L);
   }
 
-  private static void shell(String script) throws IOException, InterruptedException {
-    Process shell = new ProcessBuilder("sh", "-c", script).redirectErrorStream(true).start();
-    shell.getInputStream().transferTo(System.err);
-    shell.waitFor();
+  @Test
+  void aFileStaysUntilItsCopyIsDurable() throws Exception {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    Mover failing =
+        moverThatSyncsBy(
+            folder -> {
+              throw new IOException("Input/output error");
+            });
+    assertThat(failing.moveAll()).isEqualTo(new Mover.Totals(0, 0, 1));
+    long bytes = Files.size(file);
+    assertThat(Mover.between(kept, tape).moveAll()).isEqualTo(new Mover.Totals(1, bytes, 0));
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void anotherFileOfTheSameNameIsLeftAloneAndHoldsUpNoOther() throws Exception {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    Path next = Events.store(kept, "muons", LongStream.of(2), 1);
+    Path other = Files.createDirectories(tape.resolve("run-7/muons")).resolve(file.getFileName());
+    Files.writeString(other, "other");
+    assertThat(Mover.between(kept, tape).moveAll().failures()).isOne();
+    assertThat(other).hasContent("other");
+    assertThat(file).exists();
+    assertThat(next).doesNotExist();
+  }
+
+  @Test
+  void aFileIsNeverTakenForItsOwnCopy() throws Exception {
+    Events.store(tape, "muons", LongStream.of(1), 1);
+    Files.createSymbolicLink(kept.resolve("run-7"), tape.resolve("run-7"));
+    assertThat(Mover.between(kept, tape).moveAll().failures()).isPositive();
+    assertThat(eventsOnTape()).containsExactly(1L);
+    assertThatThrownBy(() -> Mover.between(tape, kept.resolve("run-7/new")))
+        .hasMessageContaining("one folder holds the other");
+  }
+
+  @Test
+  void theFileOfAMoverThatWasKilledIsMovedAgain() throws Exception {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    Files.move(file, Path.of(file + "." + UUID.randomUUID() + ".leaving"));
+    Mover.between(kept, tape).moveAll();
+    assertThat(eventsOnTape()).containsExactly(1L);
+    assertThat(file.getParent()).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run-7", "run-7/muons"})
+  void aRunOrAStreamMayLieOnAnotherFileSystem(String level) throws Exception {
+    Files.createDirectories(kept.resolve(level).getParent());
+    Files.createSymbolicLink(kept.resolve(level), tape);
+    Events.store(kept, "muons", LongStream.of(1), 1);
+    assertThat(eventsOnTape()).containsExactly(1L);
+  }
+
+  private Mover moverThatSyncsBy(ArchiveFolder.Sync sync) throws IOException {
+    return new Mover(kept, new ArchiveFolder(tape, sync));
   }
 
   private List<Long> eventsOnTape() throws IOException {

@@ -18,9 +18,11 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.StoredEvent.Condition;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay puts every archived event as it was, or fails and says which it didn't. */
 class ReplayTest {
@@ -125,11 +126,51 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/replay-cannot-vouch-for-finished-events.md")
   void aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived() throws Exception {
     Events.store(out, "jets", LongStream.of(3), 2, 1);
-    finishAfterFirstFragment(3);
+    Replay.into(client, run, List.of(out));
+    assertThat(finish(3)).isEqualTo(Incomplete.REPLAYED);
     assertThat(Replay.into(finishing(event -> event == 3), run, List.of(out)).finished()).isOne();
+  }
+
+  @Test
+  void aReplaysMarksHideNoEventThatWasCutShort() throws Exception {
+    Events.store(out, "jets", LongStream.of(1, 2), 2, 1);
+    Replay.into(client, run, List.of(out));
+    finish(1);
+    Events.store(out, "jets", LongStream.of(3), 2);
+    finishAfterFirstFragment(3);
+    assertThatThrownBy(() -> Replay.into(finishing(event -> event != 2), run, List.of(out)))
+        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+  }
+
+  /** Either may have a fragment that the other lacks. */
+  @ParameterizedTest
+  @CsvSource({"1, INTACT", "2, LACKING"})
+  void aDumpAndAnArchiveDoNotVouchForEachOther(int archived, Condition dumped, @TempDir Path dump)
+      throws Exception {
+    Events.store(out, "jets", LongStream.of(3), 2, archived);
+    new Dump(dump).add(List.of(Events.stored(3, "\0", Condition.INTACT, dumped)));
+    if (archived == 1) {
+      Replay.into(client, run, List.of(out));
+    } else {
+      assertThatThrownBy(() -> Replay.into(client, run, List.of(dump)))
+          .hasMessageContaining("lacking or damaged");
+    }
+    finish(3);
+    assertThatThrownBy(
+            () -> Replay.into(finishing(event -> true), run, List.of(archived == 1 ? dump : out)))
+        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+  }
+
+  @Test
+  void twoValuesOfOneFragmentAreRefused() throws Exception {
+    for (String value : List.of("one history's", "the other's")) {
+      new Dump(out).add(List.of(Events.stored(3, value, Condition.LACKING, Condition.INTACT)));
+    }
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("subdetector 1 of event 3 has one value in");
+    assertThat(client.admin().ledger(run).join().begun()).isZero();
   }
 
   /** So no replay of event 1 can succeed in the one run and fail in the other. */
@@ -156,8 +197,13 @@ class ReplayTest {
   private static void finishAfterFirstFragment(long event) {
     assertThat(client.put(run, event, 0, new byte[1]).join().saved()).isTrue();
     client.admin().markIncomplete(run, event, event).join();
+    finish(event);
+  }
+
+  private static Incomplete finish(long event) {
     var claim = client.claim(run, event, ClaimOptions.of(Queue.READY)).join().orElseThrow();
     assertThat(claim.delete().join().ok()).isTrue();
+    return claim.grant().incomplete();
   }
 
   /** The last event's number can rise without breaking the order. */

@@ -1,0 +1,115 @@
+package org.evbuf.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.evbuf.client.Fragment;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
+class VolumesTest {
+  private Path top;
+  private Path point;
+  private Path kept;
+
+  @BeforeEach
+  void mountAVolume(@TempDir Path folder) throws IOException {
+    top = folder.toRealPath();
+    point = Files.createDirectory(top.resolve("my data"));
+    kept = point.resolve("kept");
+    list("mounts", point);
+  }
+
+  private void list(String table, Object mountPoint) throws IOException {
+    String field = mountPoint.toString().replace(" ", "\\040");
+    Files.writeString(
+        top.resolve(table), "root / ext4 rw 0 0\n/dev/sdb\t" + field + " xfs rw 0 0\n");
+  }
+
+  private void unmount() throws IOException {
+    list("mounts", "/proc");
+  }
+
+  private ArchiveFolder start(Path out) throws IOException {
+    return start(out, folder -> {});
+  }
+
+  private ArchiveFolder start(Path out, ArchiveFolder.Sync sync) throws IOException {
+    return new ArchiveFolder(
+        out,
+        sync,
+        new Volumes(top.resolve("mounts"), top.resolve("fstab"), top.resolve("state/used")));
+  }
+
+  private static Path storeIn(ArchiveFolder folder) throws IOException {
+    Batch batch = new Batch(new Batch.Key(7, "muons"), 0);
+    batch.add(Events.event(Events.whole(1, 1), List.of(new Fragment(1, 0, new byte[1]))));
+    return folder.store(batch);
+  }
+
+  @Test
+  void filesFailUntilTheVolumeIsBack() throws IOException {
+    ArchiveFolder folder = start(kept);
+    unmount();
+    Path away = Files.move(kept, top.resolve("away"));
+    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining(point + " is not mounted");
+    assertThat(point).isEmptyDirectory();
+    Files.move(away, kept);
+    list("mounts", point);
+    assertThat(storeIn(folder)).isNotEmptyFile();
+  }
+
+  @Test
+  void aLaterStartMissesItToo() throws IOException {
+    start(kept);
+    unmount();
+    Path link = Files.createSymbolicLink(top.resolve("link"), point);
+    for (Path out : List.of(kept, point, link.resolve("other"))) {
+      assertThatThrownBy(() -> start(out))
+          .hasMessageContaining("is not mounted")
+          .hasMessageContaining("state/used");
+    }
+    Files.delete(top.resolve("state/used"));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aFirstStartGoesByFstab() throws IOException {
+    unmount();
+    list("fstab", point + "/");
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+    assertThat(point).isEmptyDirectory();
+    assertThat(storeIn(start(top.resolve("my data 2")))).isNotEmptyFile();
+  }
+
+  @Test
+  void aRunningArchiverNeedsNoPlaceForItsList() throws IOException {
+    Files.createFile(top.resolve("state"));
+    ArchiveFolder folder = start(kept);
+    unmount();
+    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aVolumeThatGoesDuringAFileFailsIt() throws IOException {
+    ArchiveFolder folder = start(point, synced -> unmount());
+    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("is not mounted");
+    assertThat(point.resolve("run-7/muons")).isEmptyDirectory();
+  }
+
+  @Test
+  void oneStreamsVolumeFailsThatStreamAlone() throws IOException {
+    Path out = top.resolve("out");
+    list("fstab", out.resolve("run-7/muons"));
+    ArchiveFolder folder = start(out);
+    assertThatThrownBy(() -> storeIn(folder))
+        .isInstanceOf(PartialFailure.class)
+        .hasMessageContaining("is not mounted");
+  }
+}

@@ -1,0 +1,33 @@
+package org.evbuf.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.io.PrintStream;
+
+/** Runs a command in this process. */
+final class Printed {
+  private Printed() {}
+
+  /** Both streams, and then the exit code. */
+  static String by(String line, String typed) {
+    String[] words = line.split(" ");
+    InputStream in = System.in;
+    PrintStream out = System.out;
+    PrintStream err = System.err;
+    ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    try (PrintStream both = new PrintStream(printed, true, UTF_8)) {
+      System.setIn(new ByteArrayInputStream(typed.getBytes(UTF_8)));
+      System.setOut(both);
+      System.setErr(both);
+      both.print("exit " + Main.commandLine(words).execute(words));
+    } finally {
+      System.setIn(in);
+      System.setOut(out);
+      System.setErr(err);
+    }
+    return printed.toString(UTF_8);
+  }
+}

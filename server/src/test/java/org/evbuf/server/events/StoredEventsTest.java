@@ -1,0 +1,75 @@
+package org.evbuf.server.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Placement;
+import org.evbuf.protocol.StoredEvent;
+import org.evbuf.protocol.StoredEvent.Progress;
+import org.evbuf.server.store.Recovery;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a dump learns of verdicts. */
+class StoredEventsTest extends GroupFixture {
+  private StoredEvents stored() {
+    return new StoredEvents(machine, new Recovery(disk, store.sizes()));
+  }
+
+  @Test
+  void unappliedVerdictsAreShownAndFreeNothing() {
+    fill(0, 1, 2);
+    claim(1, 3);
+    Command verdicts =
+        new Command.Act(
+            List.of(
+                new Action(Action.Kind.KEEP, RUN, 0, event(0).token, "muons"),
+                new Action(Action.Kind.DELETE, RUN, 0, event(0).token, ""),
+                new Action(Action.Kind.DELETE, RUN, 1, event(1).token, ""),
+                new Action(Action.Kind.KEEP, RUN, 2, event(1).token, "stale")));
+    StoredEvents stored = stored();
+    stored.noteUnapplied(Stamped.CODEC.encode(timers.stamp(verdicts)));
+    assertThat(stored.held())
+        .extracting(StoredEvent::progress, StoredEvent::unconfirmed, held -> held.grant().stream())
+        .containsExactly(
+            tuple(Progress.KEPT, true, "muons"),
+            tuple(Progress.UNFILTERED, true, ""),
+            tuple(Progress.UNFILTERED, false, ""));
+    List<String> finished = new ArrayList<>();
+    stored.listFinished(
+        (run, first, last, certain) -> finished.add(first + "-" + last + " " + certain));
+    assertThat(finished).containsExactly("1-1 false");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "64, 7, 3", "5, 24, 23"})
+  void finishedEventsAreListedExactly(long width, int slots, int slot) {
+    RunConfig config =
+        new RunConfig(2, SETTINGS.withRangeWidth(width), slots, slot, 1, false, List.of());
+    propose(new Command.Configure(config));
+    Placement placement = config.placement();
+    Random random = new Random(slots);
+    Set<Long> finished = new TreeSet<>();
+    LongStream.concat(
+            LongStream.range(-3000, 3000).filter(event -> random.nextInt(20) > 0),
+            random.longs(2000))
+        .filter(event -> placement.slotOf(event) == slot)
+        .forEach(finished::add);
+    Run run = machine.index.runs.getOrAdd(2);
+    finished.forEach(event -> run.finished.add(placement.ordinalInSlot(event)));
+    List<Long> listed = new ArrayList<>();
+    stored()
+        .listFinished(
+            (number, first, last, certain) ->
+                LongStream.rangeClosed(0, last - first).forEach(at -> listed.add(first + at)));
+    assertThat(listed.stream().sorted().toList()).isEqualTo(List.copyOf(finished));
+  }
+}
