@@ -41,11 +41,13 @@ import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
+@Tag("slow")
 class NodeCommandsTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int EVENTS = 12;

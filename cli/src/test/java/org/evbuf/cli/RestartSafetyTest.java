@@ -10,9 +10,11 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class RestartSafetyTest {
   @Test
   void theWaitEndsOnlyOnceAStoppedNodeIsBack(@TempDir Path folder) throws Exception {

@@ -30,10 +30,12 @@ import org.evbuf.server.node.NodeOptions;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's commands on runs, against a running cluster. */
+@Tag("slow")
 class RunControlTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final long NOW_NS = 1_800_000_000_000_000_000L;

@@ -39,10 +39,12 @@ import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens three nodes that 0.5.0 left with late copies pending. See the sample's README. */
+@Tag("slow")
 class StoredLateCopiesTest {
   private static final long QUARANTINED = 15;
   private static final long ARCHIVING = 16;

@@ -20,6 +20,7 @@ import org.evbuf.protocol.Selection;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against a real cluster that loses nodes or fills up. */
 @Timeout(120)
+@Tag("slow")
 class FaultTest {
   private static final long RUN = 1;
   private static final ClaimOptions ONE =

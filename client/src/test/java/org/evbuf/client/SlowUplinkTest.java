@@ -25,12 +25,14 @@ import org.evbuf.protocol.net.Transport;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A real client and node, with a link between them that needs 3.5 s for the largest fragment. */
 @Timeout(120)
+@Tag("slow")
 class SlowUplinkTest {
   private static final long RUN = 1;
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a gateway counts for commands that wait for the cluster, against what its heap holds. */
 @Timeout(120)
+@Tag("slow")
 class CountedMemoryTest {
   /** Beyond this, a full budget doesn't fit into the old generation of the launcher's heap. */
   private static final double MOST_HEAP_PER_COUNTED_BYTE = 1.25;

@@ -22,6 +22,7 @@ import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order is held between its client and the gateway, and arrives after a later one. */
 @Timeout(300)
+@Tag("slow")
 class LateOrdersTest {
   private static final AtomicInteger RUNS = new AtomicInteger();
   private static final int LONG_MS = 120_000;

@@ -30,6 +30,7 @@ import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.CredentialsFolder;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The C++ and Python libraries, built and installed as a user would, against real clusters. */
 @Timeout(300)
+@Tag("slow")
 class LibrariesTest {
   private static final List<String> CPP_TESTS =
       List.of("client_test", "ending_test", "link_test", "worker_test", "writer_test");

@@ -27,6 +27,7 @@ import org.evbuf.server.node.Wiring;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a writer promises while two of five nodes are down, and with them some groups. */
 @Timeout(300)
+@Tag("slow")
 class StoppedGroupScenariosTest {
   private static final int RUN = 1;
   private static final int NODES = 5;

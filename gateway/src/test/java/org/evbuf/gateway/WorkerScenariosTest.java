@@ -21,6 +21,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * steps too. A driver also takes {@code stop} and {@code fork}, and stops as its input ends.
  */
 @Timeout(300)
+@Tag("slow")
 class WorkerScenariosTest {
   private static final int LEASE_MS = 1_500;
   private static final int HOLD_MS = 600_000;

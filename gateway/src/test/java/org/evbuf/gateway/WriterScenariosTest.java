@@ -18,6 +18,7 @@ import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * so it has no flush and raises nothing.
  */
 @Timeout(300)
+@Tag("slow")
 class WriterScenariosTest {
   private static final Settings RAISING = new Settings(64 << 20, 50_000, false);
   private static final AtomicInteger RUNS = new AtomicInteger();

@@ -23,12 +23,14 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The diagnosis of real nodes, with a readout and a worker that a test can stop. */
 @Timeout(120)
+@Tag("slow")
 class LiveClusterTest {
   private static final int SUBDETECTORS = 8;
   private static final int READOUTS_TAKING_TURNS = 10;

@@ -14,6 +14,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.interactions.Actions;
 
 @Timeout(60)
+@Tag("slow")
 class StatusPageTest {
   private final Semaphore answering = new Semaphore(1, true);
   private Browser browser;

@@ -16,8 +16,10 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class WarmUpTest {
   private static final Duration LIMIT = Duration.ofSeconds(60);
 

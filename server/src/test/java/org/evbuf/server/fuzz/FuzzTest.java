@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.evbuf.server.fuzz.RecoveryFuzzer.Outcome;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A quick, seeded pass through each fuzzing target. testing/fuzzing.md has the long runs. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class FuzzTest {
   private final Random random = new Random(1);
 

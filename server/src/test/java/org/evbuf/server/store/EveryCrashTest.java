@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.evbuf.protocol.wire.Codec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
  * <p>Without rot, every start must find all that was acknowledged. With it, a start may instead
  * report the damage, but never passes off less as all.
  */
+@Tag("slow")
 class EveryCrashTest {
   private static final StoreSizes SIZES = new StoreSizes(8 << 10, 1, 4096, 1, 1 << 20, 1024);
   private static final int DISK_BYTES = 10 * SIZES.segmentBytes() + 3 * Disk.BLOCK_BYTES;

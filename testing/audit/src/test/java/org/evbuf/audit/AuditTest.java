@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.evbuf.audit.cluster.Fault;
 import org.evbuf.audit.cluster.Shape;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class AuditTest {
   @Test
   void everyPromiseIsKeptThroughEveryBasicFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)

@@ -18,6 +18,7 @@ import org.evbuf.bench.report.Report;
 import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.workload.WorkloadReader;
 import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import picocli.CommandLine;
 
 /** The whole command, on real nodes. Nothing here depends on how fast they are. */
 @Timeout(240)
+@Tag("slow")
 class BenchCommandTest {
   /**
    * Uses every kind of client and flaw. All its events together are less than the backlog that is

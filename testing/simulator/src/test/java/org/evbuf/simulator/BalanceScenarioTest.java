@@ -11,9 +11,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** However a node comes by its groups, their ranges must not all reach it at once. */
+@Tag("slow")
 class BalanceScenarioTest {
   private static final int NODES = 12;
   private static final int GROUPS_PER_NODE = 8;

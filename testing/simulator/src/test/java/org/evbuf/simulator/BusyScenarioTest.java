@@ -28,11 +28,13 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The busy signal, and what a run's summary says of it. */
+@Tag("slow")
 class BusyScenarioTest {
   private static final byte[] FRAGMENT = new byte[8_000];
 

@@ -11,11 +11,13 @@ import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The end of a log: damage there must never pass for a torn write, nor a tear for damage. */
+@Tag("slow")
 public class DamagedTailScenarioTest {
   @Test
   void damageFromTheLastSavedFragmentOnIsReportedAndLosesNothing() {

@@ -22,12 +22,14 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.params.LongRangeSource;
 
 /** Claims that end without a verdict, and the time that they take to. */
+@Tag("slow")
 class FailedClaimScenarioTest {
   private static final int EVENTS = 40;
   private static final ClaimOptions BATCH = options(Queue.READY).withMax(16);

@@ -16,10 +16,12 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner is lost, and its groups move on without a needless step or a hasty answer. */
+@Tag("slow")
 class FailoverScenarioTest {
   @Test
   void aFailoverInABurstLosesAndRepeatsNothing() {

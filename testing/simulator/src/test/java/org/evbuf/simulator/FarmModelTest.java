@@ -2,9 +2,11 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Counts and simulated times, which don't depend on the machine. */
+@Tag("slow")
 class FarmModelTest {
   @Test
   void aFarmThatKeepsUpSendsUnderHalfARequestAnEvent() {

@@ -2,8 +2,10 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class FlowModelTest {
   @Test
   void aFarmThatStartsOnABacklogHoldsUpNoBurstAndCatchesUp() {

@@ -14,11 +14,13 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The controller's owner loses links to some nodes, while every group keeps a majority. */
+@Tag("slow")
 class HalfCutControllerScenarioTest {
   enum Cut {
     BOTH_WAYS,

@@ -15,11 +15,13 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a full buffer gives up its half-built events, and when it must not. */
+@Tag("slow")
 class LastResortScenarioTest {
   private static final long RUN = Scenario.RUN;
   private static final long OTHER_RUN = RUN + 1;

@@ -12,12 +12,14 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One readout has filled the buffer, the filters keep every event, and no archiver runs yet. */
+@Tag("slow")
 class LateArchiverScenarioTest {
   private static final int BYTES = 8_000;
   private static final int WAIT_MS = 2 * RunSettings.of(1).fullAfterMs();

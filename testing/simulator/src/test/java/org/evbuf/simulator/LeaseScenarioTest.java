@@ -15,12 +15,14 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A worker that renews keeps its claim, whatever befalls the owner. One that doesn't, loses it. */
+@Tag("slow")
 class LeaseScenarioTest {
   private static final int OUTAGE_MS = 8_000;
 

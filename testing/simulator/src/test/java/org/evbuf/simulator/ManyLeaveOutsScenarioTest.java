@@ -21,9 +21,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Other runs have more leave-outs than the groups store, so those of this one stay in the map. */
+@Tag("slow")
 class ManyLeaveOutsScenarioTest {
   private static final long RUN = 2;
   private static final int SUBDETECTORS = 600;

@@ -10,9 +10,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Program;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No put is refused that the cluster might still save by its deadline. */
+@Tag("slow")
 class NeedlessRefusalScenarioTest {
   /** From this age, a client asks about a put, and a node may shed it. */
   private static final int LATE_MS = 3_000;

@@ -9,12 +9,14 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes hold more than three can. */
+@Tag("slow")
 class OverfullMovesScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
   private static final int BUSY_PERMILLE = 900;

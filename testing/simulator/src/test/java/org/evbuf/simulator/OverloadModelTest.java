@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and simulated times, which don't depend on the machine. */
+@Tag("slow")
 class OverloadModelTest {
   /** An overload is chaotic, and any change to the nodes deals the seeds anew. */
   private static List<OverloadModel.Result> results;

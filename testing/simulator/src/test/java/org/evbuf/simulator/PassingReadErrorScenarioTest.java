@@ -16,12 +16,14 @@ import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** For a while no copy of one payload can be read, though all are intact. Nothing is lost. */
+@Tag("slow")
 class PassingReadErrorScenarioTest {
   private static final int SEGMENTS = 40;
   private static final int VALUE_BYTES = 12 << 10;

@@ -18,10 +18,12 @@ import javassist.CtClass;
 import javassist.Loader;
 import javassist.NotFoundException;
 import org.evbuf.simulator.world.Violation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Plants a bug in a private copy of the server's classes, and runs seeds until one fails. */
+@Tag("slow")
 class PlantedBugTest {
   private static final int MOST_SEEDS = 1_000;
 

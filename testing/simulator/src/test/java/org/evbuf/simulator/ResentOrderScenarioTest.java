@@ -24,11 +24,13 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A mark or a take-back is carried out, and is sent again because its reply is lost. */
+@Tag("slow")
 class ResentOrderScenarioTest {
   enum Fault {
     THE_LINK_BREAKS,

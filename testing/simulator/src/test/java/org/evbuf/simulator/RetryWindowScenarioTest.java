@@ -12,11 +12,13 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A farm deletes more events than fit in their share of a node. */
+@Tag("slow")
 class RetryWindowScenarioTest {
   private static final int EVENTS_PER_S = 50;
   private static final int WIDE = 20;

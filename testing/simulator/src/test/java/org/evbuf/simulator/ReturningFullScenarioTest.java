@@ -15,12 +15,14 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Violation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica returns with a full disk, and then its group needs it, because another has died. */
+@Tag("slow")
 class ReturningFullScenarioTest {
   private static final byte[] LARGE = new byte[15_000];
   private static final int WIDE = 4096;

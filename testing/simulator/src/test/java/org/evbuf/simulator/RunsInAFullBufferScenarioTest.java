@@ -13,9 +13,11 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs and their leave-outs take room in every replica, and must not take that for claims. */
+@Tag("slow")
 class RunsInAFullBufferScenarioTest {
   private static final long FIRST_RUN = 100;
   private static final int SUBDETECTORS = 400;

@@ -14,10 +14,12 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage's heir lacks payloads that another running node holds. */
+@Tag("slow")
 class SalvageSearchScenarioTest {
   private static final int EVENTS = 40;
   private static final int BYTES = 12_000;

@@ -9,10 +9,12 @@ import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record that doesn't fit closes its segment, and leaves the end unused. */
+@Tag("slow")
 class SegmentEndsScenarioTest {
   private static final int SEGMENT_BYTES = 256 << 10;
   private static final int SEGMENTS = 40;

@@ -20,12 +20,14 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose heartbeats arrive, but whose links or disks do no work. */
+@Tag("slow")
 class SickNodeScenarioTest {
   private static final int SMALL = 100;
   private static final int LARGE = 10_000;

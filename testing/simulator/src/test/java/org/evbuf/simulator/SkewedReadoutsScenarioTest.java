@@ -18,6 +18,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * One readout has filled the buffer with events that overtook its earlier ones. The others put in
  * order, and can hold only so many fragments that are refused.
  */
+@Tag("slow")
 class SkewedReadoutsScenarioTest {
   private static final long RUN = Scenario.RUN;
   private static final int OVERTAKEN = 48;

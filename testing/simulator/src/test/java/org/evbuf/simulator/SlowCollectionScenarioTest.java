@@ -16,11 +16,13 @@ import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow disk frees its segments more slowly than a mostly empty buffer goes through them. */
+@Tag("slow")
 class SlowCollectionScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
   private static final int SEGMENTS = 100;

@@ -7,10 +7,12 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts wait too long, though every group has its majority. */
+@Tag("slow")
 class StallScenarioTest {
   private static final CpuCost COST = new CpuCost(50, 0.07);
 

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.evbuf.server.support.CoverageMark;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class TrialTest {
   private static final int SEEDS = 300;
 

@@ -23,12 +23,14 @@ import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that its peers can reach and clients can't. Each node starts out owning four groups. */
+@Tag("slow")
 class UnreachableOwnerScenarioTest {
   private static final int GROUPS_PER_NODE = 4;
 

@@ -16,6 +16,7 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A witness is never outvoted, and only an operator gives one up. No peer remembers a mark here
  * that would give the older disk away.
  */
+@Tag("slow")
 public class WitnessScenarioTest {
   private static final int WAIT_MS = 60_000;
 

@@ -17,9 +17,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Zones of two nodes are taken out for a time. */
+@Tag("slow")
 class ZoneOutScenarioTest {
   private static final Duration TIME = Duration.ofSeconds(60);
 

@@ -13,9 +13,11 @@ import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Action;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Readouts that put without {@code prepare}, on 200 nodes that each own one group. */
+@Tag("slow")
 class DialPacerTest {
   private static final int NODES = 200;
 

@@ -34,6 +34,7 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.testkit.Caller;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a running node takes outside its heap, when several uses of buffers are at their bounds. */
 @Timeout(180)
+@Tag("slow")
 class BufferMemoryTest {
   /** What the manual tells an operator to allow. */
   private static final long ALLOWED_BYTES = 512 << 20;

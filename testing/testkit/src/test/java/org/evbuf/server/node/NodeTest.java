@@ -43,12 +43,14 @@ import org.evbuf.testkit.Caller;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One node on a real file and real sockets. */
 @Timeout(120)
+@Tag("slow")
 class NodeTest {
   @TempDir Path folder;
 
