@@ -37,6 +37,8 @@
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone>
     <!-- A test's JVM, like Maven's own, ends before the optimising compiler has paid for itself. -->
     <argLine>-XX:TieredStopAtLevel=1</argLine>
+    <!-- JVMs that share a module's tests, at least one. Each may run a whole cluster. -->
+    <forkCount>0.1C</forkCount>
     <skipTests>false</skipTests>
     <skipITs>${skipTests}</skipITs>
   </properties>
@@ -230,6 +232,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>quick</id>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+        <skipITs>true</skipITs>
+      </properties>
+    </profile>
     <!-- -Dbuilt=NAME tests one module as it was last built, so several can run in one checkout. -->
     <profile>
       <id>compile-nothing</id>

@@ -13,6 +13,8 @@
     <!-- Pauses take no simulated time, so only the collector's throughput counts. -->
     <!-- Each planted bug compiles its own copy of the classes. -->
     <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ReservedCodeCacheSize=256m</argLine>
+    <!-- The tests run side by side as threads. -->
+    <forkCount>1</forkCount>
   </properties>
 
   <dependencies>
