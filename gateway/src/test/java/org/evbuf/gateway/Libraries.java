@@ -15,7 +15,8 @@ final class Libraries {
   static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
   static final Path PY = Path.of("../clients/python").toAbsolutePath();
   static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
-  static final Path BUILT = Path.of("target/libraries").toAbsolutePath();
+  static final Path BUILT =
+      Path.of("target/libraries", System.getProperty("fork", "0")).toAbsolutePath();
 
   private static final Path PREFIX = BUILT.resolve("prefix");
   private static final Path SITE = BUILT.resolve("site");
