@@ -1,5 +1,6 @@
 package org.evbuf.server.node;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.evbuf.server.store.Disk.BLOCK_BYTES;
 
 import com.sun.nio.file.ExtendedOpenOption;
@@ -16,17 +17,22 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real file. An interrupt would close it for every thread, so nothing interrupts its users. */
+/**
+ * The real file, locked for as long as it is open. An interrupt would close it for every thread, so
+ * nothing interrupts its users.
+ */
 final class ChannelFile implements DataFile {
   private static final Logger LOG = LoggerFactory.getLogger(ChannelFile.class);
 
+  private final LockedChannel locked;
   private final FileChannel channel;
   private final long sizeBytes;
   private final Closeable alsoClose;
 
   ChannelFile(Path file, Set<OpenOption> options, Closeable alsoClose) throws IOException {
-    sizeBytes = Files.size(file);
-    channel = open(file, options);
+    locked = LockedChannel.open(file, !options.contains(WRITE), () -> open(file, options));
+    channel = locked.channel;
+    sizeBytes = channel.size();
     this.alsoClose = alsoClose;
   }
 
@@ -51,6 +57,14 @@ final class ChannelFile implements DataFile {
     return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES)
         .alignedSlice(BLOCK_BYTES)
         .slice(0, bytes);
+  }
+
+  Object key() {
+    return locked.key;
+  }
+
+  void truncate(long bytes) throws IOException {
+    channel.truncate(bytes);
   }
 
   @Override
@@ -84,7 +98,7 @@ final class ChannelFile implements DataFile {
   @Override
   public void close() throws IOException {
     try (alsoClose) {
-      channel.close();
+      locked.close();
     }
   }
 }

@@ -19,4 +19,7 @@ public interface DataFile extends Closeable {
 
   /** Returns once everything written is durable. */
   void force() throws IOException;
+
+  /** Fails, as {@link #force} does, if a restart would not find this file. The writer calls it. */
+  default void checkInPlace() throws IOException {}
 }

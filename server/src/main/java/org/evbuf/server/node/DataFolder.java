@@ -3,6 +3,7 @@ package org.evbuf.server.node;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -38,12 +39,15 @@ public final class DataFolder {
     return folder.resolve("data");
   }
 
-  /** Opens a stopped node's data. No node can start on it until the result is closed. */
+  /**
+   * Opens a stopped node's data. No node can start on it until the result is closed, or this
+   * process closes the file after opening it in another way.
+   */
   public static FileDisk openReadOnly(Path folder) throws IOException {
     if (!Files.isRegularFile(fileIn(folder))) {
       throw new IOException(folder + " holds no node's data");
     }
-    FolderLock lock = FolderLock.take(folder, true);
+    Closeable lock = FolderLock.take(folder, true);
     try {
       return FileDisk.forReading(new ChannelFile(fileIn(folder), Set.of(READ), lock));
     } catch (IOException e) {
@@ -62,7 +66,7 @@ public final class DataFolder {
       checkRoom(folder, sizeBytes);
       Files.createDirectories(folder);
     }
-    FolderLock lock = FolderLock.take(folder, false);
+    Closeable lock = FolderLock.take(folder, false);
     try {
       if (!Files.exists(file)) {
         create(folder, sizeBytes);
@@ -77,7 +81,8 @@ public final class DataFolder {
       allocateAddedPart(folder);
       // Every time, since an earlier start may have died between the rename and its sync.
       syncNames(folder);
-      return new ChannelFile(file, Set.of(READ, WRITE), lock);
+      return new AnchoredFile(
+          new ChannelFile(file, Set.of(READ, WRITE), lock), file, System::nanoTime);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -198,23 +203,32 @@ public final class DataFolder {
   }
 
   private static void create(Path folder, long sizeBytes) throws IOException {
-    LOG.info("Preparing {} MiB in {}", sizeBytes >> 20, folder);
     Path draft = draftIn(folder);
-    Files.deleteIfExists(draft);
-    Files.createFile(draft, OwnerOnly.FILE);
-    try (DataFile out = new ChannelFile(draft, Set.of(WRITE), () -> {})) {
-      ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
-      for (long at = 0; at < sizeBytes; at += FILL_BYTES) {
-        out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - at)));
+    OwnerOnly.createOrRestrict(draft);
+    try (ChannelFile out = new ChannelFile(draft, Set.of(WRITE), () -> {})) {
+      if (Files.exists(fileIn(folder))) {
+        throw LockedChannel.inUse(draft); // Another first start has just finished.
       }
-      out.force();
-    } catch (IOException e) {
-      Files.deleteIfExists(draft);
-      throw new IOException(
-          "cannot prepare %,d MiB in %s: %s".formatted(sizeBytes >> 20, folder, e), e);
+      LOG.info("Preparing {} MiB in {}", sizeBytes >> 20, folder);
+      try {
+        fillWithZeros(out, sizeBytes);
+      } catch (IOException e) {
+        Files.deleteIfExists(draft);
+        throw new IOException(
+            "cannot prepare %,d MiB in %s: %s".formatted(sizeBytes >> 20, folder, e), e);
+      }
+      Files.deleteIfExists(folder.resolve(MADE_BYTES_NAME));
+      Files.move(draft, fileIn(folder), StandardCopyOption.ATOMIC_MOVE);
     }
-    Files.deleteIfExists(folder.resolve(MADE_BYTES_NAME));
-    Files.move(draft, fileIn(folder), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void fillWithZeros(ChannelFile out, long sizeBytes) throws IOException {
+    out.truncate(0);
+    ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
+    for (long at = 0; at < sizeBytes; at += FILL_BYTES) {
+      out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - at)));
+    }
+    out.force();
   }
 
   /**

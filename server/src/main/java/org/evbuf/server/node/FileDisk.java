@@ -106,6 +106,11 @@ public final class FileDisk implements Disk, Closeable {
         onDurable);
   }
 
+  /** Each sync does this too, so it is for a node that has nothing to write. */
+  void checkInPlace() {
+    submit(writer, file::checkInPlace, () -> {});
+  }
+
   private List<Write> viewsOf(List<Write> writes) {
     return writes.stream()
         .map(write -> new Write(write.position(), viewOf(write.position(), write.bytes())))

@@ -45,7 +45,8 @@ import org.slf4j.LoggerFactory;
  * clock. Any thread may call it. Its own threads are daemons, so a process should {@link #await}.
  *
  * <p>Stopping is the same as crashing, whether by {@link #close}, a failed write, a lost thread or
- * a bug: the core gets no further input, and the next start recovers from the disk.
+ * a bug: the core gets no further input, and the next start recovers from the disk. If its file was
+ * deleted, it keeps that open until {@link #close}, since closing it destroys the contents.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Turns report their failures through stop().
 public final class Node implements AutoCloseable {
@@ -68,6 +69,8 @@ public final class Node implements AutoCloseable {
   private final AtomicBoolean stopping = new AtomicBoolean();
   private final CountDownLatch stopDue = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
+  private final CountDownLatch closeCalled = new CountDownLatch(1);
+  private volatile boolean serving;
   private volatile @Nullable Throwable failure;
   private volatile @Nullable NodeCore core;
   private volatile Markers markers = Markers.NONE;
@@ -128,6 +131,7 @@ public final class Node implements AutoCloseable {
       throw e;
     }
     node.loop.execute(node::turnSoon);
+    node.serving = true;
     LOG.info("Serving {} at {}", checked.dataFolder(), checked.advertise());
     return node;
   }
@@ -223,6 +227,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     stop(null);
+    closeCalled.countDown();
     try {
       stopped.await();
     } catch (InterruptedException e) {
@@ -335,12 +340,18 @@ public final class Node implements AutoCloseable {
             stop(new IllegalStateException("an event loop has ended"));
           }
         }
+        if (serving) {
+          disk.checkInPlace();
+        }
       }
       transport.close();
       bulkTransport.close();
       // Not by the future that this returns, which is completed on a new thread.
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       loops.awaitTermination(LOOP_EXIT_S, TimeUnit.SECONDS);
+      if (failure instanceof DeletedDataException) {
+        closeCalled.await();
+      }
       markers.release();
     } catch (IOException | InterruptedException e) {
       stop(e);

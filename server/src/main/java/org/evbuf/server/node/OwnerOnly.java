@@ -1,6 +1,7 @@
 package org.evbuf.server.node;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -18,6 +19,14 @@ final class OwnerOnly {
       PosixFilePermissions.asFileAttribute(READ_WRITE);
 
   private OwnerOnly() {}
+
+  static void createOrRestrict(Path file) throws IOException {
+    try {
+      Files.createFile(file, FILE);
+    } catch (FileAlreadyExistsException e) {
+      restrict(file);
+    }
+  }
 
   static void restrict(Path file) throws IOException {
     try {

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
@@ -146,25 +147,75 @@ class DataFolderTest {
   @Test
   void anOpenFolderIsClosedToThisProcessAndToOthers() throws Exception {
     try (DataFile unused = DataFolder.open(folder, SIZE_BYTES)) {
+      assertInUse(folder);
+    }
+  }
+
+  @Test
+  void soItIsWithoutItsLockFileAndUnderAnotherName(@TempDir Path linked) throws Exception {
+    try (DataFile unused = DataFolder.open(folder, SIZE_BYTES)) {
+      Files.delete(folder.resolve("lock"));
+      assertInUse(folder);
+      Files.createFile(folder.resolve("lock"));
+      assertInUse(folder);
+      Files.createLink(DataFolder.fileIn(linked), DataFolder.fileIn(folder));
+      assertInUse(linked);
+    }
+  }
+
+  @Test
+  void noNodeStartsOnACopyThatIsBeingRead() throws Exception {
+    Files.write(DataFolder.fileIn(folder), new byte[SIZE_BYTES]);
+    try (FileDisk unused = DataFolder.openReadOnly(folder)) {
+      assertInUseForAnotherProcess(folder);
+    }
+  }
+
+  @Test
+  void anOldNodeThatHasLostItsLockFileIsFoundByItsOpenData() throws Exception {
+    Path data = Files.write(DataFolder.fileIn(folder), new byte[SIZE_BYTES]);
+    try (FileChannel unused = FileChannel.open(data, StandardOpenOption.WRITE)) {
+      assertInUse(folder);
+    }
+    try (FileChannel unused = FileChannel.open(data)) {
+      DataFolder.open(folder, SIZE_BYTES).close();
+    }
+  }
+
+  @Test
+  void aFirstStartLeavesTheDraftOfAnotherAlone() throws IOException {
+    Path draft = Files.write(folder.resolve("data.new"), new byte[BLOCK_BYTES]);
+    try (DataFile unused = new ChannelFile(draft, Set.of(StandardOpenOption.WRITE), () -> {})) {
       assertThatIOException()
           .isThrownBy(() -> DataFolder.open(folder, SIZE_BYTES))
           .withMessageContaining("in use");
-      assertThatIOException()
-          .isThrownBy(() -> DataFolder.openReadOnly(folder))
-          .withMessageContaining("in use");
-      // After those, because a careless second attempt would have dropped the first one's lock.
-      Process other =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  OtherProcess.class.getName(),
-                  folder.toString())
-              .redirectErrorStream(true)
-              .start();
-      assertThat(new String(other.getInputStream().readAllBytes(), UTF_8)).contains("in use");
-      assertThat(other.waitFor()).isNotZero();
     }
+    assertThat(draft).hasSize(BLOCK_BYTES);
+  }
+
+  private static void assertInUse(Path folder) throws Exception {
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.openReadOnly(folder))
+        .withMessageContaining("in use");
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(folder, SIZE_BYTES))
+        .withMessageContaining("in use");
+    // After those, because a careless second attempt would have dropped the first one's lock.
+    assertInUseForAnotherProcess(folder);
+  }
+
+  private static void assertInUseForAnotherProcess(Path folder) throws Exception {
+    Process other =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                OtherProcess.class.getName(),
+                folder.toString())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(other.getInputStream().readAllBytes(), UTF_8)).contains("in use");
+    assertThat(other.waitFor()).isNotZero();
   }
 
   static final class OtherProcess {

@@ -159,6 +159,27 @@ class NodeTest {
   }
 
   @Test
+  void aNodeWhoseDataIsDeletedSavesNothingMoreAndKeepsItForARescue() throws Exception {
+    assertThat(put(0, new byte[] {1})).isEqualTo(Answer.SAVED);
+    Path data = DataFolder.fileIn(cluster.dataFolder(0));
+    Files.delete(data);
+    assertThatIOException().isThrownBy(() -> put(1, new byte[] {2}));
+
+    String advice = cluster.node(0).failure().orElseThrow().toString();
+    Files.copy(Path.of(advice.replaceAll(".*`cp (\\S+) .*", "$1")), data);
+    assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
+    cluster.restart(0);
+    assertThat(get(0)).containsExactly(1);
+  }
+
+  @Test
+  void aNodeWithoutPutsNoticesThatItsFolderHasMoved() throws Exception {
+    Files.move(cluster.dataFolder(0), folder.resolve("moved"));
+    assertThatIOException().isThrownBy(cluster.node(0)::await).withMessageContaining("was moved");
+    assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
+  }
+
+  @Test
   void aBugStopsTheNode() throws Exception {
     cluster.restart(0, spoilingFrames(frame -> null));
     assertThatIOException().isThrownBy(() -> call(new Request.Describe()));

@@ -1,0 +1,128 @@
+package org.evbuf.server.node;
+
+import static org.evbuf.server.store.Disk.BLOCK_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * A data file whose syncs fail unless a restart would find what they made durable. An open file
+ * takes writes and syncs as ever once it has been deleted, replaced, moved, or its volume detached.
+ */
+final class AnchoredFile implements DataFile {
+  /**
+   * A copy over the file keeps its inode, and shows in its size only while it lasts. After so long
+   * without a look, one may have come and gone.
+   */
+  static final long UNWATCHED_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int SUPERBLOCKS = 3;
+
+  private final ChannelFile file;
+
+  /** Its links are followed anew each time, as a restart would. */
+  private final Path path;
+
+  private final LongSupplier clockNs;
+
+  /** As they were last written, by position. */
+  private final Map<Long, ByteBuffer> superblocks = new HashMap<>();
+
+  private final ByteBuffer readBack = ChannelFile.allocate(BLOCK_BYTES);
+  private long checkedNs;
+
+  AnchoredFile(ChannelFile file, Path path, LongSupplier clockNs) {
+    this.file = file;
+    this.path = path.toAbsolutePath();
+    this.clockNs = clockNs;
+    checkedNs = clockNs.getAsLong();
+  }
+
+  @Override
+  public long sizeBytes() {
+    return file.sizeBytes();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) throws IOException {
+    file.read(position, into);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer bytes) throws IOException {
+    boolean isLast = position == sizeBytes() - BLOCK_BYTES;
+    if (isLast) {
+      checkPath(); // This write would give a truncated file its size back.
+    }
+    if (bytes.remaining() == BLOCK_BYTES && (isLast || position <= BLOCK_BYTES)) {
+      superblocks
+          .computeIfAbsent(position, first -> ByteBuffer.allocate(BLOCK_BYTES))
+          .put(0, bytes, bytes.position(), BLOCK_BYTES);
+    }
+    file.write(position, bytes);
+  }
+
+  @Override
+  public void force() throws IOException {
+    file.force();
+    checkInPlace();
+  }
+
+  @Override
+  public void checkInPlace() throws IOException {
+    checkPath();
+    if (clockNs.getAsLong() - checkedNs >= UNWATCHED_NS && isOverwritten()) {
+      throw new IOException(path + " was overwritten while the node ran");
+    }
+    checkedNs = clockNs.getAsLong();
+  }
+
+  private void checkPath() throws IOException {
+    BasicFileAttributes found;
+    try {
+      found = Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (IOException e) {
+      throw gone(e.toString());
+    }
+    if (!file.key().equals(found.fileKey())) {
+      throw gone("another file is in its place");
+    } else if (found.size() < sizeBytes()) {
+      throw new IOException(path + " was truncated while the node ran");
+    }
+  }
+
+  private IOException gone(String evidence) {
+    String moved =
+        "%s was moved or unmounted while the node ran, so a restart wouldn't find it: %s";
+    return Descriptors.ofDeleted(file.key())
+        .<IOException>map(descriptor -> new DeletedDataException(path, descriptor))
+        .orElseGet(() -> new IOException(moved.formatted(path, evidence)));
+  }
+
+  /** Anything less than a change of every superblock is damage, which the store mends. */
+  private boolean isOverwritten() {
+    return superblocks.size() == SUPERBLOCKS
+        && superblocks.keySet().stream().allMatch(this::hasChanged);
+  }
+
+  private boolean hasChanged(long position) {
+    try {
+      file.read(position, readBack.clear());
+      return !readBack.clear().equals(superblocks.get(position));
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}
