@@ -17,6 +17,9 @@ abstract class FinishedBlock extends Item {
   /** How many of those lie from one ordinal to another, both included. */
   abstract long sizeBetween(long low, long high);
 
+  /** Its lowest ordinal above this one, which must be below its last. */
+  abstract long above(long ordinal);
+
   /** Its heap, estimated. */
   abstract long bytes();
 

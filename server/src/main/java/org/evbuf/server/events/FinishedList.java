@@ -50,6 +50,11 @@ final class FinishedList extends FinishedBlock {
     return (to < 0 ? -1L - to : to + 1L) - (start < 0 ? -1L - start : start);
   }
 
+  @Override
+  long above(long ordinal) {
+    return ordinals[Math.abs(Arrays.binarySearch(ordinals, 0, size, ordinal) + 1)];
+  }
+
   boolean full() {
     return size == MAX_SIZE;
   }

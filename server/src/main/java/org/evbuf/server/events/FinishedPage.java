@@ -58,6 +58,13 @@ final class FinishedPage extends FinishedBlock {
   }
 
   @Override
+  long above(long ordinal) {
+    return numberOf(ordinal) == number
+        ? number << BITS | ordinals.nextValue(bitOf(ordinal) + 1)
+        : first();
+  }
+
+  @Override
   long bytes() {
     return OVERHEAD_BYTES
         + (long) CONTAINER_BYTES * ordinals.getContainerCount()

@@ -37,6 +37,11 @@ final class FinishedSpan extends FinishedBlock {
   }
 
   @Override
+  long above(long ordinal) {
+    return Math.max(first, ordinal + 1);
+  }
+
+  @Override
   long bytes() {
     return BYTES;
   }

@@ -6,6 +6,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Placement;
@@ -15,32 +18,48 @@ import org.evbuf.server.events.Command.Ordinals;
  * Merges a run's old finished numbers into spans, so that their memory is bounded.
  *
  * <p>A span also shuts out the events in it that never came. So it reaches only from one finished
- * ordinal to another, holds no live event, and lies where nothing has finished for a long time. A
- * run whose numbers come in no order has no such place, and is never merged.
+ * ordinal to another, holds no live event, and lies where nothing has finished for a long time. It
+ * covers no wide gap, which may be all the future of a series of numbers that rests. A run whose
+ * numbers come in no order has no such place, and is never merged.
  */
 final class SpanMerger {
-  /** From the start of one block to the start of the next, with the later of their additions. */
-  private record Stretch(Ordinals ordinals, long lastAddition) {
-    long width() {
-      return ordinals.last() - ordinals.first();
-    }
-  }
-
   private SpanMerger() {}
 
-  /** For the owner: up to so many spans to propose, in order. */
+  /** For the owner: about so many spans at most to propose, in order. */
   static List<Ordinals> choose(Run run, int max) {
-    List<Stretch> stretches = withoutLiveEvents(run, coldStretches(run), Stretch::ordinals);
-    // The older half spares late events. The narrower half of that spares the space between the
-    // run and any stray number far ahead of it.
-    return stretches.stream()
-        .sorted(Comparator.comparingLong(Stretch::lastAddition))
-        .limit((stretches.size() + 1) / 2)
-        .sorted(Comparator.comparingLong(Stretch::width))
-        .limit(Math.min(max, (stretches.size() + 3) / 4))
-        .map(Stretch::ordinals)
+    List<FinishedStretch> cold =
+        withoutLiveEvents(run, coldStretches(run), FinishedStretch::ordinals);
+    long usualGap = cold.isEmpty() ? 0 : usualGap(run.finished);
+    List<List<Ordinals>> oldestFirst =
+        cold.stream()
+            .sorted(Comparator.comparingLong(FinishedStretch::lastAddition))
+            .map(stretch -> stretch.withoutWideGaps(usualGap))
+            .filter(parts -> !parts.isEmpty())
+            .toList();
+    // The oldest quarter alone, which spares late events.
+    return oldestFirst.stream()
+        .limit(Math.min(1 + max / FinishedStretch.ORDINALS_PER_SPAN, (oldestFirst.size() + 3) / 4))
+        .flatMap(List::stream)
         .sorted(Comparator.comparingLong(Ordinals::first))
         .toList();
+  }
+
+  /** About the median gap between the events that are remembered one by one. */
+  private static long usualGap(Finished finished) {
+    NavigableMap<Long, Long> eventsByGap = new TreeMap<>();
+    for (FinishedBlock block : finished.blocks().filter(each -> each.size() > 1).toList()) {
+      Ordinals all = new Ordinals(block.first(), block.last());
+      eventsByGap.merge(
+          new FinishedStretch(all, List.of(block), 0).usualGap(), block.size(), Long::sum);
+    }
+    long toMiddle = eventsByGap.values().stream().mapToLong(Long::longValue).sum() / 2;
+    for (Map.Entry<Long, Long> events : eventsByGap.entrySet()) {
+      toMiddle -= events.getValue();
+      if (toMiddle <= 0) {
+        return events.getKey();
+      }
+    }
+    return 1;
   }
 
   /** Applies the entry, but for spans in which an event has begun since it was proposed. */
@@ -48,12 +67,16 @@ final class SpanMerger {
     run.finished.merge(withoutLiveEvents(run, spans, span -> span));
   }
 
-  /** In order, those whose blocks have gained nothing while the last quarter of events finished. */
-  private static List<Stretch> coldStretches(Run run) {
+  /**
+   * In order, the stretches from one block's start to the next one's that have gained nothing while
+   * the last quarter of events finished.
+   */
+  private static List<FinishedStretch> coldStretches(Run run) {
     long coldBefore = run.finished.additions() - run.finished.events() / 4;
     List<FinishedBlock> blocks =
         run.finished.blocks().sorted(Comparator.comparingLong(FinishedBlock::first)).toList();
-    List<Stretch> stretches = new ArrayList<>();
+    List<FinishedStretch> stretches = new ArrayList<>();
+    List<FinishedBlock> within = new ArrayList<>();
     long warmThrough = Long.MIN_VALUE;
     long mergedThrough = Long.MIN_VALUE;
     for (int i = 0; i + 1 < blocks.size(); i++) {
@@ -61,15 +84,29 @@ final class SpanMerger {
       FinishedBlock next = blocks.get(i + 1);
       if (block instanceof FinishedSpan) {
         mergedThrough = block.last();
-      } else if (block.lastAddition >= coldBefore) {
-        warmThrough = Math.max(warmThrough, block.last());
+      } else {
+        within.add(block);
+        if (block.lastAddition >= coldBefore) {
+          warmThrough = Math.max(warmThrough, block.last());
+        }
       }
       long first = Math.max(block.first(), mergedThrough);
+      within.removeIf(each -> each.last() <= first);
       long lastAddition = Math.max(block.lastAddition, next.lastAddition);
       // Ordinals are unsigned but sorted as signed, so from below 0 to above is past the highest.
       boolean wraps = first < 0 && next.first() >= 0;
-      if (first < next.first() && !wraps && lastAddition < coldBefore && warmThrough <= first) {
-        stretches.add(new Stretch(new Ordinals(first, next.first()), lastAddition));
+      // Nothing is left to tell whether a gap that follows a span is wide.
+      boolean afterSpan =
+          first == mergedThrough
+              && within.stream().allMatch(each -> each.above(first) >= next.first());
+      if (first < next.first()
+          && !wraps
+          && !afterSpan
+          && lastAddition < coldBefore
+          && warmThrough <= first) {
+        stretches.add(
+            new FinishedStretch(
+                new Ordinals(first, next.first()), List.copyOf(within), lastAddition));
       }
     }
     return stretches;

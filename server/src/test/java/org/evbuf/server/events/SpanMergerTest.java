@@ -84,6 +84,51 @@ class SpanMergerTest {
     assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
   }
 
+  /** The events that stay leave little else to merge than the way from one series to the next. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void seriesThatHaveRestedGoOn(int seed) {
+    random.setSeed(seed);
+    int series = new int[] {1, 12, 300}[seed % 3];
+    long[] steps = {1, 10_000, FAR};
+    List<Long> next = new ArrayList<>();
+    for (long type = 0; type < series; type++) {
+      long step = steps[random.nextInt(steps.length)];
+      long event = type << 52;
+      for (int left = random.nextInt(20_000 / series); left > 0; left--, event += step) {
+        finishOne(event);
+      }
+      next.addAll(List.of(event, event + 1_000 * step, event + (1L << 50)));
+    }
+    long step = steps[1 + seed % 2];
+    for (long nth = 0; seed > 6 && nth < EVENTS; nth += 100) {
+      put((1L << 62) + nth * step + 1, 0);
+    }
+
+    finish(nth -> (1L << 62) + nth * step);
+
+    assertThat(next).allMatch(event -> put(event, 0) == Answer.SAVED);
+  }
+
+  @Test
+  void aDenseSeriesGoesOnThoughAllItsRoomIsLessThanTheRunsUsualGap() {
+    LongStream.range(0, 200).forEach(nth -> finishOne((1L << 60) + nth * FAR));
+    for (long type = 0; type < 100; type++) {
+      LongStream.range(type << 22, (type << 22) + 150).forEach(this::finishOne);
+    }
+
+    finish(nth -> (nth + 1) * FAR);
+
+    assertThat(LongStream.range(0, 100))
+        .allMatch(type -> put((type << 22) + 150, 0) == Answer.SAVED);
+  }
+
+  @Test
+  void memoryIsBoundedForRandomArrivalsInBursts() {
+    finish(nth -> nth / 1_000 * (FAR << 20) + nth * FAR + random.nextLong(FAR));
+    assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
+  }
+
   @Test
   void numbersInNoOrderShutNothingOut() {
     finish(nth -> random.nextLong());
