@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
@@ -32,11 +34,7 @@ public final class ClaimSelector {
   private static final int BUNCH_MS = 500;
 
   /** A claim to propose, and the payload that its reply will carry. */
-  public record Chosen(Command.Claim claim, boolean proven, long bytes) {
-    public Command command() {
-      return proven ? new Command.ProvenClaim(claim) : claim;
-    }
-  }
+  public record Chosen(Command.Claim claim, boolean proven, long bytes) {}
 
   /** The events of an applied claim, and the fragments to send along. */
   public record Granted(List<Grant> grants, FragmentSet fragments) {}
@@ -145,6 +143,25 @@ public final class ClaimSelector {
         new Command.Claim(request.queue(), leaseMs, request.worker(), keys),
         proven,
         Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
+  }
+
+  /** The claim's entry. A suspect's last try is judged by all the groups of this node. */
+  public Command commandFor(Chosen chosen, Supplier<Stream<EventMachine>> groupsOfNode) {
+    Command.Claim claim = chosen.claim();
+    if (claim.queue() == Queue.READY && claim.events().size() == 1) {
+      Command.Key key = claim.events().get(0);
+      Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
+      if (event.failures.suspect()
+          && event
+              .failures
+              .plus(claim.worker(), 0, chosen.proven())
+              .exhausted(event.run.config().settings().quarantineAfter())
+          && FirstFailures.showBrokenFarm(
+              groupsOfNode.get().map(group -> group.index).toList(), claim.worker(), event)) {
+        return new Command.DoubtedClaim(claim);
+      }
+    }
+    return chosen.proven() ? new Command.ProvenClaim(claim) : claim;
   }
 
   /**

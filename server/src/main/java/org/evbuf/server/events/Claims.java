@@ -21,22 +21,33 @@ final class Claims {
     CURRENT
   }
 
+  /** What it would say of a suspect if its claim failed. */
+  enum Evidence {
+    NONE,
+    PROVEN,
+    DOUBTED
+  }
+
+  private static final int MOMENTS_PER_MS = 1_000;
+
   private final EventIndex index;
   private final int group;
+  private long claimMoment = LastFailure.NEVER;
 
   Claims(EventIndex index, int group) {
     this.index = index;
     this.group = group;
   }
 
-  void claim(Command.Claim claim, boolean workerProven) {
+  void claim(Command.Claim claim, Evidence evidence) {
+    claimMoment = Math.max(claimMoment + 1, MOMENTS_PER_MS * index.clockMs.localMs());
     for (Command.Key key : stillOffered(index, claim)) {
       Event event = index.find(key.run(), key.event());
       // Only an owner with the current state proposes claims, and it names a waiting event once.
       Invariant.check(
           event != null && event.stage == Stage.waitingIn(claim.queue()),
           "a claim of an event that isn't waiting");
-      grant(Objects.requireNonNull(event), claim, workerProven);
+      grant(Objects.requireNonNull(event), claim, evidence);
     }
     index.snapshot.touch(index.counters);
   }
@@ -54,14 +65,18 @@ final class Claims {
     return offered;
   }
 
-  private void grant(Event event, Command.Claim claim, boolean workerProven) {
+  private void grant(Event event, Command.Claim claim, Evidence evidence) {
     if (claim.queue() == Queue.READY) {
       event.run.onOffered(event, index.counters.timeMs);
       event.run.claimedMs = index.counters.timeMs;
     }
     index.snapshot.touch(event);
     event.token = index.counters.nextToken(group);
-    event.workerProven = workerProven;
+    event.claimMoment = claimMoment;
+    event.workerProven = evidence == Evidence.PROVEN;
+    if (evidence == Evidence.DOUBTED) {
+      event.failures = event.failures.unconfirmed();
+    }
     event.worker = claim.worker();
     event.leaseMs = claim.leaseMs();
     event.renewals = 0;
@@ -156,7 +171,10 @@ final class Claims {
             ? event.failures.plus(event.worker, event.token, event.workerProven)
             : event.failures.plusArchiver();
     if (filtering) {
-      index.provenWorkers.onFailed(event);
+      if (event.failures.count() == 1) {
+        index.provenWorkers.onFirstFailure(event);
+        index.firstFailures.add(event);
+      }
       index.lastFailure.onFailed(event, quarantineAfter(event), index.clockMs.localMs());
       if (event.failures.exhausted(quarantineAfter(event))) {
         quarantine(event);
@@ -238,7 +256,7 @@ final class Claims {
 
   private void onFiltered(Event event) {
     event.run.onFiltered(event, index.counters.timeMs);
-    index.provenWorkers.onFinished(event.worker, index.clockMs.localMs());
+    index.provenWorkers.onFinished(event.worker, event.claimMoment, index.clockMs.localMs());
   }
 
   private void keep(Event event, String stream, byte[] result) {

@@ -90,6 +90,12 @@ public sealed interface Command {
   @Tag(22)
   record ProvenClaim(Claim claim) implements Command {}
 
+  /**
+   * A claim of one suspect in a farm that {@link FirstFailures seems broken}. It voids all proof.
+   */
+  @Tag(23)
+  record DoubtedClaim(Claim claim) implements Command {}
+
   /** A span of a slot's ordinals, with both its ends. */
   record Ordinals(long first, long last) {}
 

@@ -114,6 +114,9 @@ final class Event extends Item {
   /** When its current claim was granted, in log time; 0 if that came in a checkpoint. */
   long claimedMs;
 
+  /** Orders its last claim among this node's: exactly within a group, and else by the clock. */
+  long claimMoment = LastFailure.NEVER;
+
   /**
    * How many finishes {@link ProvenWorkers} had seen at its first failure; 0 if that came in a
    * checkpoint, as all of them are later then.

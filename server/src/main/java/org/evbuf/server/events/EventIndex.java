@@ -47,6 +47,7 @@ final class EventIndex {
   long begunBytes;
 
   final ProvenWorkers provenWorkers = new ProvenWorkers();
+  final FirstFailures firstFailures = new FirstFailures();
   final LastFailure lastFailure = new LastFailure();
   private final Backoff backoff = new Backoff();
 

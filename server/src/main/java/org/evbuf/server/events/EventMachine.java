@@ -56,7 +56,7 @@ public final class EventMachine implements StateMachine {
   public void followMap(ClusterMap map) {
     if (map.version() != index.map.version()) {
       index.map = map;
-      index.active.all().forEach(run -> run.followMap(map));
+      index.active.all().forEach(run -> run.followMap(map, index.clockMs.getAsLong()));
     }
   }
 
@@ -207,9 +207,11 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.ActWithResults act) {
       return act(act.actions(), act.results()::get, rules);
     } else if (command instanceof Command.Claim claim) {
-      claims.claim(claim, false);
+      claims.claim(claim, Claims.Evidence.NONE);
     } else if (command instanceof Command.ProvenClaim proven) {
-      claims.claim(proven.claim(), true);
+      claims.claim(proven.claim(), Claims.Evidence.PROVEN);
+    } else if (command instanceof Command.DoubtedClaim doubted) {
+      claims.claim(doubted.claim(), Claims.Evidence.DOUBTED);
     } else if (command instanceof Command.Expire expire) {
       return new Reply.Count(
           expire.leases().stream().filter(lease -> claims.expire(lease, rules)).toList().size());
@@ -303,6 +305,9 @@ public final class EventMachine implements StateMachine {
     event.run.reach.onSaved(event, rows.subdetector(row));
     index.appliedFragments++;
     readyIfComplete(event);
+    if (event.stage == Stage.FILLING && event.run.config().leftOutInMap()) {
+      event.run.leftOutWait.startIfComplete(event, index.clockMs.getAsLong());
+    }
   }
 
   private void readyIfComplete(Event event) {
@@ -310,14 +315,13 @@ public final class EventMachine implements StateMachine {
       makeReady(event, Incomplete.NO);
     } else if (event.run.loggedLeftOut().complete(event)) {
       makeReady(event, Incomplete.LEFT_OUT);
-    } else {
-      event.run.mayHaveCompleted = true;
     }
   }
 
   private void makeReady(Event event, Incomplete reason) {
     index.advance(event, Stage.READY);
     event.incomplete = reason;
+    event.run.leftOutWait.onBuilt(event);
     event.run.onOffered(event, index.counters.timeMs);
     index.count(RecentCounts.Count.BUILT, 1);
     if (event.lacksNothingExpected()) {
@@ -360,7 +364,7 @@ public final class EventMachine implements StateMachine {
       return;
     }
     run.setConfig(config);
-    run.followMap(index.map);
+    run.followMap(index.map, index.clockMs.getAsLong());
     index.active.onChange();
     index.snapshot.touch(run);
     run.filling.all().forEach(this::readyIfComplete);

@@ -11,7 +11,7 @@ import org.evbuf.protocol.wire.Codec;
  * @param workers the distinct filters that held those claims, the most recent last
  * @param firstToken the token of the first of them, which only the stored format needs
  * @param confirmed whether a {@link ProvenWorkers proven} filter failed on it while it was a
- *     suspect, or it was the only event to fail
+ *     suspect, or it was the only event to fail, and the farm has not seemed broken since
  */
 record Failures(int count, List<Long> workers, long firstToken, boolean confirmed) {
   static final Failures NONE = new Failures(0, List.of(), 0, false);
@@ -53,6 +53,10 @@ record Failures(int count, List<Long> workers, long firstToken, boolean confirme
         List.copyOf(recent),
         count == 0 ? token : firstToken,
         confirmed || byProvenWorker);
+  }
+
+  Failures unconfirmed() {
+    return new Failures(count, workers, firstToken, false);
   }
 
   /** The same holders, with no failure yet in the event's next queue. */

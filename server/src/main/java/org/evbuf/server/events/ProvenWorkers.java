@@ -17,31 +17,39 @@ final class ProvenWorkers {
   private static final class Finish {
     long number;
     long atMs;
+
+    /** The latest {@link Event#claimMoment} of all that it has finished. */
+    long claimMoment;
   }
 
   private final Long2ObjectLinkedOpenHashMap<Finish> finishes =
       new Long2ObjectLinkedOpenHashMap<>();
   private long finishCount;
 
-  void onFailed(Event event) {
-    if (event.failures.count() == 1) {
-      event.finishesBeforeFailure = finishCount;
-    }
+  void onFirstFailure(Event event) {
+    event.finishesBeforeFailure = finishCount;
   }
 
-  void onFinished(long worker, long nowMs) {
+  void onFinished(long worker, long claimMoment, long nowMs) {
     Finish finish = finishes.getAndMoveToLast(worker);
     if (finish == null) {
       finish = finishes.size() < MAX_WORKERS ? new Finish() : finishes.removeFirst();
+      finish.claimMoment = claimMoment;
       finishes.put(worker, finish);
     }
     finish.number = ++finishCount;
     finish.atMs = nowMs;
+    finish.claimMoment = Math.max(finish.claimMoment, claimMoment);
   }
 
   boolean provenFor(Event suspect, long worker) {
     Finish finish = finishes.get(worker);
     return finish != null && finish.number > suspect.finishesBeforeFailure;
+  }
+
+  long lastGoodClaim(long worker) {
+    Finish finish = finishes.get(worker);
+    return finish == null ? LastFailure.NEVER : finish.claimMoment;
   }
 
   long finishedMs(long worker) {

@@ -224,11 +224,6 @@ public final class Queries {
     return index.runs.retiredBytes();
   }
 
-  /** The leave-outs' part of {@link #savedRunBytes}. */
-  public long savedLeftOutBytes() {
-    return index.active.all().stream().mapToLong(run -> run.config().leftOutBytes()).sum();
-  }
-
   /** The runs that are not yet retired. */
   public List<Long> activeRuns() {
     return index.active.all().stream().map(run -> run.number).toList();

@@ -128,8 +128,7 @@ final class Run extends Item {
   /** The map's, if the config has none of its own. Only an owner keeps them current. */
   private @Nullable LeftOutSets leftOutInMap;
 
-  /** Whether the map's leave-outs may complete an event that is still filling. It is not saved. */
-  boolean mayHaveCompleted;
+  final LeftOutWait leftOutWait = new LeftOutWait();
 
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
@@ -215,13 +214,15 @@ final class Run extends Item {
     return leftOutInMap != null ? leftOutInMap : loggedLeftOut();
   }
 
-  void followMap(ClusterMap map) {
+  void followMap(ClusterMap map, long nowMs) {
     if (config().leftOutInMap()) {
       List<RunRecord.LeftOut> spans = map.run(number).map(RunRecord::leftOut).orElse(List.of());
       if (leftOutInMap == null || !leftOutInMap.isOf(spans)) {
         leftOutInMap = new LeftOutSets(spans);
-        mayHaveCompleted = true;
+        leftOutWait.findAll(this, nowMs);
       }
+    } else if (leftOutWait.size() > 0) {
+      leftOutWait.findAll(this, nowMs);
     }
   }
 

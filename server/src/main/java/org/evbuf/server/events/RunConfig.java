@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * What one group knows of a run. It enters the group's own log, so applying never reads a cache.
  *
  * @param slot the group's place in the run's group list of {@code slots}
- * @param leftOutInMap the group had no room for the run's leave-outs, and {@code leftOut} is empty.
- *     Its owner reads them in the map, and marks the events that they complete
+ * @param leftOutInMap the run has leave-outs, but {@code leftOut} is empty. The owner reads them in
+ *     the map, and marks events after a {@link LeftOutWait}. Only formats before 8 stored
+ *     leave-outs, and those build an event at once
  */
 public record RunConfig(
     long run,

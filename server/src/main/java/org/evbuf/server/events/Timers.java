@@ -35,6 +35,9 @@ public final class Timers {
   /** When this owner last proposed anything but a tick. */
   private long busyMs;
 
+  /** Whether the group refuses fragments for lack of room. */
+  private boolean full;
+
   private int nextRun;
 
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
@@ -53,11 +56,12 @@ public final class Timers {
           deadlines.withGrace(event.dueMs, Math.max(MIN_LEASE_GRACE_MS, 2 * event.leaseMs));
     }
     index.earliestDeadlineMs = startMs;
-    index.active.inUse().forEach(run -> run.mayHaveCompleted = true);
+    index.active.inUse().forEach(run -> run.leftOutWait.restart(startMs));
   }
 
   /** Call it whenever this owner takes calls and commits, with how long those wait at its node. */
-  public void onServing(long unreadMs) {
+  public void onServing(long unreadMs, boolean full) {
+    this.full = full;
     deadlines.onServing(unreadMs);
   }
 
@@ -105,8 +109,9 @@ public final class Timers {
       Run run = runs.get(nextRun);
       if (!run.held.isEmpty()) {
         int step = run.fewerIfWide(stepEvents);
-        int events = Discards.addDue(run, step, commands) + markLeftOut(run, step, commands);
-        if (!awaitsMarks(run)) {
+        int events = Discards.addDue(run, step, commands);
+        if (!awaitsMap(run)) {
+          events += endLeftOutWait(run, nowMs, step, commands);
           events += timeOut(run, nowMs, step, commands);
           if (nowMs >= startMs + Math.min(10_000, run.config().settings().fullAfterMs())) {
             events += lastResort.addDue(run, nowMs, stuckMs, filters, step, commands);
@@ -117,22 +122,42 @@ public final class Timers {
     }
   }
 
-  /** Marks the events that leave-outs in the map complete, and returns how many. */
-  private int markLeftOut(Run run, int step, List<Command> commands) {
-    if (!awaitsMarks(run) || index.awaitsMap()) {
+  /** Marks the events that have waited in vain for what was left out, and returns how many. */
+  private int endLeftOutWait(Run run, long nowMs, int step, List<Command> commands) {
+    LeftOutWait wait = run.leftOutWait;
+    if (wait.size() == 0) {
       return 0;
+    } else if (!full) {
+      return markLeftOut(run, wait.overdue(deadlines, step), commands);
     }
-    List<Long> completed = oldest(run, step, run.leftOut()::complete);
-    run.mayHaveCompleted = completed.size() == step;
-    if (!completed.isEmpty()) {
-      commands.add(new Command.MarkEvents(run.number, completed, Incomplete.LEFT_OUT));
+    // Live readouts may be held up here or at another group. So events go on without them only if
+    // nothing else makes room, and then not the newest, where those readouts are.
+    int most = Math.min(step, (wait.size() + 1) / 2);
+    boolean roomComes = workersMakeRoom(run);
+    int marked = roomComes ? 0 : markLeftOut(run, wait.overdue(deadlines, most), commands);
+    if (roomComes || marked > 0) {
+      wait.restart(nowMs);
     }
-    return completed.size();
+    return marked;
+  }
+
+  /** A few events that are kept, or of another run, may stay for long and free next to nothing. */
+  private boolean workersMakeRoom(Run run) {
+    Queries group = new Queries(index);
+    return run.ledger().ready() + run.ledger().claimed() > 0
+        || group.heldEvents() > 2 * group.halfBuilt().events();
+  }
+
+  private static int markLeftOut(Run run, List<Long> events, List<Command> commands) {
+    if (!events.isEmpty()) {
+      commands.add(new Command.MarkEvents(run.number, events, Incomplete.LEFT_OUT));
+    }
+    return events.size();
   }
 
   /** If so, no event may be given up yet, as it may lack nothing that it waits for. */
-  private static boolean awaitsMarks(Run run) {
-    return run.config().leftOutInMap() && run.mayHaveCompleted;
+  private boolean awaitsMap(Run run) {
+    return run.config().leftOutInMap() && index.awaitsMap();
   }
 
   private void expire(List<Command> commands) {
@@ -164,13 +189,12 @@ public final class Timers {
   }
 
   /**
-   * Applying a new config marks every filling event that it completes or closes, which may be most
-   * of the index. While they are many, this gives the entry that marks the oldest few in the same
-   * way.
+   * Closing a run marks every filling event, which may be most of the index. While they are many,
+   * this gives the entry that marks the oldest few in the same way.
    */
   public @Nullable Command stepToward(RunConfig config) {
     Run run = index.runs.get(config.run());
-    if (run == null || run.filling.size <= run.fewerIfWide(stepEvents)) {
+    if (!config.closed() || run == null || run.filling.size <= run.fewerIfWide(stepEvents)) {
       return null;
     }
     LeftOutSets leftOut = new LeftOutSets(config.leftOut());
@@ -180,15 +204,14 @@ public final class Timers {
     if (completed.size() >= step / 2) {
       return new Command.MarkEvents(run.number, completed, Incomplete.LEFT_OUT);
     }
-    return config.closed()
-        ? new Command.MarkEvents(
-            run.number, oldest(run, step, event -> !leftOut.complete(event)), Incomplete.RUN_CLOSED)
-        : null;
+    return new Command.MarkEvents(
+        run.number, oldest(run, step, event -> !leftOut.complete(event)), Incomplete.RUN_CLOSED);
   }
 
-  /** The marks that applying the config would make, for one whose leave-outs stay in the map. */
+  /** Before a close, marks the events that lack only what was left out. */
   public Optional<Command> lastStepToward(RunConfig config) {
     return Optional.ofNullable(index.runs.active(config.run()))
+        .filter(run -> config.closed())
         .map(run -> oldest(run, stepEvents, new LeftOutSets(config.leftOut())::complete))
         .filter(completed -> !completed.isEmpty())
         .map(completed -> new Command.MarkEvents(config.run(), completed, Incomplete.LEFT_OUT));
@@ -211,8 +234,11 @@ public final class Timers {
     List<Event> overdue =
         run.filling.leading(step, event -> deadlines.passed(event.sinceMs + afterMs, afterMs));
     if (!overdue.isEmpty()) {
+      List<Long> leftOut =
+          overdue.stream().filter(run.leftOutWait::includes).map(event -> event.number).toList();
+      markLeftOut(run, leftOut, commands);
       commands.add(new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
-      index.count(RecentCounts.Count.TIMED_OUT, overdue.size());
+      index.count(RecentCounts.Count.TIMED_OUT, overdue.size() - leftOut.size());
       RunSurvey.onTimingOut(run, overdue, nowMs);
     }
     return overdue.size();

@@ -293,7 +293,7 @@ public final class OwnerState {
 
   /**
    * Followers take a config as they take a delete, so the owner must see to its room. A new run
-   * waits for that, unless it is closed. Leave-outs may be what frees the room, so they never wait.
+   * waits for that, unless it is closed. Leave-outs stay in the map, and need no room.
    */
   private @Nullable RunConfig learn(RunRecord record) {
     RunConfig config =
@@ -308,7 +308,7 @@ public final class OwnerState {
     if (known == null && !config.closed() && !hasRoomForRuns(growthOf(bare, null))) {
       runsWait = true;
       return null;
-    } else if (config.leftOut().isEmpty() || hasRoomForLeftOut(growthOf(config, known))) {
+    } else if (config.leftOut().isEmpty()) {
       return configure(config, growthOf(config, known));
     }
     CoverageMark.LEFT_OUT_IN_MAP.reached();
@@ -343,13 +343,6 @@ public final class OwnerState {
     return !runsWait
         && (space.fitsResults(headroomOfFollowingBytes(), ofNodeBytes)
             || queries().savedRunBytes() + bytes <= USUAL_RUN_BYTES);
-  }
-
-  private boolean hasRoomForLeftOut(long moreBytes) {
-    return moreBytes == 0
-        || (hasRoomForRuns(moreBytes)
-            && queries().savedLeftOutBytes() + proposedRunBytes + moreBytes
-                <= limits.storedLeaveOuts());
   }
 
   /** Puts changes to runs into the log. */
@@ -446,8 +439,8 @@ public final class OwnerState {
       return;
     }
     markLostPayloads();
-    timers.onServing(unreadMs);
     NodeHealth health = health();
+    timers.onServing(unreadMs, health.intake() != NodeHealth.Intake.ALL);
     List<Command> due =
         timers.due(health.goneShareBytes(), health.fillPermille(), health.stuckMs(), filters);
     fronts.addDue(health.stuckMs(), readouts, due);

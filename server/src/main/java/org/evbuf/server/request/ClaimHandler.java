@@ -176,7 +176,8 @@ public final class ClaimHandler {
     owner.propose(
         soleFailures.singlesOut(owner.replica, claim)
             ? new Command.ProvenClaim(claim)
-            : chosen.command(),
+            : owner.selector.commandFor(
+                chosen, () -> replicas.ofEvents().stream().map(EventReplica::events)),
         request.patienceMs(),
         outcome -> {
           if (outcome instanceof Reply.Done && !session.closed()) {

@@ -144,14 +144,6 @@ public record ByteLimits(int unitBytes) {
     return 48 * unitBytes;
   }
 
-  /**
-   * The leave-outs that a group stores. Further ones stay in the map, or thousands of runs would
-   * fill an empty buffer.
-   */
-  public int storedLeaveOuts() {
-    return unitBytes / 64;
-  }
-
   private int scaled(int defaultBytes) {
     return (int) ((long) defaultBytes * unitBytes / DEFAULT.unitBytes);
   }

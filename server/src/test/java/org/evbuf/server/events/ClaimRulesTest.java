@@ -13,7 +13,6 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group's timers and failed claims, under owners that commit at once. */
 class ClaimRulesTest extends GroupFixture {
@@ -202,9 +201,6 @@ class ClaimRulesTest extends GroupFixture {
 
   /** Unlike a deadly event's workers, these also fail on all that comes after it. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/older-handlers-prove-a-broken-farm.md",
-      withExceptions = AssertionError.class)
   void olderHandlerOfABrokenFarmIsNoEvidenceAgainstLaterEvents() {
     fill(0, 1);
     claim(1, 1);
@@ -216,6 +212,22 @@ class ClaimRulesTest extends GroupFixture {
       act(claim(1 + turn % 3, 1).get(0), RELEASE);
     }
     assertThat(event(1).quarantined).isFalse();
+  }
+
+  @Test
+  void manyDeadlyEventsThatASoundFarmLeavesBehindGoToQuarantine() {
+    for (long event = 0; event < 40; event += 2) {
+      fill(event, event + 1);
+      claim(1 + event % 3, 2);
+    }
+    for (long event = 0; event < 40; event++) {
+      act(event, event % 2 == 0 ? RELEASE : DELETE);
+    }
+    for (int turn = 0; turn < 20 * 19 && ledger().quarantined() < 20; turn++) {
+      msUntil(() -> selector.waiting(Queue.READY, Optional.empty()) > 0);
+      act(claim(1 + turn % 3, 1).get(0), RELEASE);
+    }
+    assertThat(ledger().quarantined()).isEqualTo(20);
   }
 
   @Test

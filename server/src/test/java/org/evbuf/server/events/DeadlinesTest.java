@@ -43,7 +43,7 @@ class DeadlinesTest extends GroupFixture {
 
   private void serve(int durationMs, int unreadMs) {
     for (long endMs = localMs + durationMs; localMs < endMs; pass(25)) {
-      timers.onServing(unreadMs);
+      timers.onServing(unreadMs, false);
     }
   }
 }

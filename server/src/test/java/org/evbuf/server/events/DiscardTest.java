@@ -63,7 +63,7 @@ class DiscardTest extends GroupFixture {
 
     propose(new Command.Discard(RUN));
     propose(new Command.DiscardSpan(RUN, 0, 1));
-    propose(chosen.command());
+    propose(chosen);
 
     assertThat(selector.granted(chosen.claim(), Selection.ALL).grants()).isEmpty();
     pass(25);

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -136,7 +137,7 @@ abstract class GroupFixture {
     ClaimSelector.Chosen chosen =
         selector.choose(
             new Request.Claim(queue, max, leaseMs, worker, Selection.NONE), store.reader());
-    propose(chosen.command());
+    propose(chosen);
     return selector.granted(chosen.claim(), Selection.NONE).grants();
   }
 
@@ -168,6 +169,10 @@ abstract class GroupFixture {
 
   static RunConfig config(int revision, boolean closed, RunRecord.LeftOut... leftOut) {
     return new RunConfig(RUN, SETTINGS, 1, 0, revision, closed, List.of(leftOut));
+  }
+
+  void propose(ClaimSelector.Chosen chosen) {
+    propose(selector.commandFor(chosen, () -> Stream.of(machine)));
   }
 
   Reply propose(Command command) {

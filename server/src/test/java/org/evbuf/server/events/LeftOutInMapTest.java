@@ -31,7 +31,7 @@ class LeftOutInMapTest extends GroupFixture {
     assertThat(ledger().filling()).isOne();
 
     machine.followMap(AFTER);
-    pass(25);
+    pass(50);
 
     assertThat(grant(Queue.READY).incomplete()).isEqualTo(Incomplete.LEFT_OUT);
   }

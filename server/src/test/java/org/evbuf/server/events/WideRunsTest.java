@@ -116,9 +116,9 @@ class WideRunsTest extends GroupFixture {
   }
 
   @Test
-  void aLeaveOutGoesInStepsAlsoBehindAnEventThatItLeavesWaiting() {
+  void aCloseMarksWhatWasLeftOutInStepsAlsoBehindAnotherEvent() {
     LongStream.range(0, 3_000).forEach(event -> put(event, 0));
-    RunConfig fromSecond = config(2, false, new LeftOut(1, 1, -1));
+    RunConfig fromSecond = config(2, true, new LeftOut(1, 1, -1));
     Command step = timers.stepToward(fromSecond);
     assertThat(step).isNotNull();
     propose(step);

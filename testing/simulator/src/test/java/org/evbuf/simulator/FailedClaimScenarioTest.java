@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -110,6 +111,26 @@ class FailedClaimScenarioTest {
     }
 
     assertThat(quarantined()).containsExactly(EVENTS - 1L);
+  }
+
+  @Test
+  void olderHandlersOfABrokenFarmQuarantineNothingThoughOnlyOtherGroupsGetNewEvents() {
+    Map<Boolean, List<Long>> inFirstGroup =
+        LongStream.range(0, 1_000)
+            .boxed()
+            .collect(
+                Collectors.partitioningBy(event -> scenario.groupOf(event) == scenario.groupOf(0)));
+    inFirstGroup.get(true).subList(0, 2).forEach(scenario::save);
+    List<Claim> held = scenario.claim(BATCH.withWorker(1));
+    scenario.act(held.get(1), RELEASE);
+    scenario.act(held.get(0), DELETE);
+    inFirstGroup.get(false).subList(0, 3).forEach(scenario::save);
+
+    for (int turn = 0; turn < 100; turn++) {
+      scenario.claim(BATCH.withWorker(1 + turn % 3)).forEach(claim -> scenario.act(claim, RELEASE));
+    }
+
+    assertThat(quarantined()).isEmpty();
   }
 
   @Test

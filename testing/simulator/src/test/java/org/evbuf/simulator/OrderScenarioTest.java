@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 class OrderScenarioTest {
   private static final long RUN = Scenario.RUN;
   private static final long NO_SUCH_NODE = 12_345;
+  private static final int PAST_LEFT_OUT_WAIT_MS = 5_000;
   private static final RunSettings NARROW = RunSettings.of(2).withRangeWidth(1);
   private static final byte[] FRAGMENT = Scenario.bytes("a fragment");
 
@@ -40,8 +41,9 @@ class OrderScenarioTest {
 
     heal.run();
     scenario.simulation.insist(() -> operator().expect(RUN, 1, 0, true));
+    LongStream.range(0, 24).forEach(scenario::save);
+    scenario.pass(PAST_LEFT_OUT_WAIT_MS);
     for (long event = 0; event < 24; event++) {
-      scenario.save(event);
       assertThat(scenario.put(event, 1, FRAGMENT)).isEqualTo(Answer.SAVED);
     }
   }
@@ -55,10 +57,12 @@ class OrderScenarioTest {
     Runnable heal = cutOff(scenario.cluster.holdersOf(scenario.groupOf(event)));
     Pending<RunRecord> putBack = operator().expect(RUN, 1, 0, true);
     scenario.pass(500);
+    assertThat(putBack.ended()).isFalse();
     heal.run();
 
     assertThat(answer(putBack)).isEqualTo(Answer.OK);
     scenario.save(event);
+    scenario.pass(PAST_LEFT_OUT_WAIT_MS);
     assertThat(scenario.put(event, 1, FRAGMENT)).isEqualTo(Answer.SAVED);
   }
 
