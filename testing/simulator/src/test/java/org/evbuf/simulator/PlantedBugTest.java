@@ -82,6 +82,22 @@ class PlantedBugTest {
         new Patch("events.Counters", "issuesTokensOf", "if ($1 != 0L) return true;")),
     FORGETTING_A_FINISHED_EVENT(
         new Patch("events.Finished", "contains", "if ($0 != null) return false;")),
+    LEAVING_LIVE_READOUTS_OUT(
+        new Catcher(
+            LeaveOutScenarioTest.class,
+            "aLiveReadoutThatIsBehindLosesNothing",
+            "live readout's put"),
+        new Patch("events.LeftOutWait", "startIfComplete", "$2 -= 2000L;")),
+    COUNTING_A_FULL_BUFFER_AGAINST_READOUTS(
+        new Catcher(
+            LeaveOutScenarioTest.class,
+            "aLiveReadoutThatAFullBufferHoldsUpLosesNothing",
+            "live readout's put"),
+        new Patch("events.Timers", "onServing", "$2 = false;")),
+    COUNTING_A_FREEZE_AGAINST_CLIENTS(
+        new Catcher(
+            LeaveOutScenarioTest.class, "aFreezeCostsALiveReadoutNothing", "live readout's put"),
+        new Patch("events.Deadlines", "onServing", "servedMs = index.clockMs.getAsLong();")),
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(
         new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),
