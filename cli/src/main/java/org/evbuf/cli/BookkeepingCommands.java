@@ -50,7 +50,8 @@ final class BookkeepingCommands {
         long quarantined,
         long finished,
         long uncertain,
-        @Nullable BigInteger finishedThrough) {}
+        @Nullable BigInteger finishedThrough,
+        List<GapView> gaps) {}
 
     @Override
     int run(EvbufClient client) {
@@ -65,7 +66,8 @@ final class BookkeepingCommands {
               span.quarantined(),
               span.finished(),
               span.uncertain(),
-              span.finishedThrough().map(Values::unsigned).orElse(null));
+              span.finishedThrough().map(Values::unsigned).orElse(null),
+              GapView.of(client.admin().gaps(key.run, first, last).join(), first, last));
       Table table =
           new Table("begun", String.valueOf(span.begun()))
               .row("= filling", span.filling())
@@ -84,7 +86,7 @@ final class BookkeepingCommands {
           counted.finishedThrough == null
               ? ""
               : "\nall that began are finished up to event " + counted.finishedThrough;
-      output.print(table + doubt + through, counted);
+      output.print(table + doubt + through + GapView.text(counted.gaps), counted);
       return Exit.OK;
     }
   }

@@ -9,7 +9,6 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.GroupLogs.Log;
 import org.evbuf.protocol.NodeReport;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
 final class Losses {
@@ -18,8 +17,12 @@ final class Losses {
 
   /**
    * The newest log loses least: a replica can fetch payloads from other survivors, but not entries.
+   * One that an earlier salvage has outdated has no log, and goes by its time.
    */
-  private static final Comparator<Log> LOSES_LEAST = GroupLogs.BY_END.thenComparing(LACKS_LEAST);
+  private static final Comparator<Log> LOSES_LEAST =
+      GroupLogs.BY_END
+          .thenComparingLong(log -> log.replica().salvage().logTimeMs())
+          .thenComparing(LACKS_LEAST);
 
   private final ClusterMap map;
   private final List<NodeReport> answers;
@@ -36,11 +39,11 @@ final class Losses {
    * A group without a majority.
    *
    * @param silent the addresses of its voters that gave no answer, or came back with another disk
-   * @param heir the address of the node that would become the whole group
+   * @param heir the address of the node that would become the group's only voter
    * @param survives whether the heir has a replica; if not, the group starts empty
    * @param events how many that replica holds
-   * @param lackingBytes the payload of those that it doesn't have, and would give up
-   * @param ifFull what to do instead if the heir turns out to have no room for that payload
+   * @param lackingBytes the payload of those that it doesn't have, and must get from other
+   *     survivors
    */
   record Loss(
       int group,
@@ -48,17 +51,7 @@ final class Losses {
       String heir,
       boolean survives,
       long events,
-      long lackingBytes,
-      @Nullable Loss ifFull) {
-    Loss(
-        int group,
-        List<String> silent,
-        String heir,
-        boolean survives,
-        long events,
-        long lackingBytes) {
-      this(group, silent, heir, survives, events, lackingBytes, null);
-    }
+      long lackingBytes) {
 
     /** What the group would carry on with. */
     String remains() {
@@ -117,41 +110,18 @@ final class Losses {
             .filter(id -> answers.stream().noneMatch(node -> node.id() == id))
             .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Values.id(id)))
             .toList();
-    List<Log> survivors = logs.of(group.id());
-    Log newest = survivors.stream().max(LOSES_LEAST).orElse(null);
+    Log newest = logs.holding(group.id()).stream().max(LOSES_LEAST).orElse(null);
     if (newest == null) {
       return new Loss(group.id(), silent, emptyHeir(group).address(), false, 0, 0);
     }
-    Loss ifFull =
-        standIn(newest, survivors).map(log -> carriedOnBy(log, silent, null)).orElse(null);
-    return carriedOnBy(newest, silent, ifFull);
-  }
-
-  private static Loss carriedOnBy(Log heir, List<String> silent, @Nullable Loss ifFull) {
-    NodeReport.Replica replica = heir.replica();
+    NodeReport.Replica replica = newest.replica();
     return new Loss(
         replica.group(),
         silent,
-        heir.node().address(),
+        newest.node().address(),
         true,
         replica.heldEvents(),
-        replica.lackingBytes(),
-        ifFull);
-  }
-
-  /**
-   * If the newest log's node is full: of the logs that have all its puts and less to fetch, the one
-   * with the least. If two logs end in one term, the shorter is a prefix of the longer.
-   */
-  private static Optional<Log> standIn(Log newest, List<Log> survivors) {
-    if (!newest.node().gauges().refusing()) {
-      return Optional.empty();
-    }
-    return survivors.stream()
-        .filter(log -> log.replica().term() == newest.replica().term())
-        .filter(log -> log.replica().lastIndex() >= newest.replica().lastPutIndex())
-        .filter(log -> log.replica().lackingBytes() < newest.replica().lackingBytes())
-        .max(LACKS_LEAST.thenComparing(GroupLogs.BY_END));
+        replica.lackingBytes());
   }
 
   /** The controller goes where the map is newest, and empty groups are spread out. */

@@ -301,7 +301,7 @@ final class RunCommand {
   static final class Show extends ClientCommand {
     @Mixin final Keys.OfRun key = new Keys.OfRun();
 
-    record Shown(@JsonUnwrapped View view, Ledger ledger) {}
+    record Shown(@JsonUnwrapped View view, Ledger ledger, List<GapView> gaps) {}
 
     @Override
     int run(EvbufClient client) {
@@ -318,7 +318,10 @@ final class RunCommand {
               .row("+ archived", ledger.archived())
               .row("+ discarded", ledger.discarded());
       String incomplete = Values.count(ledger.incomplete(), "event") + " went on incomplete";
-      output.print(view.text() + "\n" + table + "\n" + incomplete, new Shown(view, ledger));
+      List<GapView> gaps = GapView.of(client.admin().gaps(key.run, 0, -1).join());
+      output.print(
+          view.text() + "\n" + table + "\n" + incomplete + GapView.text(gaps),
+          new Shown(view, ledger, gaps));
       return Exit.OK;
     }
   }

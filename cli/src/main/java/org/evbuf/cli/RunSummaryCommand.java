@@ -1,9 +1,15 @@
 package org.evbuf.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RunSummary;
+import org.evbuf.server.raft.Generation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -12,6 +18,8 @@ import picocli.CommandLine.Mixin;
     description = "Show a run's start, stop, busy time, refused puts and spacing.")
 final class RunSummaryCommand extends ClientCommand {
   @Mixin final Keys.OfRun key = new Keys.OfRun();
+
+  record Shown(@JsonUnwrapped RunSummary summary, List<GapView> gaps) {}
 
   @Override
   int run(EvbufClient client) {
@@ -29,8 +37,18 @@ final class RunSummaryCommand extends ClientCommand {
             .row("refused: closed", refused.closed())
             .row("in doubt", refused.inDoubt())
             .row("event spacing", summary.eventSpacing() == 0 ? "-" : summary.eventSpacing());
-    output.print(table, summary);
+    List<GapView> gaps = gaps(client.admin());
+    output.print(table + GapView.text(gaps), new Shown(summary, gaps));
     return Exit.OK;
+  }
+
+  /** A summary needs only the controller, unless one of the run's groups was ever salvaged. */
+  private List<GapView> gaps(Admin admin) {
+    ClusterMap map = admin.map().join();
+    boolean salvaged =
+        Arrays.stream(map.groupListOf(map.run(key.run).orElseThrow()))
+            .anyMatch(group -> Generation.ofIndex(map.groups().get(group).members().index()) > 0);
+    return salvaged ? GapView.of(admin.gaps(key.run, 0, -1).join()) : List.of();
   }
 
   private static String time(long ms) {

@@ -1,10 +1,7 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,7 +15,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.client.NodeSurvey;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Gap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,12 +40,9 @@ final class SalvageCommand extends ClientCommand {
     return Values.Numbers.union(groupLists);
   }
 
-  /** {@code inDoubt} if the last order ended with a send unanswered, which may have been obeyed. */
-  private record Turn(Loss loss, boolean inDoubt) {}
-
   record Refused(int group, Answer answer, String message) {}
 
-  record Outcome(List<Loss> salvaged, List<Refused> refused) {
+  record Outcome(List<Loss> salvaged, List<Refused> refused, List<GapView> gaps) {
     String text() {
       Stream<String> failures =
           refused.stream()
@@ -65,7 +59,8 @@ final class SalvageCommand extends ClientCommand {
           "salvaged "
               + Values.count(salvaged.size(), "group")
               + (salvaged.isEmpty() ? "" : "; repair now restores their copies");
-      return Stream.concat(Stream.of(done), failures).collect(Collectors.joining("\n"));
+      return Stream.concat(Stream.of(done), failures).collect(Collectors.joining("\n"))
+          + GapView.text(gaps);
     }
 
     int exitCode() {
@@ -82,7 +77,8 @@ final class SalvageCommand extends ClientCommand {
     List<Loss> losses = chosen(new Losses(first.map(), first.reports()));
     if (losses.isEmpty()) {
       output.print(
-          "every group has a majority: nothing to salvage", new Outcome(List.of(), List.of()));
+          "every group has a majority: nothing to salvage",
+          new Outcome(List.of(), List.of(), List.of()));
       return Exit.OK;
     }
     System.err.println(warning(losses));
@@ -105,49 +101,21 @@ final class SalvageCommand extends ClientCommand {
     return outcome.exitCode();
   }
 
-  /**
-   * Each group is salvaged by itself, so one refusal neither stops nor undoes the others. One whose
-   * heir is still fetching is ordered again after them.
-   *
-   * <p>A fetch that doesn't fit uses up the heir's reserves. So the groups that another node could
-   * carry on go last and one at a time, the smallest fetch first.
-   */
-  static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<Void>> order) {
+  /** Each group is salvaged by itself, so one refusal neither stops nor undoes the others. */
+  static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<List<Gap>>> order) {
     List<Loss> salvaged = new ArrayList<>();
     List<Refused> refused = new ArrayList<>();
-    Deque<Turn> left = new ArrayDeque<>();
-    Deque<Turn> last = new ArrayDeque<>();
-    losses.stream()
-        .filter(loss -> loss.ifFull() == null)
-        .forEach(loss -> left.add(new Turn(loss, false)));
-    losses.stream()
-        .filter(loss -> loss.ifFull() != null)
-        .sorted(Comparator.comparingLong(Loss::lackingBytes))
-        .forEach(loss -> last.add(new Turn(loss, false)));
-    while (!left.isEmpty() || !last.isEmpty()) {
-      Turn turn = left.isEmpty() ? last.remove() : left.remove();
-      int group = turn.loss.group();
+    List<Gap> gaps = new ArrayList<>();
+    for (Loss loss : losses) {
       try {
-        order.apply(turn.loss).join();
-        salvaged.add(turn.loss);
+        gaps.addAll(order.apply(loss).join());
+        salvaged.add(loss);
       } catch (CompletionException failure) {
         EvbufException refusal = EvbufException.of(failure);
-        Loss ifFull = turn.loss.ifFull();
-        if (refusal.detail().startsWith(Request.Salvage.FETCHING)) {
-          Output.note("group " + group + " waits: " + refusal.detail());
-          left.add(new Turn(turn.loss, refusal.answer() == Answer.UNKNOWN));
-        } else if (refusal.answer() == Answer.FULL && ifFull != null) {
-          Output.note(
-              "group %d doesn't fit at %s, so it goes to %s, whose log is older"
-                  .formatted(group, turn.loss.heir(), ifFull.heir()));
-          left.add(new Turn(ifFull, turn.inDoubt));
-        } else {
-          Answer answer = turn.inDoubt ? Answer.UNKNOWN : refusal.answer();
-          refused.add(new Refused(group, answer, refusal.detail()));
-        }
+        refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
       }
     }
-    return new Outcome(salvaged, refused);
+    return new Outcome(salvaged, refused, GapView.of(gaps));
   }
 
   private List<Loss> chosen(Losses losses) {
@@ -192,14 +160,6 @@ final class SalvageCommand extends ClientCommand {
           String.join(",", loss.silent()),
           loss.heir(),
           loss.remains());
-      Loss ifFull = loss.ifFull();
-      if (ifFull != null) {
-        table.row(
-            "",
-            "",
-            "or " + ifFull.heir(),
-            "if that doesn't fit, an older log: " + ifFull.remains());
-      }
     }
     return """
         These groups have no majority:
@@ -207,12 +167,12 @@ final class SalvageCommand extends ClientCommand {
         %s
 
         If the nodes that are gone can be started on their disks, do that instead: nothing is lost.
-        Salvage makes one replica the whole group. Whatever that replica had not received is LOST:
+        Salvage carries on with all that the running replicas have. What none of them has is LOST:
           - fragments that were acknowledged as SAVED may be missing;
           - events that were deleted or kept may be claimed again;
           - for the controller, the latest changes to runs and nodes may be undone.
-        The nodes that are gone must never come back with their disks. Empty those first.
-        But a node that you stopped only for this salvage keeps its disk: start it again afterwards."""
+        Start no node that is gone while it can't reach the others: it may serve the old data.
+        If one of their disks turns up, `evbuf dump` writes its events to archive files."""
         .formatted(table);
   }
 }

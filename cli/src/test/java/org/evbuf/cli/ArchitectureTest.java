@@ -50,7 +50,7 @@ class ArchitectureTest {
           uses("config", "support store"),
           uses("metrics", "support store"),
           uses("peer", "support scheduler raft store events controller metrics"),
-          uses("replica", "support scheduler raft store events controller metrics peer"),
+          uses("replica", "support scheduler raft store events controller config metrics peer"),
           uses("inspect", "raft store events controller config replica"),
           uses("capacity", "support scheduler store events controller config metrics peer replica"),
           uses(

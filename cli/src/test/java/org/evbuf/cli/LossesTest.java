@@ -9,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
 
 /** Group 1 has the voters 1 to 5. Nodes 6 and 7 are outside it. */
@@ -64,54 +65,26 @@ class LossesTest {
 
   @Test
   void aLearnerWithRoomInheritsHoweverLittleItHasFetched() {
-    assertThat(heirOf(whole(1, 3, 90), node(6, 1, learning(95, 95, 4_000, 96)))).isEqualTo("n6");
-    assertThat(heirOf(whole(1, 3, 90), node(6, 1, learning(95, 60, 4_096, 0)))).isEqualTo("n6");
-  }
-
-  @Test
-  void aFullLearnerGivesWayToAVoterThatHasEveryPutOnlyIfTheRestDoesNotFit() {
-    List<String> silent = List.of("n2", "n3", "n4", "n5");
-    Loss atVoter = new Loss(1, silent, "n1", true, 90, 0);
-
-    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 90, 1_000, 3_096))))
-        .containsExactly(new Loss(1, silent, "n6", true, 95, 1_000, atVoter));
-    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 90, 1_000, 5_000))))
-        .extracting(Loss::heir)
-        .containsExactly("n6");
-  }
-
-  @Test
-  void soDoesAFullVoter() {
-    assertThat(heirsOf(whole(1, 3, 90), node(2, 1, true, learning(95, 90, 1_000, 3_096))))
-        .containsExactly("n2", "n1");
-  }
-
-  @Test
-  void butNotToOneThatMayHaveMissedAPut() {
-    assertThat(heirsOf(whole(1, 3, 90), node(6, 1, true, learning(95, 91, 4_000, 96))))
-        .containsExactly("n6");
-    assertThat(heirsOf(whole(1, 2, 90), node(6, 1, true, learning(95, 90, 4_000, 96))))
-        .containsExactly("n6");
-  }
-
-  @Test
-  void aFullNodeThatLacksNothingKeepsItsNewerLog() {
-    assertThat(heirsOf(whole(1, 3, 90), node(6, 1, true, learning(95, 60, 0, 4_096))))
-        .containsExactly("n6");
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, learning(95, 4_000, 96)))).isEqualTo("n6");
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, learning(95, 4_096, 0)))).isEqualTo("n6");
   }
 
   /** Its last five entries may be keeps and deletes. */
   @Test
-  void soDoesOneThatLacksASingleByte() {
-    assertThat(heirOf(whole(1, 3, 90), node(2, 1, true, learning(95, 60, 1, 4_095))))
-        .isEqualTo("n2");
+  void aFullNodeKeepsItsNewerLogHoweverMuchItLacks() {
+    assertThat(heirOf(whole(1, 3, 90), node(2, 1, true, learning(95, 4_096, 0)))).isEqualTo("n2");
+    assertThat(heirOf(whole(1, 3, 90), node(6, 1, true, learning(95, 1, 4_095)))).isEqualTo("n6");
   }
 
-  /** In the order in which they are tried. */
-  private static List<String> heirsOf(NodeReport... answers) {
-    Loss loss = find(1, answers).get(0);
-    Loss ifFull = loss.ifFull();
-    return ifFull == null ? List.of(loss.heir()) : List.of(loss.heir(), ifFull.heir());
+  @Test
+  void theLatestOutdatedReplicaInheritsIfNoLogIsLeft() {
+    assertThat(heirOf(outdated(1, 900), outdated(2, 901), outdated(3, 800))).isEqualTo("n2");
+    assertThat(heirOf(outdated(1, 900), whole(2, 3, 9))).isEqualTo("n2");
+  }
+
+  private static NodeReport outdated(long id, long logTimeMs) {
+    SalvageState state = new SalvageState(SalvageState.Stage.OUTDATED, List.of(), logTimeMs);
+    return node(id, 1, partial(0, 0, state, Membership.NONE, 0, 4_096));
   }
 
   private static String heirOf(NodeReport... answers) {
@@ -119,14 +92,23 @@ class LossesTest {
   }
 
   /** Node 6 became a learner at index 50. */
-  private static NodeReport.Replica learning(
-      long last, long lastPut, long lackingBytes, long storedBytes) {
+  private static NodeReport.Replica learning(long last, long lackingBytes, long storedBytes) {
     Membership members = new Membership(50, VOTERS, List.of(6L));
+    return partial(3, last, SalvageState.NONE, members, lackingBytes, storedBytes);
+  }
+
+  private static NodeReport.Replica partial(
+      long term,
+      long last,
+      SalvageState salvage,
+      Membership members,
+      long lackingBytes,
+      long storedBytes) {
     return new NodeReport.Replica(
         1,
-        3,
+        term,
         last,
-        lastPut,
+        salvage,
         false,
         false,
         false,
@@ -230,7 +212,7 @@ class LossesTest {
         1,
         term,
         last,
-        last,
+        SalvageState.NONE,
         owner,
         whole,
         whole,

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,9 +32,10 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Monitor;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
-import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -44,7 +44,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
 @Tag("slow")
@@ -87,118 +86,37 @@ class NodeCommandsTest {
   }
 
   @Test
-  void salvageReturnsToAGroupWhoseHeirIsStillFetching() {
-    List<Loss> losses =
-        IntStream.range(0, 3).mapToObj(id -> new Loss(id, List.of(), "n", true, 1, 1)).toList();
-    AtomicBoolean fetching = new AtomicBoolean(true);
-
+  void salvageKeepsTheDoubtOfAnUnansweredOrder() {
     SalvageCommand.Outcome outcome =
         SalvageCommand.salvage(
-            losses,
-            loss ->
-                loss.group() == 1 && fetching.getAndSet(false)
-                    ? CompletableFuture.failedFuture(
-                        new EvbufException(Answer.NO_MAJORITY, Request.Salvage.FETCHING))
-                    : CompletableFuture.completedFuture(null));
-
-    assertThat(outcome.salvaged()).extracting(Loss::group).containsExactly(0, 2, 1);
-    assertThat(outcome.exitCode()).isEqualTo(Exit.OK);
-  }
-
-  @Test
-  void salvageWaitsOnThoughItsLastSendWasUnanswered() {
-    assertThat(exitAfterAWaitInDoubt(CompletableFuture.completedFuture(null))).isEqualTo(Exit.OK);
-  }
-
-  @Test
-  void salvageKeepsThatDoubtIfItIsThenRefused() {
-    EvbufException refusal = new EvbufException(Answer.INVALID, "it has a majority");
-
-    assertThat(exitAfterAWaitInDoubt(CompletableFuture.failedFuture(refusal)))
-        .isEqualTo(Exit.IN_DOUBT);
-  }
-
-  private static int exitAfterAWaitInDoubt(CompletableFuture<Void> next) {
-    AtomicBoolean fetching = new AtomicBoolean(true);
-    EvbufException doubt = new EvbufException(Answer.UNKNOWN, Request.Salvage.FETCHING);
-    return SalvageCommand.salvage(
             List.of(new Loss(1, List.of(), "n", true, 1, 1)),
-            loss -> fetching.getAndSet(false) ? CompletableFuture.failedFuture(doubt) : next)
-        .exitCode();
+            loss ->
+                CompletableFuture.failedFuture(new EvbufException(Answer.UNKNOWN, "no answer")));
+
+    assertThat(outcome.text()).contains("group 1 may or may not have been salvaged");
+    assertThat(outcome.exitCode()).isEqualTo(Exit.IN_DOUBT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/salvage-skips-its-second-choice.md",
-      withExceptions = AssertionError.class)
-  void salvageReachesItsSecondChoiceThoughASendWasUnanswered() {
-    AtomicBoolean first = new AtomicBoolean(true);
+  void salvageListsTheEventsThatMayBeGone() {
+    Gap gap = new Gap(1, 0, 70, new Placement(7, 64, 1), 0);
 
     SalvageCommand.Outcome outcome =
         SalvageCommand.salvage(
-            List.of(withStandIn(1, 1)),
-            loss ->
-                loss.heir().equals("newest")
-                    ? CompletableFuture.failedFuture(
-                        new EvbufException(
-                            first.getAndSet(false) ? Answer.UNKNOWN : Answer.FULL,
-                            "the node has no room for payloads"))
-                    : CompletableFuture.completedFuture(null));
+            List.of(new Loss(1, List.of(), "n", true, 1, 1)),
+            loss -> CompletableFuture.completedFuture(List.of(gap)));
 
-    assertThat(outcome.exitCode()).isEqualTo(Exit.OK);
+    assertThat(outcome.text()).contains("event 69", "70-127, 128-191");
   }
 
+  /** A survivor that is merely stopped is listed as gone. */
   @Test
-  void salvageTakesAnOlderLogOnlyIfTheNewestDoesNotFit() {
-    Map<Integer, Answer> refusals =
-        Map.of(2, Answer.FULL, 3, Answer.NO_MAJORITY, 4, Answer.UNKNOWN);
-    List<Loss> losses = IntStream.rangeClosed(1, 4).mapToObj(id -> withStandIn(id, 1)).toList();
-
-    SalvageCommand.Outcome outcome =
-        SalvageCommand.salvage(
-            losses,
-            loss ->
-                loss.heir().equals("newest") && refusals.containsKey(loss.group())
-                    ? CompletableFuture.failedFuture(
-                        new EvbufException(refusals.get(loss.group()), "refused"))
-                    : CompletableFuture.completedFuture(null));
-
-    assertThat(SalvageCommand.warning(losses)).contains("newest", "or stand-in");
-    assertThat(outcome.salvaged()).extracting(Loss::heir).containsExactly("newest", "stand-in");
-    assertThat(outcome.refused()).extracting(SalvageCommand.Refused::group).containsExactly(3, 4);
-  }
-
-  @Test
-  void salvageSpendsReservesFirstOnGroupsThatHaveNoOtherHeirAndThenOnOneAtATime() {
-    List<Integer> orders = new ArrayList<>();
-
-    SalvageCommand.salvage(
-        List.of(
-            withStandIn(1, 20), withStandIn(2, 10), new Loss(3, List.of(), "newest", true, 1, 30)),
-        loss -> {
-          boolean fetched = orders.contains(loss.group());
-          orders.add(loss.group());
-          return fetched
-              ? CompletableFuture.completedFuture(null)
-              : CompletableFuture.failedFuture(
-                  new EvbufException(Answer.NO_MAJORITY, Request.Salvage.FETCHING));
-        });
-
-    assertThat(orders).containsExactly(3, 3, 2, 2, 1, 1);
-  }
-
-  private static Loss withStandIn(int group, long lackingBytes) {
-    Loss ifFull = new Loss(group, List.of(), "stand-in", true, 2, 0);
-    return new Loss(group, List.of(), "newest", true, 1, lackingBytes, ifFull);
-  }
-
-  /** A survivor that was stopped on a refusal's advice is listed as gone. */
-  @Test
-  void salvageDoesNotSayToEmptyAStoppedSurvivor() {
+  void salvageDoesNotSayToEmptyAnyDisk() {
     Loss loss = new Loss(1, List.of("stopped"), "heir", true, 1, 0);
 
     assertThat(SalvageCommand.warning(List.of(loss)))
-        .contains("stopped only for this salvage keeps its disk");
+        .contains("evbuf dump")
+        .doesNotContainIgnoringCase("empty");
   }
 
   @Test
@@ -213,7 +131,7 @@ class NodeCommandsTest {
                 loss.group() == 1
                     ? CompletableFuture.failedFuture(
                         new EvbufException(Answer.INVALID, "it has a majority"))
-                    : CompletableFuture.completedFuture(null));
+                    : CompletableFuture.completedFuture(List.of()));
 
     assertThat(outcome.salvaged()).extracting(Loss::group).containsExactly(0, 2);
     assertThat(outcome.text())

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
@@ -95,6 +96,9 @@ public interface Admin {
    * whole run, each owner walks over its held and lately deleted events for it.
    */
   CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent);
+
+  /** The groups in which a salvage may have lost events of the span. No ledger counts those. */
+  CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent);
 
   /**
    * Up to {@code max} (256 at most) of the events that have been filling longest, with what they
@@ -188,8 +192,8 @@ public interface Admin {
   CompletableFuture<ClusterMap> bringBack(String zone);
 
   /**
-   * Makes that node's replica the whole of a group whose majority is gone for good. It fails with
-   * {@code NO_MAJORITY} while that replica lacks payloads which another that runs may have.
+   * Makes that node's replica the only voter of a group whose majority is gone for good. The other
+   * replicas that run become its learners, and give it the payloads that it lacks.
    */
   default CompletableFuture<Void> salvage(String address, int group) {
     return salvage(address, group, List.of());
@@ -201,7 +205,10 @@ public interface Admin {
    */
   CompletableFuture<Void> salvage(String address, int group, List<Long> voteless);
 
-  /** The same, but it takes this survey's word on which replicas run. */
-  CompletableFuture<Void> salvage(
+  /**
+   * The same, but it takes this survey's word on which replicas run, and gives the group's gaps in
+   * its last runs.
+   */
+  CompletableFuture<List<Gap>> salvage(
       String address, int group, List<Long> voteless, NodeSurvey survey);
 }

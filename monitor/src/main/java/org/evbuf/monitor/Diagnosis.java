@@ -40,7 +40,7 @@ final class Diagnosis {
           "Start the other nodes, and check their --zone.",
           facts);
     }
-    List<Finding> findings = Findings.of(facts, map, traffic);
+    List<Finding> findings = Findings.of(facts, sample, traffic);
     if (findings.isEmpty()) {
       return healthy(facts);
     }

@@ -2,19 +2,21 @@ package org.evbuf.monitor;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.evbuf.protocol.ClusterMap;
 
 /** Everything that is wrong with a cluster: what costs physics first, with its causes. */
 final class Findings {
   private Findings() {}
 
-  static List<Finding> of(Summary.Facts facts, ClusterMap map, Traffic traffic) {
+  static List<Finding> of(Summary.Facts facts, Sample sample, Traffic traffic) {
     List<Finding> found = new ArrayList<>();
-    ClusterFindings cluster = new ClusterFindings(facts, map, traffic, found);
+    ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, found);
+    SalvageFindings salvage = new SalvageFindings(sample, found);
     EventFindings events = new EventFindings(facts, traffic, found);
     boolean groupsStopped = facts.groups().stoppedShare() > 0;
     cluster.histories();
     cluster.majorities();
+    salvage.silentSurvivors();
+    salvage.fullHeirs();
     if (groupsStopped) {
       cluster.nodesMissing();
     }
@@ -37,6 +39,7 @@ final class Findings {
     facts.runs().forEach(events::leftOut);
     cluster.controller();
     cluster.unreadable();
+    salvage.setAside();
     cluster.repair();
     cluster.sharedZones();
     return found;

@@ -18,6 +18,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SeenSpacing;
 import org.junit.jupiter.api.Test;
 
@@ -261,7 +262,7 @@ class DiagnosisTest {
             1,
             2,
             1,
-            1,
+            SalvageState.NONE,
             true,
             true,
             true,

@@ -24,6 +24,7 @@ import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SeenSpacing;
 
 /**
@@ -264,7 +265,7 @@ final class ModelCluster {
         group,
         1,
         1,
-        1,
+        SalvageState.NONE,
         owner,
         whole,
         whole,

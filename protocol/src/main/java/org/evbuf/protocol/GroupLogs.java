@@ -38,6 +38,13 @@ public final class GroupLogs {
     return withBlank(group).filter(log -> log.replica.lastIndex() > 0).toList();
   }
 
+  /** With those that a salvage has outdated, which have events but no log. */
+  public List<Log> holding(int group) {
+    return withBlank(group)
+        .filter(log -> log.replica.lastIndex() > 0 || log.replica.salvage().outdated())
+        .toList();
+  }
+
   private Stream<Log> withBlank(int group) {
     return byGroup.getOrDefault(group, List.of()).stream();
   }

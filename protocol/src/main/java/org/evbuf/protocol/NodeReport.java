@@ -105,7 +105,6 @@ public record NodeReport(
    *
    * @param term of its last entry, which tells whose log is newest. An owner's is its present term.
    * @param lastIndex 0 if it is blank: a voter that has yet to get the group's state
-   * @param lastPutIndex no later entry of its log is a put
    * @param owner it has won the group, and committed an entry since
    * @param whole it holds the group's state, and lacks no payloads but its late copies
    * @param complete it holds those too, durably
@@ -124,7 +123,7 @@ public record NodeReport(
       int group,
       long term,
       long lastIndex,
-      long lastPutIndex,
+      SalvageState salvage,
       boolean owner,
       boolean whole,
       boolean complete,

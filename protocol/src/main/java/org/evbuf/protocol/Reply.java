@@ -156,6 +156,9 @@ public sealed interface Reply {
   @Tag(12)
   record Counted(Ledger ledger) implements Reply {}
 
+  @Tag(106)
+  record Gaps(List<Gap> gaps) implements Reply {}
+
   /** With the node's seeds, and the members of its cluster that it has lately heard from. */
   @Tag(13)
   record Description(

@@ -125,19 +125,16 @@ public sealed interface Request {
   record Form(ClusterMap.Shape shape) implements Order {}
 
   /**
-   * Makes this node's replica the whole of a group whose majority is gone for good, or an empty
-   * group if it has none: {@link Reply.Done}. Refused while the node hears of an owner, or from a
-   * majority.
+   * Makes this node's replica the only voter of a group whose majority is gone for good, or an
+   * empty group if it has none: {@link Reply.Gaps}. Refused while the node hears of an owner, or
+   * from a majority.
    *
    * @param voteless nodes that run, but that the caller has found unable to vote in the group
-   * @param holders nodes that the caller has found running with a replica of the group. No payload
-   *     is given up before each of them has said that it has no copy
+   * @param holders nodes that the caller has found running with a replica of the group. They become
+   *     its learners
    */
   @Tag(5)
-  record Salvage(int group, List<Long> voteless, List<Long> holders) implements Order {
-    /** How the refusal begins while the node gathers payloads. The order is then to be repeated. */
-    public static final String FETCHING = "the node is fetching the payloads that it lacks";
-  }
+  record Salvage(int group, List<Long> voteless, List<Long> holders) implements Order {}
 
   /**
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:
@@ -286,6 +283,10 @@ public sealed interface Request {
   /** The group's share of a run's ledger: {@link Reply.Counted}. */
   @Tag(12)
   record CountEvents(int group, long run) implements Bookkeeping {}
+
+  /** Whether a salvage may have cost the group events of this span: {@link Reply.Gaps}. */
+  @Tag(106)
+  record FindGaps(int group, long run, long firstEvent, long lastEvent) implements Bookkeeping {}
 
   /** As {@link FetchMap}, but never stale: the only proof that a run doesn't exist. */
   @Tag(13)

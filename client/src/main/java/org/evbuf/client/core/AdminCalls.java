@@ -26,6 +26,7 @@ import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
@@ -207,6 +208,11 @@ final class AdminCalls implements Admin {
   }
 
   @Override
+  public CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {
+    return context.call(() -> bookkeeping.gaps(run, firstEvent, lastEvent));
+  }
+
+  @Override
   public CompletableFuture<Ledger> ledger(long run) {
     return context.call(() -> bookkeeping.ledger(run));
   }
@@ -335,20 +341,27 @@ final class AdminCalls implements Admin {
           return maps.known(deadlineMs)
               .thenCompose(known -> briefSurvey(deadlineMs))
               .thenCompose(
-                  survey -> changeNode(address, salvageOrder(group, fixed, survey), deadlineMs));
+                  survey -> salvage(address, salvageOrder(group, fixed, survey), deadlineMs))
+              .thenRun(() -> {});
         });
   }
 
   @Override
-  public CompletableFuture<Void> salvage(
+  public CompletableFuture<List<Gap>> salvage(
       String address, int group, List<Long> voteless, NodeSurvey survey) {
     Request.Salvage order = salvageOrder(group, List.copyOf(voteless), survey);
-    return context.call(() -> changeNode(address, order, context.deadlineMs()));
+    return context.call(() -> salvage(address, order, context.deadlineMs()));
+  }
+
+  private CompletableFuture<List<Gap>> salvage(
+      String address, Request.Salvage order, long deadlineMs) {
+    return changeNode(address, order, Reply.Gaps.class, deadlineMs).thenApply(Reply.Gaps::gaps);
   }
 
   private static Request.Salvage salvageOrder(int group, List<Long> voteless, NodeSurvey survey) {
     List<Long> holders =
-        new GroupLogs(survey.reports()).of(group).stream().map(log -> log.node().id()).toList();
+        new GroupLogs(survey.reports())
+            .holding(group).stream().map(log -> log.node().id()).toList();
     return new Request.Salvage(group, voteless, holders);
   }
 
@@ -396,10 +409,15 @@ final class AdminCalls implements Admin {
 
   private CompletableFuture<Void> changeNode(
       String address, Request.Order request, long deadlineMs) {
-    SingleCall<Reply.Done> call =
+    return changeNode(address, request, Reply.Done.class, deadlineMs).thenRun(() -> {});
+  }
+
+  private <R extends Reply> CompletableFuture<R> changeNode(
+      String address, Request.Order request, Class<R> expected, long deadlineMs) {
+    SingleCall<R> call =
         SingleCall.order(
-            context, request, deadlineMs, reply -> RetryingCall.expect(Reply.Done.class, reply));
-    return NodeCall.start(context, connections.at(address), call).thenRun(() -> {});
+            context, request, deadlineMs, reply -> RetryingCall.expect(expected, reply));
+    return NodeCall.start(context, connections.at(address), call);
   }
 
   private CompletableFuture<Reply.Description> describe(String address, long deadlineMs) {

@@ -1,6 +1,7 @@
 package org.evbuf.client.core;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
@@ -70,6 +72,26 @@ final class Bookkeeping {
                 SingleCall.query(
                     new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted))
         .thenApply(Bookkeeping::sum);
+  }
+
+  CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {
+    long deadlineMs = context.deadlineMs();
+    return askGroups(
+            run,
+            firstEvent,
+            lastEvent,
+            deadlineMs,
+            group ->
+                SingleCall.query(
+                    new Request.FindGaps(group, run, firstEvent, lastEvent),
+                    deadlineMs,
+                    reply -> RetryingCall.expect(Reply.Gaps.class, reply).gaps()))
+        .thenApply(
+            shares ->
+                shares.stream()
+                    .flatMap(List::stream)
+                    .sorted(Comparator.comparingInt(Gap::group))
+                    .toList());
   }
 
   private static Ledger sum(List<Ledger> shares) {

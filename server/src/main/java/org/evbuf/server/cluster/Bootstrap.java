@@ -1,13 +1,16 @@
 package org.evbuf.server.cluster;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -16,10 +19,10 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.maintenance.Checkpointer;
-import org.evbuf.server.maintenance.SalvageSearch;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Generation;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.support.Refusals;
@@ -36,6 +39,9 @@ public final class Bootstrap {
   /** A node that has just started gives its seeds this long to tell it of a cluster. */
   private static final long LISTEN_MS = 500;
 
+  /** A group that starts empty has a gap in every run that there ever was. */
+  private static final int MAX_LISTED_GAPS = 20;
+
   private final NodeSettings settings;
   private final LongSupplier clockMs;
   private final RandomGenerator random;
@@ -44,7 +50,7 @@ public final class Bootstrap {
   private final SeedAddresses seedAddresses;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
-  private final SalvageSearch search;
+
   private final long startMs;
   private final Map<Integer, Long> askingSinceMs = new HashMap<>();
 
@@ -56,8 +62,7 @@ public final class Bootstrap {
       PeerTable peers,
       SeedAddresses seedAddresses,
       Replicas replicas,
-      Checkpointer checkpointer,
-      SalvageSearch search) {
+      Checkpointer checkpointer) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.random = random;
@@ -66,7 +71,7 @@ public final class Bootstrap {
     this.seedAddresses = seedAddresses;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
-    this.search = search;
+
     startMs = clockMs.getAsLong();
   }
 
@@ -121,20 +126,38 @@ public final class Bootstrap {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {
-      search
-          .obstacle(replica, order.holders())
-          .ifPresentOrElse(caller, () -> carryOnAlone(replica, record, caller));
+      carryOnAlone(replica, record, order.holders(), caller);
     }
   }
 
-  private void carryOnAlone(Replica replica, ClusterMap.Group record, Consumer<Reply> caller) {
+  private void carryOnAlone(
+      Replica replica, ClusterMap.Group record, List<Long> holders, Consumer<Reply> caller) {
+    List<Long> survivors =
+        Stream.concat(Stream.of(peers.selfId()), holders.stream()).distinct().toList();
+    long generation =
+        Generation.ofSalvage(
+            Math.max(
+                Generation.ofTerm(replica.term()), Generation.ofIndex(record.members().index())),
+            peers.selfId(),
+            survivors,
+            record.members().all(),
+            cachedMap.map().nodes().stream().map(ClusterMap.Node::id).toList());
+    if (generation > Generation.LAST) {
+      caller.accept(
+          Refusals.invalid(
+              "group "
+                  + replica.group
+                  + " has been salvaged too often: dump its nodes, and form a new cluster"));
+      return;
+    }
     LOG.warn("giving up the lost replicas of group {}, on an operator's order", replica.group);
-    replica.salvage(
-        1
-            + Math.max(
-                Generation.ofTerm(replica.term()), Generation.ofIndex(record.members().index())));
+    replica.salvage(generation, survivors);
     replicas.relist();
-    checkpointer.request(() -> caller.accept(new Reply.Done()));
+    List<Gap> gaps =
+        replica instanceof EventReplica heir
+            ? heir.events().lastSalvage().lastGaps(MAX_LISTED_GAPS)
+            : List.of();
+    checkpointer.request(() -> caller.accept(new Reply.Gaps(gaps)));
   }
 
   /**

@@ -115,6 +115,7 @@ public final class BusyGossip {
   /** Whether it holds events of a group that may be going on without it. */
   public boolean cutOffFromAGroup() {
     return replicas.ofEvents().stream()
+        .filter(replica -> !replica.outdated())
         .filter(replica -> replica.leader() == 0 && replica.queries().heldEvents() > 0)
         .anyMatch(
             replica -> !stopped.reachesMostNodes() || !stoppedGroups().contains(replica.group));

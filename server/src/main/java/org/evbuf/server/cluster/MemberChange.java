@@ -10,6 +10,8 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.EventReplica;
+import org.evbuf.server.replica.Replica;
 
 /**
  * Chooses an owner's next change of its group's members. A filled learner takes the place of one
@@ -24,30 +26,44 @@ final class MemberChange {
   private final List<Long> voters;
   private final List<Long> target;
 
+  /** Those of a salvage, until the group has all its voters again. */
+  private final List<Long> survivors;
+
+  private final boolean gathering;
+
   MemberChange(
       MapMachine cachedMap,
       PeerTable peers,
       Leadership<?> leadership,
-      Membership members,
+      Replica replica,
       List<Long> target) {
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.leadership = leadership;
-    this.members = members;
+    members = replica.members();
     this.target = target;
     voters = members.voters();
+    survivors =
+        replica instanceof EventReplica events && events.events().lastSalvage().open()
+            ? events.events().lastSalvage().survivors()
+            : List.of();
+    gathering = replica instanceof EventReplica heir && heir.gathering();
   }
 
   /** Begins the change that is due, and says whether there was one. */
   boolean make() {
+    if (gathering) {
+      // A newcomer might fetch a payload from a survivor, and yet not be asked before it is
+      // dropped.
+      return setLearners(members.learners().stream().filter(each -> !replaced(each)).toList());
+    }
     leadership.holders().findLostPayloads(this::replaced, peers::givesNoPayloads);
     List<Long> learners = target.stream().filter(member -> !voters.contains(member)).toList();
     List<Long> wanted =
         Stream.concat(learners.stream(), members.learners().stream().filter(this::staysToLearn))
             .distinct()
             .toList();
-    if (!Set.copyOf(wanted).equals(Set.copyOf(members.learners()))) {
-      leadership.changeMembers(voters, wanted);
+    if (setLearners(wanted)) {
       return true;
     }
     List<Long> filled =
@@ -60,6 +76,14 @@ final class MemberChange {
     }
     return (voters.size() > target.size() && removeOne(surplus()))
         || filled.stream().anyMatch(this::promote);
+  }
+
+  private boolean setLearners(List<Long> wanted) {
+    boolean differ = !Set.copyOf(wanted).equals(Set.copyOf(members.learners()));
+    if (differ) {
+      leadership.changeMembers(voters, wanted);
+    }
+    return differ;
   }
 
   private boolean promote(long learner) {
@@ -194,9 +218,13 @@ final class MemberChange {
     return voter == members.leaving() || voter == members.joining();
   }
 
-  /** It loses its vote, so that the group is repaired, but not its replica. */
+  /**
+   * It loses its vote, so that the group is repaired, but not its replica. A survivor may have the
+   * intact copy of a payload whose rot nobody has noticed.
+   */
   private boolean staysToLearn(long member) {
-    return leadership.holders().mayHaveLost(member) && !replaced(member);
+    return (survivors.contains(member) || leadership.holders().mayHaveLost(member))
+        && !replaced(member);
   }
 
   private boolean mostAreSound(List<Long> some) {

@@ -72,7 +72,7 @@ public final class MembershipReconciler {
           leadership.wantAllCopies();
         }
         if (hearsOfNewerMap(members)
-            || !new MemberChange(cachedMap, peers, leadership, members, group.target()).make()) {
+            || !new MemberChange(cachedMap, peers, leadership, replica, group.target()).make()) {
           handOver(replica.group, leadership, members, group.target());
         }
       }

@@ -20,6 +20,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.server.capacity.CapacityMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
@@ -259,6 +260,7 @@ public final class Reporter {
 
   private Stream<Payloads> payloads(boolean repairing) {
     return replicas.ofEvents().stream()
+        .filter(replica -> !replica.outdated())
         .map(replica -> replica.payloads())
         .filter(payloads -> payloads.repairing() == repairing);
   }
@@ -271,7 +273,7 @@ public final class Reporter {
         replica.group,
         replica.log().termAt(replica.log().lastIndex()),
         replica.log().lastIndex(),
-        events == null ? 0 : events.lastPutIndex(),
+        events == null ? SalvageState.NONE : events.salvageState(),
         leadership != null,
         !replica.blank() && replica.payloadStatus() != PayloadStatus.REPAIRING,
         !replica.blank() && replica.payloadStatus() == PayloadStatus.COMPLETE,

@@ -37,12 +37,11 @@ final class StillbornGroups {
     return map.node(node).map(known -> known.lost() || liveness.replaced(known)).orElse(true);
   }
 
-  /** It passes over the next, which an operator's salvage may be taking meanwhile. */
   long generationFor(Group group) {
-    return 2
-        + replicasOf(group).stream()
+    return Generation.ofRefounding(
+        replicasOf(group).stream()
             .mapToLong(replica -> Generation.ofTerm(replica.term()))
-            .reduce(Generation.ofIndex(group.members().index()), Math::max);
+            .reduce(Generation.ofIndex(group.members().index()), Math::max));
   }
 
   private List<NodeReport.Replica> replicasOf(Group group) {

@@ -34,7 +34,7 @@ import org.evbuf.server.maintenance.Checkpointer;
 import org.evbuf.server.maintenance.Compactor;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.Rereader;
-import org.evbuf.server.maintenance.SalvageSearch;
+import org.evbuf.server.maintenance.Salvages;
 import org.evbuf.server.maintenance.Scrubber;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.Stats;
@@ -106,7 +106,7 @@ final class ActiveNode implements NodeState {
   private final Rereader rereader;
   private final SnapshotTransfers transfers;
   private final PayloadRepair repair;
-  private final SalvageSearch salvageSearch;
+  private final Salvages salvages;
   private final MembershipReconciler reconciler;
   private final ControllerService controller;
   private final Reporter reporter;
@@ -196,7 +196,8 @@ final class ActiveNode implements NodeState {
     rereader = new Rereader(clockMs, store, space, replicas);
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(boot, clockMs, store, space, peers, load, stats, replicas);
-    salvageSearch = new SalvageSearch(boot, store, space, cachedMap, peers, replicas);
+    salvages =
+        new Salvages(boot, settings.dumped(), store.sizes(), space, cachedMap, peers, replicas);
     uplink = new UplinkMonitor(peers, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
     controller =
@@ -236,7 +237,7 @@ final class ActiveNode implements NodeState {
             cachedMap,
             replicas,
             repair,
-            salvageSearch,
+            salvages,
             transfers,
             controllerClient,
             seedAddresses,
@@ -296,15 +297,7 @@ final class ActiveNode implements NodeState {
         replicas,
         controller,
         new Bootstrap(
-            settings,
-            clockMs,
-            random,
-            cachedMap,
-            peers,
-            seedAddresses,
-            replicas,
-            checkpointer,
-            salvageSearch),
+            settings, clockMs, random, cachedMap, peers, seedAddresses, replicas, checkpointer),
         new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
@@ -380,7 +373,7 @@ final class ActiveNode implements NodeState {
     controller.tick();
     transfers.tick();
     repair.tick();
-    salvageSearch.tick();
+    salvages.tick();
     scrubber.tick();
     rereader.tick();
     if (surveyDue) {

@@ -9,7 +9,7 @@ import org.evbuf.server.cluster.GroupCensus;
 import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
-import org.evbuf.server.maintenance.SalvageSearch;
+import org.evbuf.server.maintenance.Salvages;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
@@ -22,7 +22,7 @@ final class MessageDispatcher {
   private final MapMachine cachedMap;
   private final Replicas replicas;
   private final PayloadRepair repair;
-  private final SalvageSearch salvageSearch;
+  private final Salvages salvages;
   private final SnapshotTransfers transfers;
   private final ControllerClient controllerClient;
   private final SeedAddresses seedAddresses;
@@ -36,7 +36,7 @@ final class MessageDispatcher {
       MapMachine cachedMap,
       Replicas replicas,
       PayloadRepair repair,
-      SalvageSearch salvageSearch,
+      Salvages salvages,
       SnapshotTransfers transfers,
       ControllerClient controllerClient,
       SeedAddresses seedAddresses,
@@ -48,7 +48,7 @@ final class MessageDispatcher {
     this.cachedMap = cachedMap;
     this.replicas = replicas;
     this.repair = repair;
-    this.salvageSearch = salvageSearch;
+    this.salvages = salvages;
     this.transfers = transfers;
     this.controllerClient = controllerClient;
     this.seedAddresses = seedAddresses;
@@ -82,8 +82,8 @@ final class MessageDispatcher {
       repair.onHave(from, have);
     } else if (message instanceof PeerMessage.WantPayloadsLater later) {
       repair.onPutOff(later);
-    } else if (message instanceof PeerMessage.OfSalvage ofSalvage) {
-      salvageSearch.onMessage(from, ofSalvage);
+    } else if (message instanceof PeerMessage.Held held) {
+      salvages.onAnswer(from, held);
     } else if (message instanceof PeerMessage.AskIfMember ask) {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {
@@ -135,6 +135,8 @@ final class MessageDispatcher {
       transfers.onOffer(from, replica, offer);
     } else if (message instanceof PeerMessage.State piece) {
       transfers.onPiece(from, replica, piece);
+    } else if (message instanceof PeerMessage.AskIfHeld ask) {
+      salvages.onAsk(from, replica, ask);
     }
   }
 }

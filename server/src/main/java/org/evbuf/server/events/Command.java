@@ -115,6 +115,14 @@ public sealed interface Command {
   @Tag(71)
   record MarkOutOfReach(Payloads.Wanted payloads) implements Command {}
 
+  /** Every survivor of a salvage has denied having these payloads, so their fragments go. */
+  @Tag(106)
+  record DropDenied(Payloads.Wanted payloads) implements Command {}
+
+  /** The group has all its voters again, so the survivors of its salvage may leave. */
+  @Tag(107)
+  record EndSalvage() implements Command {}
+
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)
   record DiscardSpan(long run, long firstEvent, long lastEvent) implements Command {}

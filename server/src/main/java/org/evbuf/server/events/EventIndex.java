@@ -23,6 +23,7 @@ final class EventIndex {
   final LogClock clockMs;
   final Counters counters = new Counters();
   final Receipts receipts = new Receipts();
+  final Salvage salvage = new Salvage(this);
   final RunIndex runs;
 
   final ActiveRuns active = new ActiveRuns();
@@ -205,7 +206,8 @@ final class EventIndex {
 
   Stream<Item> items() {
     return Stream.concat(
-        Stream.concat(Stream.concat(Stream.of(counters), receipts.items()), runs.retired()),
+        Stream.of(Stream.of(counters), receipts.items(), salvage.items(), runs.retired())
+            .<Item>flatMap(some -> some),
         runs.from(0).stream().flatMap(EventIndex::itemsOf));
   }
 
@@ -222,6 +224,8 @@ final class EventIndex {
     } else if (kind == ItemKind.RECEIPTS) {
       receipts.read(in);
       return receipts;
+    } else if (kind == ItemKind.SALVAGE || kind == ItemKind.GAP) {
+      return salvage.read(kind, in);
     } else if (kind == ItemKind.RETIRED_RUNS) {
       return runs.readRetired(in);
     }
@@ -260,7 +264,7 @@ final class EventIndex {
     return event;
   }
 
-  private void endRuns() {
+  void endRuns() {
     if (!runsRead) {
       runsRead = true;
       runs.loaded();

@@ -35,7 +35,6 @@ public final class EventMachine implements StateMachine {
 
   final EventIndex index;
   private final Claims claims;
-  private boolean appliedPut;
 
   public EventMachine(int group, Segments segments, LongSupplier clockMs) {
     index = new EventIndex(segments, clockMs);
@@ -63,6 +62,10 @@ public final class EventMachine implements StateMachine {
   /** If so, its owner must neither learn of a run nor say what an event lacks. */
   public boolean awaitsMap() {
     return index.awaitsMap();
+  }
+
+  public Salvage lastSalvage() {
+    return index.salvage;
   }
 
   public Payloads payloads() {
@@ -103,13 +106,6 @@ public final class EventMachine implements StateMachine {
    */
   public long finishedMs(long worker) {
     return index.provenWorkers.finishedMs(worker);
-  }
-
-  /** Whether a put has been applied since the last call. */
-  public boolean takeAppliedPut() {
-    boolean applied = appliedPut;
-    appliedPut = false;
-    return applied;
   }
 
   /** The heap of the events that have begun since the last call. */
@@ -166,17 +162,9 @@ public final class EventMachine implements StateMachine {
     }
   }
 
-  public boolean lacks(PayloadKey key) {
-    return eventLacking(key) != null;
-  }
-
   private @Nullable Event eventLacking(PayloadKey key) {
     Event event = index.find(key.run(), key.event());
-    return event != null
-            && event.lacks(key.subdetector())
-            && PayloadKey.of(event, key.subdetector()).equals(key)
-        ? event
-        : null;
+    return event != null && event.lacks(key.subdetector()) && key.isOf(event) ? event : null;
   }
 
   /**
@@ -200,7 +188,7 @@ public final class EventMachine implements StateMachine {
 
   private Reply apply(Command command, long valuesPosition, Claims.Rules rules) {
     if (command instanceof Command.Put put) {
-      appliedPut = true;
+
       return put(runOf(put.run()), new FragmentTable(put.table()), valuesPosition);
     } else if (command instanceof Command.Act act) {
       return act(act.actions(), action -> Decision.NO_RESULT, rules);
@@ -255,6 +243,10 @@ public final class EventMachine implements StateMachine {
       index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
     } else if (command instanceof Command.MarkOutOfReach away) {
       index.payloads.mark(runOf(away.payloads().run()), away.payloads(), LossMark.OUT_OF_REACH);
+    } else if (command instanceof Command.DropDenied denied) {
+      index.salvage.drop(denied.payloads());
+    } else if (command instanceof Command.EndSalvage) {
+      index.salvage.end();
     } else if (command instanceof Command.Forget forget) {
       CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());
@@ -377,7 +369,7 @@ public final class EventMachine implements StateMachine {
   @Override
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
-    digest += index.counters.leastMapVersion + index.receipts.digest();
+    digest += index.counters.leastMapVersion + index.receipts.digest() + index.salvage.digest();
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);
@@ -453,25 +445,6 @@ public final class EventMachine implements StateMachine {
     // The lost replicas may have granted claims that this one never saw.
     index.counters.claims = Math.max(index.counters.claims, Tokens.startOfGeneration(generation));
     index.snapshot.touch(index.counters);
-    index.forEachHeld(this::dropLacking);
-  }
-
-  private void dropLacking(Event event) {
-    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-      if (event.lacks(subdetector) && !event.hasDamaged(subdetector)) {
-        index.snapshot.touch(event);
-        index.payloads.release(event, subdetector, subdetector + 1);
-        event.drop(subdetector);
-        if (event.stage != Stage.FILLING && event.incomplete == Incomplete.NO) {
-          index.snapshot.touch(event.run);
-          event.run.incomplete++;
-        } else if (event.incomplete == Incomplete.REPLAYED) {
-          index.snapshot.touch(event.run);
-          event.run.replayed--;
-        }
-        event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
-      }
-    }
   }
 
   @Override

@@ -17,7 +17,9 @@ enum ItemKind {
   EVENT_WITH_RESULT,
   RETIRED_RUNS,
   COUNTERS_WITH_MAP,
-  RECEIPTS;
+  RECEIPTS,
+  SALVAGE,
+  GAP;
 
   static final ItemKind[] ALL = values();
 

@@ -18,6 +18,11 @@ public record PayloadKey(long run, long event, int subdetector, int length, long
         event.hash(subdetector));
   }
 
+  /** Whether the event has this very fragment. */
+  boolean isOf(Event held) {
+    return subdetector < held.subdetectors && equals(of(held, subdetector));
+  }
+
   public static List<PayloadKey> ofRows(long run, FragmentTable rows) {
     return IntStream.range(0, rows.count())
         .mapToObj(

@@ -64,6 +64,7 @@ public final class Payloads {
   private long lackingDigest;
   private long damagedFragments;
   private boolean onlyReplica;
+  private boolean heir;
   private boolean released;
 
   Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier localMs) {
@@ -118,13 +119,13 @@ public final class Payloads {
         .toList();
   }
 
-  /** Goes through the events that lack a payload now, and looks at each as it gets there. */
-  public Iterator<PayloadKey> lackingKeys() {
+  /** Its lacking payloads that have no mark. It looks at each event as it gets there. */
+  public Iterator<PayloadKey> unmarkedKeys() {
     return lacking.events().toList().stream()
         .flatMap(
             event ->
                 IntStream.range(0, event.subdetectors)
-                    .filter(event::lacks)
+                    .filter(subdetector -> unmarked(event, subdetector))
                     .mapToObj(subdetector -> PayloadKey.of(event, subdetector)))
         .iterator();
   }
@@ -182,11 +183,23 @@ public final class Payloads {
 
   /** Whether a lease on the event could start only after a fetch. */
   boolean awaitsFetch(Event event) {
-    return !readable(event) && !onlyReplica && event.failedFetches < MAX_FAILED_FETCHES;
+    return !readable(event)
+        && ((!onlyReplica && event.failedFetches < MAX_FAILED_FETCHES)
+            || IntStream.range(0, event.subdetectors)
+                .anyMatch(each -> awaitsSurvivor(event, each)));
+  }
+
+  private boolean awaitsSurvivor(Event event, int subdetector) {
+    return heir && unmarked(event, subdetector) && uncached(event, subdetector);
+  }
+
+  private static boolean unmarked(Event event, int subdetector) {
+    return event.lacks(subdetector) && !event.markedLost(subdetector);
   }
 
   boolean seemsLost(Event event, int subdetector) {
     return uncached(event, subdetector)
+        && !awaitsSurvivor(event, subdetector)
         && (onlyReplica || event.deniedFetches >= DENIALS_UNTIL_DAMAGED);
   }
 
@@ -203,6 +216,11 @@ public final class Payloads {
   /** A group's only replica has nobody to fetch from, so none of its events waits for a fetch. */
   public void setOnlyReplica(boolean onlyReplica) {
     this.onlyReplica = onlyReplica;
+  }
+
+  /** The only voter after a salvage leaves it to the log to say which payloads are lost. */
+  public void setHeir(boolean heir) {
+    this.heir = heir;
   }
 
   /** Whether a read, or the next event for a claim of one of these queues, waits for a fetch. */
@@ -306,6 +324,11 @@ public final class Payloads {
     damagedFragments++;
     move(event, subdetector, Event.damaged(event.position(subdetector)));
     repair(event);
+  }
+
+  /** Nothing that it lacks is a late copy any more, which might take the node's reserves. */
+  void repairAll() {
+    repairing = lackingBytes > 0;
   }
 
   private void repair(Event event) {

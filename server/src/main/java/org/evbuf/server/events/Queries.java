@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
@@ -157,23 +158,20 @@ public final class Queries {
     FragmentTable rows = new FragmentTable(wanted.table());
     for (int row = 0; row < rows.count(); row++) {
       Event event = index.find(wanted.run(), rows.event(row));
-      if (event != null && event.stores(rows.subdetector(row))) {
-        found.add(event, rows.subdetector(row), Limits.MAX_BATCH_BYTES);
+      int subdetector = rows.subdetector(row);
+      if (event != null && event.stores(subdetector) && event.hash(subdetector) == rows.hash(row)) {
+        found.add(event, subdetector, Limits.MAX_BATCH_BYTES);
       }
     }
     return found;
   }
 
-  /** Whether its copy of any of these payloads has failed a read. */
-  public boolean hasDamaged(Payloads.Wanted wanted) {
-    FragmentTable rows = new FragmentTable(wanted.table());
-    for (int row = 0; row < rows.count(); row++) {
-      Event event = index.find(wanted.run(), rows.event(row));
-      if (event != null && event.hasDamaged(rows.subdetector(row))) {
-        return true;
-      }
+  public Holding holding(PayloadKey key) {
+    Event event = index.find(key.run(), key.event());
+    if (event == null || !key.isOf(event) || !event.hasCopy(key.subdetector())) {
+      return Holding.NOTHING;
     }
-    return false;
+    return event.stores(key.subdetector()) ? Holding.STORED : Holding.DAMAGED;
   }
 
   /** Whether it knows of all these fragments, with their payloads or without. */
@@ -203,6 +201,15 @@ public final class Queries {
     return found == null
         ? SpanLedger.empty(firstEvent)
         : SpanCounter.count(found, firstEvent, lastEvent);
+  }
+
+  /** The group's gap in the run, unless it counts every event that it could have in the span. */
+  public List<Gap> gaps(long run, long firstEvent, long lastEvent) {
+    return index.salvage.gapOf(run).stream()
+        .filter(
+            gap ->
+                gap.mayHaveLost(firstEvent, lastEvent, ledger(run, firstEvent, lastEvent).begun()))
+        .toList();
   }
 
   public Listings listings() {
@@ -291,7 +298,8 @@ public final class Queries {
 
   public Footprint footprint() {
     return Footprint.ofRuns(index.active.all().size(), index.runs.retiredBytes())
-        .plus(new Footprint(0, 0, index.receipts.snapshotBytes(), 0))
+        .plus(
+            new Footprint(0, 0, index.receipts.snapshotBytes() + index.salvage.snapshotBytes(), 0))
         .plus(index.active.footprint());
   }
 }

@@ -4,6 +4,7 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica whose log has ended for good, as when its group was salvaged elsewhere.
@@ -24,6 +25,37 @@ public final class Remains {
     if (command instanceof Command.Put || command instanceof Command.Configure) {
       machine.apply(entry, valuesPosition);
     }
+  }
+
+  /** The log time of its last entry. */
+  public long logTimeMs() {
+    return machine.index.counters.timeMs;
+  }
+
+  /**
+   * Whether a state that has just been read lists each of its copies, or shows it finished.
+   *
+   * <p>Of an event that was finished long ago only the number is left. That will do for a survivor,
+   * whose log was no newer than the heir's, and without whose word no fragment was dropped. Another
+   * node may have the very fragment that such an event went on without.
+   */
+  public boolean areAccountedForIn(EventMachine later, long self) {
+    later.index.endRuns();
+    boolean survivor = later.lastSalvage().survivors().contains(self);
+    return copies().allMatch(key -> accountsFor(later.index.runs.get(key.run()), key, survivor));
+  }
+
+  private static boolean accountsFor(@Nullable Run run, PayloadKey key, boolean ofSurvivor) {
+    if (run == null) {
+      return false;
+    }
+    Event event = run.events.get(key.event());
+    if (event != null) {
+      return key.isOf(event);
+    }
+    return ofSurvivor
+        ? run.forgot(key.event())
+        : run.incomplete == 0 && run.traceOf(key.event()) == Run.Trace.FINISHED;
   }
 
   /** A hash of its copies, which is the same in every process. */

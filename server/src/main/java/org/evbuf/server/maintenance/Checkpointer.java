@@ -88,7 +88,7 @@ public final class Checkpointer {
 
   private boolean due() {
     boolean awaited = !waiting.isEmpty();
-    for (Replica replica : replicas.held()) {
+    for (Replica replica : replicas.withState()) {
       awaited |= replica.awaitsCheckpoint();
     }
     long logBytes = store.bytesSinceCheckpoint();
@@ -102,7 +102,7 @@ public final class Checkpointer {
 
   private boolean anyDirty() {
     boolean dirty = cachedMap.snapshot().dirty();
-    for (Replica replica : replicas.held()) {
+    for (Replica replica : replicas.withState()) {
       dirty |= replica.machine().snapshot().dirty();
     }
     return dirty;

@@ -77,7 +77,7 @@ public final class Compactor {
     pause();
     if (!slots.isEmpty()) {
       cachedMap.snapshot().vacate(slots);
-      for (Replica replica : replicas.held()) {
+      for (Replica replica : replicas.withState()) {
         replica.machine().snapshot().vacate(slots);
         replica.unapplied().stream()
             .filter(entry -> slots.get(Segments.slotOf(entry.position)))

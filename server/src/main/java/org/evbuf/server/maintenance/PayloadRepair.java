@@ -133,8 +133,11 @@ public final class PayloadRepair {
 
     for (EventReplica replica : replicas.ofEvents()) {
       long damaged = replica.payloads().takeDamagedFragments();
-      boolean onlyReplica = replica.members().voters().size() == 1;
+      Membership members = replica.members();
+      boolean onlyReplica =
+          members.voters().size() == 1 && members.learners().stream().noneMatch(this::isSource);
       replica.payloads().setOnlyReplica(onlyReplica);
+      replica.payloads().setHeir(replica.hasLoneHeir());
       if (damaged > 0 && stats.damagedFragments < MAX_LOGGED_DAMAGE) {
         LOG.warn(
             "{} fragments of group {} are damaged on this disk, and {}",
@@ -183,7 +186,7 @@ public final class PayloadRepair {
   }
 
   private static boolean lacksPayloads(EventReplica replica) {
-    return replica.payloads().lackingBytes() > 0;
+    return replica.payloads().lackingBytes() > 0 && !replica.blank();
   }
 
   private boolean fits(Payloads payloads) {
@@ -298,7 +301,8 @@ public final class PayloadRepair {
   private static boolean mayNeedLearner(EventReplica replica) {
     return replica.payloads().damagedCopies().bytes() > 0
         || replica.lacksLost()
-        || replica.leader() == 0;
+        || replica.leader() == 0
+        || replica.members().voters().size() == 1;
   }
 
   /**

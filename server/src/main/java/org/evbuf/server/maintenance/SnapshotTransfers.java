@@ -45,6 +45,11 @@ public final class SnapshotTransfers {
 
   private static final long ABANDON_MS = 30_000;
 
+  /**
+   * A replica that is set aside looks at a state this often, as readouts may resend what it has.
+   */
+  private static final long SET_ASIDE_MS = 30_000;
+
   private record Route(int group, long node) {}
 
   private record Offered(IndexRoom.Awaited needs, long atMs) {}
@@ -90,6 +95,7 @@ public final class SnapshotTransfers {
   // By group.
   private final Map<Integer, Offered> offered = new HashMap<>();
   private final Map<Integer, Receiving> receiving = new HashMap<>();
+  private final Map<Integer, Long> unwantedUntilMs = new HashMap<>();
 
   /** The heap of a replaced state, which a checkpoint that is under way may still refer to. */
   private final Map<Integer, Long> replacedBytes = new HashMap<>();
@@ -112,6 +118,10 @@ public final class SnapshotTransfers {
   public void tick() {
     long nowMs = clockMs.getAsLong();
     notBeforeMs.values().removeIf(atMs -> atMs < nowMs);
+    unwantedUntilMs
+        .entrySet()
+        .removeIf(
+            until -> until.getValue() < nowMs || !replicas.getOrBlank(until.getKey()).outdated());
     offered.values().removeIf(offer -> nowMs - offer.atMs > AWAITED_MS);
     receiving.values().removeIf(partial -> nowMs - partial.heardMs > RESEND_MS);
     replacedBytes.keySet().removeIf(group -> !replicas.getOrBlank(group).installing());
@@ -245,7 +255,8 @@ public final class SnapshotTransfers {
 
   public void onOffer(long from, Replica replica, PeerMessage.StateOffer offer) {
     boolean accepted = false;
-    if (replica.wantsState(from, offer.term(), offer.at())) {
+    if (replica.wantsState(from, offer.term(), offer.at())
+        && !unwantedUntilMs.containsKey(replica.group)) {
       long nowMs = clockMs.getAsLong();
       long oldHeapBytes = replica.indexBytes();
       long oldSnapshotBytes = replica.snapshotBytes();
@@ -295,6 +306,11 @@ public final class SnapshotTransfers {
   private void install(Replica replica, PeerMessage.State last, Receiving state) {
     long oldHeapBytes = replica.indexBytes();
     long oldSnapshotBytes = replica.snapshotBytes();
+    if (!state.incoming.mayReplace()) {
+      offered.remove(replica.group);
+      unwantedUntilMs.put(replica.group, clockMs.getAsLong() + SET_ASIDE_MS);
+      return;
+    }
     // The state may have grown since it was offered.
     if (space.fitsState(Math.max(state.bytes, state.offer.snapshotBytes()), oldSnapshotBytes)) {
       state.incoming.install(last.at(), last.members());

@@ -54,7 +54,7 @@ public record Packet(
     return first instanceof PeerMessage.Entries
         || first instanceof PeerMessage.State
         || first instanceof PeerMessage.HavePayloads
-        || first instanceof PeerMessage.LastCopies
+        || first instanceof PeerMessage.Held
         || first instanceof PeerMessage.WantPayloadsLater;
   }
 

@@ -8,6 +8,7 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
+import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState;
@@ -83,30 +84,13 @@ public sealed interface PeerMessage {
   @Tag(45)
   record WantPayloadsLater(int group, long request) implements PeerMessage {}
 
-  /** Between a replica that is about to be salvaged and the nodes that may have what it lacks. */
-  interface OfSalvage {
-    int group();
-  }
-
-  /** Only a node with a replica of the group answers. */
+  /** An heir asks another survivor of its salvage what it has of these payloads. */
   @Tag(46)
-  record AskIfHolder(int group) implements PeerMessage, OfSalvage {}
+  record AskIfHeld(int group, long term, long request, Payloads.Wanted wanted) implements OfGroup {}
 
+  /** The answer, for each payload in turn. */
   @Tag(47)
-  record Holder(int group) implements PeerMessage, OfSalvage {}
-
-  @Tag(48)
-  record WantLastCopies(int group, long request, Payloads.Wanted wanted)
-      implements PeerMessage, OfSalvage {}
-
-  /**
-   * Some of the wanted payloads, if the sender has any, in its state or in its log.
-   *
-   * @param damaged whether it has left out any because its copy has failed a read
-   */
-  @Tag(49)
-  record LastCopies(int group, long request, Fragments fragments, boolean damaged)
-      implements PeerMessage, OfSalvage {}
+  record Held(int group, long request, List<Holding> holdings) implements PeerMessage {}
 
   /** The receiver began this boot with less on its disk than it had once promised. */
   @Tag(6)

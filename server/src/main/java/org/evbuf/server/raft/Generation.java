@@ -1,15 +1,50 @@
 package org.evbuf.server.raft;
 
+import java.util.List;
+
 /**
- * How often a group has been salvaged or founded anew. It sits in the high bits of both terms and
- * indexes, so a salvaged log outranks all that came before, and a replica from before discards
- * itself on meeting it.
+ * Rises whenever a group is salvaged or founded anew. It sits in the high bits of both terms and
+ * indexes, so a salvaged log outranks all that came before, and a replica from before gives up its
+ * log on meeting it.
+ *
+ * <p>Those who start one may know nothing of each other. So the numbers come in rounds, in which
+ * each has a place of its own: the controller first, then the members, then other nodes.
  */
 public final class Generation {
   private static final int TERM_SHIFT = 32;
   private static final int INDEX_SHIFT = 48;
 
+  private static final int PLACES = 64;
+  private static final int MEMBERS_PLACES = 8;
+
+  /** The last that fits an index and a token. */
+  public static final long LAST = Long.MAX_VALUE >>> INDEX_SHIFT;
+
   private Generation() {}
+
+  /**
+   * The generation that a node starts by a salvage. It skips a round for each absent member, and so
+   * outranks a salvage by one of those that nobody has heard of.
+   *
+   * @param known the latest generation that the node has heard of
+   * @param members the group's, as the map has them
+   * @param nodes all of the map's
+   */
+  public static long ofSalvage(
+      long known, long heir, List<Long> survivors, List<Long> members, List<Long> nodes) {
+    List<Long> placed = members.stream().limit(MEMBERS_PLACES).toList();
+    long absent = placed.stream().filter(member -> !survivors.contains(member)).count();
+    int place =
+        placed.contains(heir)
+            ? placed.indexOf(heir)
+            : MEMBERS_PLACES + Math.floorMod(nodes.indexOf(heir), PLACES - 1 - MEMBERS_PLACES);
+    return (known / PLACES + 1 + absent) * PLACES + 1 + place;
+  }
+
+  /** It outranks any salvage that an operator may be ordering meanwhile. */
+  public static long ofRefounding(long known) {
+    return (known / PLACES + 2 + MEMBERS_PLACES) * PLACES;
+  }
 
   public static long ofTerm(long term) {
     return term >>> TERM_SHIFT;

@@ -296,6 +296,14 @@ public final class RaftGroup<E extends LogEntry> {
     forgetProgress();
   }
 
+  /** No owner of an earlier generation is followed from now on, even after a restart. */
+  public void enterGeneration(long generation) {
+    if (generation > Generation.ofTerm(term())) {
+      enterTerm(Generation.start(generation).term(), 0);
+      follow(0);
+    }
+  }
+
   /** Applies the whole log, committed or not. Only for salvaging a group that has no majority. */
   public void applyEverything() {
     log.commitThrough(log.lastIndex(), host::apply);

@@ -1,5 +1,6 @@
 package org.evbuf.server.replica;
 
+import java.util.List;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.PayloadStatus;
@@ -47,12 +48,13 @@ public final class ControllerReplica extends Replica {
 
   /** The cached map may alone know a run, but it may also be of the history that is given up. */
   @Override
-  public void salvage(long generation) {
+  public void salvage(long generation, List<Long> survivors) {
     if (records().partsFrom(cachedMap.map())) {
       raft.applyEverything();
       records().skipTo(cachedMap.map().version());
     }
-    super.salvage(generation);
+    // The others hold no payload, so they are of no use to it.
+    super.salvage(generation, List.of(self));
   }
 
   @Override

@@ -1,12 +1,17 @@
 package org.evbuf.server.replica;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.SalvageState;
+import org.evbuf.protocol.SalvageState.Stage;
+import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
-import org.evbuf.server.events.PayloadKey;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.Remains;
 import org.evbuf.server.raft.DamagedShare;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
@@ -21,18 +26,24 @@ public final class EventReplica extends Replica {
 
   private final ReplicaState<EventMachine> state;
   private final Space space;
+  private final MapMachine cachedMap;
+  private final LongSupplier clockMs;
 
   /** How much of what has been fetched into the present state is in a durable checkpoint. */
   private long savedFetchedBytes;
 
-  /** Applied since the last put, or else since this process got the state. */
-  private long entriesSincePut;
+  private SalvageState salvageState = SalvageState.NONE;
+
+  /** Whether a dump has all the events that it holds. */
+  private boolean dumped;
 
   EventReplica(
       ReplicaEnvironment node, ReplicaState<EventMachine> state, RaftReplay<StoredEntry> replayed) {
     super(node, state, replayed);
     this.state = state;
     space = node.space();
+    cachedMap = node.cachedMap();
+    clockMs = node.clockMs();
   }
 
   public EventMachine events() {
@@ -100,18 +111,62 @@ public final class EventReplica extends Replica {
   void apply(StoredEntry entry) {
     super.apply(entry);
     space.index.onGrown(events().takeBegunBytes());
-    entriesSincePut = events().takeAppliedPut() ? 0 : entriesSincePut + 1;
   }
 
-  /** No later entry is a put. This one need not be, as a state doesn't tell how it came about. */
-  public long lastPutIndex() {
-    List<StoredEntry> unapplied = unapplied();
-    for (int count = unapplied.size(); count > 0; count--) {
-      if (!PayloadKey.ofEntry(unapplied.get(count - 1).command).isEmpty()) {
-        return commit() + count;
-      }
-    }
-    return commit() - entriesSincePut;
+  @Override
+  public void salvage(long generation, List<Long> survivors) {
+    super.salvage(generation, survivors);
+    events().lastSalvage().begin(group, survivors, cachedMap.map(), clockMs.getAsLong());
+    salvageState = SalvageState.NONE;
+  }
+
+  /** Whether its group has had only one voter since a salvage. */
+  public boolean hasLoneHeir() {
+    return events().lastSalvage().open() && members().voters().size() == 1;
+  }
+
+  /** Whether, as that voter, it lacks payloads that another survivor may have. */
+  public boolean gathering() {
+    return hasLoneHeir() && !payloads().lacksOnlyLost();
+  }
+
+  @Override
+  public boolean outdated() {
+    return blank() && queries().heldEvents() > 0;
+  }
+
+  @Override
+  boolean keepEvents() {
+    ReplicaState.remainsOf(events(), log());
+    return !dumped && queries().heldEvents() > 0;
+  }
+
+  public SalvageState salvageState() {
+    return outdated() && !isSetAside() ? outdatedAs(Stage.OUTDATED) : salvageState;
+  }
+
+  private SalvageState outdatedAs(Stage stage) {
+    return new SalvageState(stage, List.of(), new Remains(events()).logTimeMs());
+  }
+
+  /** What an heir is to report. */
+  public void setSalvageState(SalvageState ofHeir) {
+    salvageState = ofHeir;
+  }
+
+  /** It is {@link #outdated}, and its group can't take over all that it has. */
+  public void setAside() {
+    salvageState = outdatedAs(Stage.SET_ASIDE);
+  }
+
+  public boolean isSetAside() {
+    return salvageState.stage() == Stage.SET_ASIDE;
+  }
+
+  /** Frees a replica that is set aside, if a dump's receipt is for just what it holds. */
+  public void discardIfDumped(long fingerprint) {
+    dumped = fingerprint == new Remains(events()).fingerprint();
+    discard(Generation.ofTerm(term()));
   }
 
   @Override
@@ -140,12 +195,8 @@ public final class EventReplica extends Replica {
   @Override
   void onStateReplaced() {
     savedFetchedBytes = 0;
-    entriesSincePut = 0;
-  }
-
-  @Override
-  void onNewGeneration() {
-    entriesSincePut = 0;
+    salvageState = SalvageState.NONE;
+    dumped = false;
   }
 
   @Override
@@ -178,6 +229,15 @@ public final class EventReplica extends Replica {
     @Override
     public void install(RaftState.Position at, Membership members) {
       receive(at, members, next);
+    }
+
+    @Override
+    public boolean mayReplace() {
+      if (outdated() && !new Remains(events()).areAccountedForIn(next, self)) {
+        setAside();
+        return false;
+      }
+      return true;
     }
 
     @Override

@@ -9,6 +9,11 @@ public interface IncomingState {
   /** What the items are read into. */
   StateMachine machine();
 
+  /** Whether the replica would lose nothing by it. If it would, it is set aside. */
+  default boolean mayReplace() {
+    return true;
+  }
+
   /** Makes it the replica's state. */
   void install(RaftState.Position at, Membership members);
 

@@ -15,7 +15,6 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Remains;
 import org.evbuf.server.peer.RollbackDetector;
-import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.DamagedDiskException;
@@ -61,9 +60,10 @@ public final class RecoveredState {
     recovery.replay(this::replay);
     long bytes =
         map.snapshotBytesWith(controller == null ? map : controller.replicaState.machine());
-    for (Replica<?> replica : eventReplicas.values()) {
-      // A blank replica has no state to save.
-      if (replica.raft.log().lastIndex() > 0) {
+    for (Replica<EventMachine> replica : eventReplicas.values()) {
+      // A blank replica has no state to save, unless it is outdated.
+      if (replica.raft.log().lastIndex() > 0
+          || replica.replicaState.machine().queries().heldEvents() > 0) {
         bytes += replica.replicaState.comingSnapshotBytes(replica.raft.log());
       }
     }
@@ -133,10 +133,8 @@ public final class RecoveredState {
     List<DumpReceipt.Replica> dumped = new ArrayList<>();
     eventReplicas.forEach(
         (group, replica) -> {
-          Remains remains = new Remains(replica.replicaState.machine());
-          RaftLog<StoredEntry> log = replica.raft.log();
-          log.between(log.commit(), log.lastIndex())
-              .forEach(entry -> remains.keepPutsOf(entry.command, entry.valuesPosition()));
+          Remains remains =
+              ReplicaState.remainsOf(replica.replicaState.machine(), replica.raft.log());
           dumped.add(new DumpReceipt.Replica(group, remains.fingerprint()));
         });
     return new DumpReceipt(dumped);

@@ -45,7 +45,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   private final LongSupplier clockMs;
   private final GroupCommit groupCommit;
   private final ReplicaState<?> replicaState;
-  private final long self;
+  final long self;
   private final ReplicaHost host;
   private final EntryReceiver receiver;
   private final RolePolicy policy;
@@ -87,7 +87,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
    * What its state is charged on the disk: its largest checkpoint, with its reserve for results.
    */
   public long snapshotBytes() {
-    return blank() ? 0 : replicaState.snapshotBytes();
+    return hasState() ? replicaState.snapshotBytes() : 0;
   }
 
   /** Whether this node has ever held the group's state. */
@@ -142,9 +142,21 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     return raft.rollbackGuard();
   }
 
-  /** Whether it has no state: it has yet to get one, or has discarded it. */
+  /** Whether it has no log: it has yet to get the group's state, or has been discarded. */
   public boolean blank() {
     return raft.blank();
+  }
+
+  /**
+   * Whether it keeps events of an earlier generation. It is {@link #blank} then, so it neither
+   * votes, leads nor acknowledges an entry. It only gives its payloads to those who ask.
+   */
+  public boolean outdated() {
+    return false;
+  }
+
+  boolean hasState() {
+    return !blank() || outdated();
   }
 
   /** Whether it has a new state that is not yet durable. */
@@ -260,17 +272,14 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     return entry;
   }
 
-  /**
-   * Discards the replica, and returns true, if the term shows that its group was salvaged without
-   * it.
-   */
+  /** Discards the replica, and returns true, if the term is of a later generation than its log. */
   public boolean discardIfOutdated(long term) {
     boolean outdated =
         !raft.blank()
             && !raft.installing()
             && Generation.ofTerm(term) > Generation.ofIndex(raft.log().commit());
     if (outdated) {
-      discard();
+      discard(Generation.ofTerm(term));
     }
     return outdated;
   }
@@ -307,10 +316,14 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   /** Founds the group. */
   void found(Membership members) {
-    replicaState.clear();
-    onStateReplaced();
-    onNewGeneration();
-    restart(Generation.start(Generation.ofIndex(members.index())), members);
+    long generation = Generation.ofIndex(members.index());
+    if (hasState()) {
+      discard(generation);
+    }
+    if (!hasState()) {
+      onNewGeneration();
+      restart(Generation.start(generation), members);
+    }
   }
 
   /** An empty state, for an owner's items to be read into. */
@@ -321,22 +334,45 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   void onStateReplaced() {}
 
-  /** Starts a new generation of the group from whatever this replica has, as its only member. */
-  public void salvage(long generation) {
+  /**
+   * Starts a new generation of the group from whatever this replica has, as its only voter.
+   *
+   * @param survivors this node, and those that become learners
+   */
+  public void salvage(long generation, List<Long> survivors) {
     CoverageMark.SALVAGED.reached();
     raft.applyEverything();
     onNewGeneration();
     machine().salvage(generation);
     Position start = Generation.start(generation);
-    restart(start, new Membership(start.index(), List.of(self), List.of()));
+    List<Long> learners = survivors.stream().filter(node -> node != self).toList();
+    restart(start, new Membership(start.index(), List.of(self), learners));
   }
 
-  void discard() {
+  /**
+   * Gives up the log, on the word of an owner of that generation. The events go too only if that is
+   * the replica's own: such an owner lets a member go once the voters hold all that it has, whereas
+   * a later one may never have heard of them.
+   */
+  void discard(long generation) {
     CoverageMark.REPLICA_DISCARDED.reached();
+    boolean vouchedFor = !blank() && generation == Generation.ofIndex(commit());
+    boolean keeps = !vouchedFor && keepEvents();
     epoch++;
     raft.discard();
-    replicaState.clear();
-    onStateReplaced();
+    if (keeps) {
+      raft.enterGeneration(generation);
+    } else {
+      replicaState.clear();
+      onStateReplaced();
+    }
+  }
+
+  /**
+   * Takes in the fragments that only its log has, and says whether it has events that no dump has.
+   */
+  boolean keepEvents() {
+    return false;
   }
 
   void restart(Position at, Membership members) {

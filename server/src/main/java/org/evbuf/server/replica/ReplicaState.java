@@ -8,6 +8,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Remains;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
@@ -50,6 +51,15 @@ public final class ReplicaState<M extends StateMachine> {
         segments,
         sizes.resultReserveBytes(),
         () -> new EventMachine(group, segments, clockMs));
+  }
+
+  /** Adds the fragments of the log's unapplied entries to the events. The log is of no more use. */
+  static Remains remainsOf(EventMachine events, RaftLog<StoredEntry> log) {
+    Remains remains = new Remains(events);
+    for (StoredEntry entry : log.between(log.commit(), log.lastIndex())) {
+      remains.keepPutsOf(entry.command, entry.valuesPosition());
+    }
+    return remains;
   }
 
   M emptyMachine() {

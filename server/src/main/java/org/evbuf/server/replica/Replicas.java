@@ -52,8 +52,11 @@ public final class Replicas {
 
   private boolean electing;
 
-  /** The replicas that aren't blank, and those of them that hold events. */
+  /** The replicas that aren't blank. */
   private List<Replica> held = List.of();
+
+  /** Those and the outdated ones; and of all these, the ones that hold events. */
+  private List<Replica> withState = List.of();
 
   private List<EventReplica> ofEvents = List.of();
   private @Nullable ControllerReplica controller;
@@ -139,7 +142,7 @@ public final class Replicas {
    * of its group from a map with later members.
    */
   public List<Replica> heldOrVoting() {
-    return all.stream().filter(replica -> !replica.blank() || votesBlank(replica)).toList();
+    return all.stream().filter(replica -> replica.hasState() || votesBlank(replica)).toList();
   }
 
   private boolean votesBlank(Replica replica) {
@@ -149,6 +152,11 @@ public final class Replicas {
         && group.members().voters().contains(peers.selfId());
   }
 
+  public List<Replica> withState() {
+    return withState;
+  }
+
+  /** With the {@linkplain Replica#outdated outdated} ones, which take room like any other. */
   public List<EventReplica> ofEvents() {
     return ofEvents;
   }
@@ -156,8 +164,12 @@ public final class Replicas {
   /** Call after a replica has got or lost its state. */
   public void relist() {
     held = all.stream().filter(replica -> !replica.blank()).toList();
+    withState = all.stream().filter(Replica::hasState).toList();
     ofEvents =
-        held.stream().filter(EventReplica.class::isInstance).map(EventReplica.class::cast).toList();
+        withState.stream()
+            .filter(EventReplica.class::isInstance)
+            .map(EventReplica.class::cast)
+            .toList();
   }
 
   /** The owner's state for a group of events that this node is serving, or null. */
@@ -291,7 +303,7 @@ public final class Replicas {
         && replica.rollbackGuard().agreesThrough(group.members().index())
         && !replica.blank()
         && !replica.installing()) {
-      replica.discard();
+      replica.discard(Generation.ofIndex(group.members().index()));
       relist();
     }
   }
@@ -346,7 +358,7 @@ public final class Replicas {
         && !replica.installing()
         && replica.rollbackGuard().trust() != NodeReport.Trust.DIVERGED
         && replica.log().termAt(replica.log().lastIndex()) < verdict.term()) {
-      replica.discard();
+      replica.discard(Generation.ofTerm(verdict.term()));
       relist();
     }
   }

@@ -8,18 +8,24 @@ import org.evbuf.server.support.Refusals;
 
 /** Answers questions about where a group's events are. */
 final class BookkeepingHandler {
+  private static final Reply BACKWARDS = Refusals.invalid("the span ends before it starts");
+
   private BookkeepingHandler() {}
 
   static Reply answer(Queries state, Request.Bookkeeping request) {
     if (request instanceof Request.CountSpan span) {
       return Long.compareUnsigned(span.firstEvent(), span.lastEvent()) > 0
-          ? Refusals.invalid("the span ends before it starts")
+          ? BACKWARDS
           : new Reply.SpanCounted(state.ledger(span.run(), span.firstEvent(), span.lastEvent()));
     } else if (request instanceof Request.ListEvents list) {
       return list.max() < 1 || list.max() > Limits.MAX_BATCH_EVENTS
           ? Refusals.invalid(
               "a list has 1 to " + Limits.MAX_BATCH_EVENTS + " events, not " + list.max())
           : new Reply.Listed(state.listings().list(list.run(), list.listing(), list.max()));
+    } else if (request instanceof Request.FindGaps find) {
+      return Long.compareUnsigned(find.firstEvent(), find.lastEvent()) > 0
+          ? BACKWARDS
+          : new Reply.Gaps(state.gaps(find.run(), find.firstEvent(), find.lastEvent()));
     } else if (request instanceof Request.FindClaim find) {
       return new Reply.Listed(state.listings().claimed(find.run(), find.event()));
     }

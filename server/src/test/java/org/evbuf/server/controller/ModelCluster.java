@@ -24,6 +24,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.server.support.RoomForRuns;
 
 /** A controller whose nodes do at once what the map asks. Node n has id n and address "node-n". */
@@ -179,7 +180,7 @@ final class ModelCluster {
                     group.id(),
                     1,
                     1,
-                    1,
+                    SalvageState.NONE,
                     owner,
                     true,
                     true,

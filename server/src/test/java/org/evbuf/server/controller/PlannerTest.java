@@ -12,6 +12,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord.State;
+import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -268,7 +269,7 @@ class PlannerTest {
         group,
         1,
         1,
-        1,
+        SalvageState.NONE,
         owner,
         true,
         true,

@@ -125,7 +125,7 @@ class LackingPayloadsTest extends GroupFixture {
   @Test
   void salvageCallsALackingFragmentMissing() {
     fillLacking();
-    machine.salvage(1);
+    dropDenied();
     Grant grant = grant(READY);
     assertThat(grant.incomplete()).isEqualTo(Incomplete.SALVAGED);
     assertThat(grant.missing()).containsExactly(0);
@@ -135,7 +135,7 @@ class LackingPayloadsTest extends GroupFixture {
   @Test
   void salvagedFillingEventCanStillBeCompleted() {
     putBare(0, 0, "value");
-    machine.salvage(1);
+    dropDenied();
     put(0, 1);
     assertThat(claim(1, 8)).isEmpty();
     put(0, 0, "value");
@@ -148,6 +148,21 @@ class LackingPayloadsTest extends GroupFixture {
     machine.salvage(1);
     assertThat(grant(READY).token())
         .isGreaterThan(Tokens.of(Tokens.startOfGeneration(1) - 1, 0, 1));
+  }
+
+  @Test
+  void aClaimedEventKeepsItsFragments() {
+    fillLacking();
+    claimElsewhere();
+    dropDenied();
+    assertThat(event(0).has(0)).isTrue();
+  }
+
+  private void dropDenied() {
+    PayloadKey key = PayloadKey.of(event(0), 0);
+    Command drop =
+        new Command.DropDenied(new Payloads.Wanted(key.run(), PayloadKey.table(List.of(key))));
+    propose(drop);
   }
 
   /** Event 0 is complete, and this replica lacks its first fragment. */

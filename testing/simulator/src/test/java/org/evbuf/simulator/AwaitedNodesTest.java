@@ -7,6 +7,7 @@ import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
 
 /** The reports of a simulated cluster, with one follower's changed to say that it waits. */
@@ -53,7 +54,7 @@ class AwaitedNodesTest {
         replica.group(),
         replica.term(),
         replica.lastIndex(),
-        replica.lastIndex(),
+        SalvageState.NONE,
         false,
         true,
         true,

@@ -6,10 +6,10 @@ import static org.evbuf.simulator.Scenario.RUN;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
@@ -18,12 +18,15 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.server.store.Disk;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Of five replicas two survive: one that was away while the buffer filled, and has no room to
@@ -39,70 +42,41 @@ class FullHeirScenarioTest {
   private SimNode heir;
   private SimNode holder;
 
-  @Test
-  void anHeirGivesItsReservesToTheLastCopies() {
-    fillAndLoseThree(40);
+  @ParameterizedTest
+  @ValueSource(ints = {25, 40})
+  void anHeirServesWhatItCannotStore(int segmentsOfHeir) {
+    fillAndLoseThree(segmentsOfHeir);
 
-    assertThat(groups()).allMatch(group -> salvage(scenario, group, heir) == Answer.OK);
+    salvageAll();
 
     assertAllKept();
   }
 
   @Test
-  void anHeirThatIsTooSmallIsStoppedAndTheHolderCarriesOn() {
+  void aFullHeirSaysThatItIsTheOnlyVoterUntilItHasDrained() {
     fillAndLoseThree(25);
-    List<Integer> refused =
-        groups().stream().filter(group -> salvage(scenario, group, heir) == Answer.FULL).toList();
-    assertThat(refused).isNotEmpty();
-
-    heir.kill();
-    scenario.pass(10_000);
-    assertThat(refused).allMatch(group -> salvage(scenario, group, holder) == Answer.OK);
-    heir.start();
+    salvageAll();
+    scenario.pass(20_000);
+    assertThat(heir.report().replicas())
+        .filteredOn(replica -> replica.salvage().stage() == SalvageState.Stage.FULL)
+        .isNotEmpty()
+        .allMatch(replica -> replica.members().voters().size() == 1);
 
     assertAllKept();
+
+    scenario.awaitThat(
+        "the holder votes",
+        () ->
+            heir.report().replicas().stream()
+                .allMatch(
+                    replica ->
+                        replica.members().voters().size() == 2
+                            && replica.salvage().equals(SalvageState.NONE)));
   }
 
-  @Test
-  void anHeirWithPutsOfItsOwnKeepsThoseAndTheHolders() {
-    salvageBesideAHolderThatMissedPuts(40);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A group carries on from one replica, which must fit all that is kept",
-      withExceptions = AssertionError.class)
-  void alsoIfItIsTooSmallForBoth() {
-    salvageBesideAHolderThatMissedPuts(25);
-  }
-
-  @Test
-  void anHeirWithRoomKeepsTheVerdictsThatOnlyItKnows() {
-    salvageBesideAHolderThatMissedDeletes(40);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A survivor with room can't take another's newer log",
-      withExceptions = AssertionError.class)
-  void alsoIfItIsTooSmallForThePayloads() {
-    salvageBesideAHolderThatMissedDeletes(25);
-  }
-
-  @Test
-  void halfBuiltEventsAreCompletedAfterASalvage() {
-    finishHalfBuiltEventsAfterASalvage(40);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/half-built-events-given-up-after-a-salvage.md",
-      withExceptions = AssertionError.class)
-  void alsoIfItHasFilledTheHeir() {
-    finishHalfBuiltEventsAfterASalvage(30);
-  }
-
-  private void finishHalfBuiltEventsAfterASalvage(int segmentsOfHeir) {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 30, 40})
+  void halfBuiltEventsAreCompletedAfterASalvage(int segmentsOfHeir) {
     formAndStopHeir(segmentsOfHeir);
     long begun = LongStream.iterate(0, event -> put(event, 0), event -> event + 1).count();
     scenario.pass(8_000);
@@ -110,12 +84,7 @@ class FullHeirScenarioTest {
     scenario.pass(3_000);
     killThree();
     scenario.pass(3_000);
-    List<Integer> refused =
-        groups().stream().filter(group -> salvage(scenario, group, heir) == Answer.FULL).toList();
-    heir.kill();
-    scenario.pass(10_000);
-    refused.forEach(group -> salvage(scenario, group, holder));
-    heir.start();
+    salvageAll();
 
     List<Answer> answers = new ArrayList<>();
     for (int tries = 0; answers.size() < begun && tries < 10_000; tries++) {
@@ -127,10 +96,12 @@ class FullHeirScenarioTest {
           .claim(Scenario.options(Queue.READY).withWait(Duration.ofMillis(100)))
           .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
     }
-    assertThat(Set.copyOf(answers)).containsOnly(Answer.SAVED);
+    assertThat(answers).hasSize((int) begun).containsOnly(Answer.SAVED);
   }
 
-  private void salvageBesideAHolderThatMissedDeletes(int segmentsOfHeir) {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 40})
+  void anHeirKeepsTheVerdictsThatOnlyItKnows(int segmentsOfHeir) {
     fillWhileHeirIsAway(segmentsOfHeir);
     holder.kill();
     scenario.pass(3_000);
@@ -145,11 +116,7 @@ class FullHeirScenarioTest {
     holder.start();
     scenario.pass(3_000);
 
-    for (int group : groups()) {
-      Answer answer = salvage(scenario, group, heir);
-      assertThat(answer == Answer.FULL ? salvage(scenario, group, holder) : answer)
-          .isEqualTo(Answer.OK);
-    }
+    salvageAll();
 
     scenario.pass(10_000);
     assertThat(deletedByGroup.values())
@@ -157,22 +124,39 @@ class FullHeirScenarioTest {
             event -> scenario.await(scenario.worker.unchecked().get(RUN, event, 0)).isPresent());
   }
 
-  private void salvageBesideAHolderThatMissedPuts(int segmentsOfHeir) {
+  @ParameterizedTest
+  @CsvSource({"25, true", "40, false"})
+  void anHeirWithPutsOfItsOwnKeepsThoseAndTheHolders(int segmentsOfHeir, boolean heirTakesThem) {
     formAndStopHeir(segmentsOfHeir);
     assertThat(LongStream.iterate(0, event -> put(event, 0), event -> event + 1).count())
         .isGreaterThan(MISSED_EVENTS);
     scenario.pass(8_000);
     holder.kill();
+    if (heirTakesThem) {
+      heir.start();
+      scenario.pass(10_000);
+    }
     assertThat(LongStream.range(0, MISSED_EVENTS)).allMatch(event -> put(event, 1, 1));
     heir.start();
     scenario.pass(10_000);
     killThree();
     holder.start();
     scenario.pass(3_000);
+    assertThat(saved).noneMatch(this::isOnNoSurvivor);
 
-    assertThat(groups()).map(group -> salvage(scenario, group, heir)).containsOnly(Answer.OK);
+    salvageAll();
 
     assertAllKept();
+  }
+
+  /** An heir that is too small can't fetch all that was put while it was away. */
+  private boolean isOnNoSurvivor(Key key) {
+    return Collections.disjoint(
+        scenario.simulation.majorityRule().holdersOf(key), List.of(heir, holder));
+  }
+
+  private void salvageAll() {
+    assertThat(groups()).map(group -> salvage(scenario, group, heir)).containsOnly(Answer.OK);
   }
 
   private void fillWhileHeirIsAway(int segmentsOfHeir) {

@@ -35,6 +35,7 @@ class PlantedBugTest {
   private static final String CONSTRUCTOR = "<init>";
   private static final String END_OF_CONSTRUCTOR = "</init>";
   private static final String NO_MAJORITY = "which is no majority";
+  private static final String COPY_GIVEN_UP = "gave up its copy";
 
   /**
    * Code to run at the start of a method, in Javassist's Java: {@code $1} is the first argument.
@@ -168,6 +169,35 @@ class PlantedBugTest {
             "installedStateKeepsAppliedAndUnappliedPayloads",
             NO_MAJORITY),
         new Patch("events.EventMachine", "keepPayloadsOf", "if ($1 != null) return;")),
+    DISCARDING_ON_THE_WORD_OF_A_LATER_GENERATION(
+        new Catcher(
+            SetAsideScenarioTest.class, "itKeepsWhatTheGroupLacksUntilItIsDumped", COPY_GIVEN_UP),
+        new Patch(
+            "replica.Replica",
+            "discard",
+            "$1 = org.evbuf.server.raft.Generation.ofIndex(commit());")),
+    INSTALLING_A_STATE_THAT_LACKS_WHAT_AN_OUTDATED_REPLICA_HOLDS(
+        new Catcher(
+            SetAsideScenarioTest.class, "itKeepsWhatTheGroupLacksUntilItIsDumped", COPY_GIVEN_UP),
+        new Patch("events.Remains", "areAccountedForIn", "if ($1 != null) return true;")),
+    TAKING_A_SURVIVORS_SILENCE_FOR_A_DENIAL(
+        new Catcher(
+            SurvivorsScenarioTest.class, "norDoesOneThatOnlyTheOperatorReaches", "Expecting"),
+        new Patch(
+            "maintenance.SurvivorPoll",
+            "awaited",
+            "if (waitedTicks > 400L) return new java.util.ArrayList();")),
+    DROPPING_A_SURVIVOR_BEFORE_THE_GROUP_IS_WHOLE(
+        new Catcher(
+            SurvivorsScenarioTest.class,
+            "aSurvivorStaysUntilTheGroupHasAllItsVoters",
+            COPY_GIVEN_UP),
+        new Patch(
+            "cluster.MemberChange", END_OF_CONSTRUCTOR, "survivors = new java.util.ArrayList();")),
+    DROPPING_A_LEARNER_THAT_HAS_THE_LAST_COPY(
+        new Catcher(
+            LostPayloadScenarioTest.class, "theLastIntactCopyStaysWithAMember", NO_MAJORITY),
+        new Patch("raft.PayloadHolders", "mayHaveLost", "if ($1 != 0L) return false;")),
     ANSWERING_MISSING_FOR_AN_UNFETCHED_PAYLOAD(
         new Patch("events.FragmentSet", "add", "if ($1.lacks($2)) return true;")),
     FREEING_A_SEGMENT_EARLY(

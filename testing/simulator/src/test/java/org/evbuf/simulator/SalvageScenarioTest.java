@@ -7,13 +7,13 @@ import static org.evbuf.simulator.Scenario.bytes;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
@@ -79,6 +79,7 @@ class SalvageScenarioTest {
         .containsExactly((long) bytes("the fragment of event 2").length);
 
     assertThat(salvage(scenario, scenario.groupOf(0), spare)).isEqualTo(Answer.OK);
+    gone.forEach(SimNode::releaseByDump);
     gone.forEach(SimNode::start);
     scenario.simulation.awaitFullCopies();
 
@@ -113,30 +114,6 @@ class SalvageScenarioTest {
                 .mapToLong(run -> run.ledger().incomplete())
                 .sum())
         .isEqualTo(1);
-  }
-
-  /** Salvage may prefer an older log only if that has every put. */
-  @Test
-  void aReplicaReportsWhereItsPutsEnd() {
-    Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4096));
-    scenario.pass(3_000);
-    int group = scenario.groupOf(0);
-    SimNode owner = scenario.ownerOf(0);
-    Supplier<NodeReport.Replica> report = () -> replicaAt(owner, group).findAny().orElseThrow();
-    scenario.save(0);
-    long put = report.get().lastIndex();
-    scenario.act(scenario.claimOne(), DELETE);
-    assertThat(report.get().lastPutIndex()).isEqualTo(put).isLessThan(report.get().lastIndex());
-
-    scenario.followersOf(0).forEach(SimNode::kill);
-    long committed = report.get().lastIndex();
-    assertThat(scenario.put(1, 0, bytes("not committed"))).isEqualTo(Answer.UNKNOWN);
-    assertThat(report.get().lastPutIndex()).isGreaterThan(committed);
-
-    owner.kill();
-    owner.start();
-    scenario.pass(3_000);
-    assertThat(report.get().lastPutIndex()).isGreaterThan(committed);
   }
 
   /** The voter was away, and has caught up with the log but not with the payloads. */
@@ -194,7 +171,11 @@ class SalvageScenarioTest {
     scenario.awaitThat(
         "it has all its copies",
         () -> !scenario.cluster.degradedGroups().contains(scenario.groupOf(event)));
+    assertThat(gapsOf(scenario, event, event))
+        .flatMap(gap -> gap.ranges(event, event, 9))
+        .containsExactly(new Gap.Range(event, event));
     scenario.save(event);
+    assertThat(gapsOf(scenario, event, event)).isEmpty();
     scenario.drain();
   }
 
@@ -307,12 +288,17 @@ class SalvageScenarioTest {
     }
   }
 
-  private static List<SimNode> killOtherHolders(Scenario scenario, int group, SimNode spared) {
+  static List<SimNode> killOtherHolders(Scenario scenario, int group, SimNode spared) {
     List<SimNode> gone =
         scenario.cluster.holdersOf(group).stream().filter(node -> node != spared).toList();
     gone.forEach(SimNode::kill);
     scenario.pass(3_000);
     return gone;
+  }
+
+  static List<Gap> gapsOf(Scenario scenario, long firstEvent, long lastEvent) {
+    return scenario.await(
+        scenario.simulation.operator().unchecked().admin().gaps(RUN, firstEvent, lastEvent));
   }
 
   static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {

@@ -39,11 +39,22 @@ import org.jspecify.annotations.Nullable;
  * <p>It checks at each acknowledgement, and after each write or fault that can take a copy away or
  * change the voters. A voter whose disk a fault has harmed counts as a failed holder, one of that
  * minority, until it is seen to hold the payload again. Once it has been told to rejoin empty, the
- * other voters must be a majority without it.
+ * other voters must be a majority without it. Learners count only once faults have left no voter an
+ * intact copy.
+ *
+ * <p>A salvage may leave a payload with fewer holders, or none among the members. Until the group
+ * has all its voters and they have that payload, every disk must then keep its copy, through each
+ * discard and each installed state. Only a fault or a dump's receipt excuses it.
  */
 public final class MajorityRule implements Network.Tap, Checker.Saves {
   /** A copy that a voter lacks, of a payload that was first known to be saved at that time. */
   public record LateCopy(Key key, SimNode voter, long savedMs) {}
+
+  private record Count(int intact, int failed) {
+    boolean outlastsMinorityOf(Membership members) {
+      return intact > 0 && intact + failed > (members.voters().size() - 1) / 2;
+    }
+  }
 
   private static final class Payload {
     final Key key;
@@ -53,7 +64,12 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
     final long savedMs;
     final BooleanSupplier mayBeDeleted;
     final Map<DiskCopies, Long> lastHeldUs = new HashMap<>();
+
+    /** The same since a salvage, for members and others alike. */
+    final Map<DiskCopies, Long> keptUs = new HashMap<>();
+
     long generation = Long.MAX_VALUE;
+    boolean leftToLearners;
 
     Payload(
         Key key, byte[] value, int group, long sentUs, long savedMs, BooleanSupplier mayBeDeleted) {
@@ -257,21 +273,19 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   }
 
   private void check(Payload payload) {
-    if (isSafe(payload)) {
+    if (isSafe(payload) || outlivesSalvage(payload)) {
       return;
     }
     // What was last found on the disks lacks the entries that have been appended since.
     Comparator<DiskCopies> byLog = Comparator.comparing(disk -> disk.last(payload.group));
     for (DiskCopies disk : disks.values().stream().sorted(byLog.reversed()).toList()) {
       refresh(disk);
-      if (isSafe(payload)) {
+      if (isSafe(payload) || outlivesSalvage(payload)) {
         return;
       }
     }
     Membership present = membersOf(payload.group);
-    if (Generation.ofIndex(present.index()) > payload.generation) {
-      // Salvage gives up whatever the surviving replica lacks.
-      onDeleted(payload.key);
+    if (isLeftToLearners(payload, present)) {
       return;
     }
     if (cluster.layout().shape().replicas() == 1 && wentWithItsDisk(payload, present)) {
@@ -301,11 +315,57 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         .stream().anyMatch(disk -> disk.node.disk().harmedSince(payload.sentUs));
   }
 
+  /**
+   * Whether its group has been salvaged since it was last safe. If so, checks that no copy went.
+   */
+  private boolean outlivesSalvage(Payload payload) {
+    if (!salvagedSince(payload)) {
+      return false;
+    }
+    for (DiskCopies disk : disks.values()) {
+      if (disk.holds(payload.key, payload.value)) {
+        payload.keptUs.put(disk, timeline.nowUs());
+        continue;
+      }
+      Long keptUs = payload.keptUs.remove(disk);
+      if (keptUs != null && !disk.node.disk().harmedSince(keptUs) && !disk.node.dumped()) {
+        throw new Violation(
+            SAVED_ONCE_ACKNOWLEDGED,
+            "%s gave up its copy of %s, which salvaged group %d has yet to make safe",
+            disk.node,
+            payload.key,
+            payload.group);
+      }
+    }
+    return true;
+  }
+
+  private boolean salvagedSince(Payload payload) {
+    return Generation.ofIndex(membersOf(payload.group).index()) > payload.generation;
+  }
+
+  private boolean isLeftToLearners(Payload payload, Membership present) {
+    Count voters = count(payload, present.voters());
+    payload.leftToLearners |= voters.intact == 0 && voters.failed > 0;
+    return payload.leftToLearners && count(payload, present.all()).outlastsMinorityOf(present);
+  }
+
   private boolean isSafe(Payload payload) {
     Membership present = membersOf(payload.group);
+    if ((salvagedSince(payload) && present.voters().size() < cluster.layout().shape().replicas())
+        || !count(payload, present.voters()).outlastsMinorityOf(present)) {
+      return false;
+    }
+    payload.generation = Generation.ofIndex(present.index());
+    payload.leftToLearners = false;
+    payload.keptUs.clear();
+    return true;
+  }
+
+  private Count count(Payload payload, List<Long> nodes) {
     int intact = 0;
     int failed = 0;
-    for (long voter : present.voters()) {
+    for (long voter : nodes) {
       DiskCopies disk = diskOf(voter);
       if (toldToRejoin.contains(voter)) {
         continue;
@@ -318,10 +378,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         failed++;
       }
     }
-    int minority = (present.voters().size() - 1) / 2;
-    boolean safe = intact > 0 && intact + failed > minority;
-    payload.generation = safe ? Generation.ofIndex(present.index()) : payload.generation;
-    return safe;
+    return new Count(intact, failed);
   }
 
   private Membership membersOf(int group) {

@@ -1,12 +1,12 @@
 package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evbuf.simulator.SalvageScenarioTest.replicaAt;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
@@ -16,11 +16,10 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage's heir lacks payloads that another running node holds. */
 @Tag("slow")
-class SalvageSearchScenarioTest {
+public class SurvivorsScenarioTest {
   private static final int EVENTS = 40;
   private static final int BYTES = 12_000;
   private static final int UNREADABLE_EVENT = 20;
@@ -43,58 +42,71 @@ class SalvageSearchScenarioTest {
   }
 
   @Test
-  void salvageWaitsForAHolderThatIsSlowToAnswer() {
+  void aHolderThatIsSlowToAnswerDeniesNothing() {
     Runnable rejoin = leaveToALearner(false);
     Runnable mend = scenario.simulation.network().cutDataLinks((from, to) -> from == holder.host());
     rejoin.run();
     scenario.pass(5_000);
-
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+    salvageAndAwaitTheHolder();
 
     mend.run();
     scenario.pass(10_000);
-    assertThat(salvage()).isEqualTo(Answer.OK);
+
     assertKept(EVENTS);
   }
 
   @Test
-  void aHolderThatIsStoppedHoldsItUpNoLonger() {
-    Runnable rejoin = leaveToALearner(false);
-    scenario.simulation.network().cutDataLinks((from, to) -> from == holder.host());
-    rejoin.run();
-    scenario.pass(5_000);
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
-
-    holder.kill();
-    scenario.pass(11_000);
-
-    assertThat(salvage()).isEqualTo(Answer.OK);
-  }
-
-  @Test
-  void salvageWaitsForAHolderThatOnlyTheOperatorReaches() {
+  public void norDoesOneThatOnlyTheOperatorReaches() {
     Runnable rejoin = leaveToALearner(false);
     Runnable mend = cutHolderFromHeir();
     rejoin.run();
-
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+    salvageAndAwaitTheHolder();
+    List.of(heir, holder).forEach(SimNode::cutPower);
+    List.of(heir, holder).forEach(SimNode::start);
+    scenario.pass(20_000);
 
     mend.run();
     scenario.pass(10_000);
-    assertThat(salvage()).isEqualTo(Answer.OK);
+
     assertKept(EVENTS);
   }
 
   @Test
-  void aHolderBehindACutIsGivenUpByStoppingIt() {
+  void aHolderIsGivenUpByDeclaringItLost() {
     Runnable rejoin = leaveToALearner(false);
     cutHolderFromHeir();
     rejoin.run();
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
-
+    salvageAndAwaitTheHolder();
+    List<Long> lost = List.of(holder.report().id());
     holder.kill();
+    scenario.pass(5_000);
+    SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir);
+    for (int other = 1; other < scenario.cluster.map().groups().size(); other++) {
+      SalvageScenarioTest.salvage(scenario, other, heir);
+    }
 
+    scenario.pass(5_000);
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("lost", admin -> admin.declareLost(lost)));
+
+    scenario.awaitThat(
+        "it lacks nothing",
+        () -> replicaAt(heir, group).allMatch(each -> each.lackingBytes() == 0));
+    assertThat(
+            scenario
+                .await(scenario.simulation.operator().unchecked().admin().ledger(RUN))
+                .incomplete())
+        .isPositive();
+  }
+
+  /** Meanwhile no read or claim is told that a payload is missing or damaged. */
+  private void salvageAndAwaitTheHolder() {
     assertThat(salvage()).isEqualTo(Answer.OK);
+    scenario.pass(70_000);
+    assertThat(replicaAt(heir, group))
+        .flatMap(each -> each.salvage().silent())
+        .containsExactly(holder.report().id());
+    assertThatThrownBy(() -> assertKept(EVENTS)).hasMessageContaining("NO_MAJORITY");
   }
 
   private Runnable cutHolderFromHeir() {
@@ -108,25 +120,23 @@ class SalvageSearchScenarioTest {
   void aCopyThatItsHolderCannotReadJustNowIsKept() {
     Runnable mend = failAReadOfTheHolder();
 
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(salvage()).isEqualTo(Answer.OK);
     scenario.pass(10_000);
     mend.run();
     scenario.pass(10_000);
 
-    assertThat(salvage()).isEqualTo(Answer.OK);
     assertKept(EVENTS);
   }
 
   @Test
   void aDiskThatNeverReadsAgainCostsOnlyWhatItCannotRead() {
     failAReadOfTheHolder();
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
 
-    holder.kill();
-    scenario.pass(11_000);
     assertThat(salvage()).isEqualTo(Answer.OK);
-    holder.start();
     scenario.pass(10_000);
+
+    assertThatThrownBy(() -> assertKept(IntStream.of(UNREADABLE_EVENT)))
+        .hasMessageContaining("DAMAGED");
 
     assertKept(IntStream.range(0, EVENTS).filter(event -> Math.abs(event - UNREADABLE_EVENT) > 1));
   }
@@ -157,10 +167,11 @@ class SalvageSearchScenarioTest {
     leaveToAnUnappliedEntry();
     Runnable mend = holder.disk().failReadsOf(Arrays.copyOf(valueOf(0), 64));
 
-    assertThat(salvage()).isEqualTo(Answer.NO_MAJORITY);
-
-    mend.run();
     assertThat(salvage()).isEqualTo(Answer.OK);
+    scenario.pass(10_000);
+    mend.run();
+    scenario.pass(10_000);
+
     assertKept(1);
   }
 
@@ -170,15 +181,37 @@ class SalvageSearchScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The other survivor discards its intact copy as it meets the new generation",
-      withExceptions = CompletionException.class)
-  void norDoesOneThatRottedUnnoticedAtTheHeir() {
+  public void norDoesOneThatRottedUnnoticedAtTheHeir() {
     salvageAfterRotAt(() -> heir);
   }
 
-  /** Of five, two survive with all their copies. */
-  private void salvageAfterRotAt(Supplier<SimNode> survivor) {
+  /** The controller has no place for the holder, and the heir doesn't know of its rot. */
+  @Test
+  public void aSurvivorStaysUntilTheGroupHasAllItsVoters() {
+    saveOnFive();
+    scenario.cluster.addNodes(1);
+    SimNode newcomer = scenario.cluster.nodes().get(5);
+    scenario.passUntil(() -> scenario.cluster.map().nodes().size() == 6);
+    scenario.simulation.network().cutDataLinks((from, to) -> to == newcomer.host());
+    drain(holder.report().id(), true);
+    scenario.pass(3_000);
+    assertThat(heir.map().groups().get(group).target()).doesNotContain(holder.report().id());
+    killTheOthers();
+    scenario.pass(3_000);
+    assertThat(salvage()).isEqualTo(Answer.OK);
+    assertThat(SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir))
+        .isEqualTo(Answer.OK);
+    scenario.pass(30_000);
+
+    heir.kill();
+    assertThat(heir.disk().rot(Arrays.copyOf(valueOf(UNREADABLE_EVENT), 64))).isPositive();
+    heir.start();
+    scenario.pass(10_000);
+
+    assertKept(EVENTS);
+  }
+
+  private void saveOnFive() {
     formFive();
     heir = scenario.followersOf(0).get(0);
     holder = scenario.followersOf(0).get(1);
@@ -186,6 +219,11 @@ class SalvageSearchScenarioTest {
       assertThat(scenario.put(event, 0, valueOf(event))).isEqualTo(Answer.SAVED);
     }
     scenario.pass(10_000);
+  }
+
+  /** Of five, two survive with all their copies. */
+  private void salvageAfterRotAt(Supplier<SimNode> survivor) {
+    saveOnFive();
     killTheOthers();
     scenario.pass(3_000);
     SimNode rotten = survivor.get();

@@ -1,0 +1,84 @@
+package org.evbuf.cli;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.evbuf.protocol.Gap;
+
+/**
+ * A {@link Gap} as people and scripts see it.
+ *
+ * @param ranges the first of the group's ranges that come after all that it knew
+ * @param more whether the span has further ones
+ */
+record GapView(
+    long run, int group, long salvagedMs, BigInteger firstEvent, List<Range> ranges, boolean more) {
+  private static final int RANGES_IN_JSON = 256;
+  private static final int RANGES_IN_TEXT = 5;
+
+  record Range(BigInteger firstEvent, BigInteger lastEvent) {
+    String text() {
+      return firstEvent.equals(lastEvent) ? firstEvent.toString() : firstEvent + "-" + lastEvent;
+    }
+  }
+
+  static List<GapView> of(List<Gap> gaps) {
+    return of(gaps, 0, -1);
+  }
+
+  static List<GapView> of(List<Gap> gaps, long firstEvent, long lastEvent) {
+    return gaps.stream()
+        .map(gap -> of(gap, firstEvent, lastEvent))
+        .sorted(Comparator.comparingLong(GapView::run).thenComparingInt(GapView::group))
+        .toList();
+  }
+
+  private static GapView of(Gap gap, long firstEvent, long lastEvent) {
+    List<Gap.Range> ranges = gap.ranges(firstEvent, lastEvent, RANGES_IN_JSON + 1);
+    return new GapView(
+        gap.placement().run(),
+        gap.group(),
+        gap.salvagedMs(),
+        Values.unsigned(gap.firstEvent()),
+        ranges.stream()
+            .limit(RANGES_IN_JSON)
+            .map(
+                each ->
+                    new Range(
+                        Values.unsigned(each.firstEvent()), Values.unsigned(each.lastEvent())))
+            .toList(),
+        ranges.size() > RANGES_IN_JSON);
+  }
+
+  /** A paragraph to append, or nothing if there is no gap. */
+  static String text(List<GapView> gaps) {
+    Table table = new Table("RUN", "GROUP", "SALVAGED", "KNEW UP TO", "MAY BE GONE");
+    for (GapView gap : gaps) {
+      table.row(
+          gap.run,
+          gap.group,
+          Instant.ofEpochSecond(gap.salvagedMs / 1000),
+          gap.firstEvent.signum() == 0
+              ? "nothing"
+              : "event " + gap.firstEvent.subtract(BigInteger.ONE),
+          gap.rangesText());
+    }
+    return gaps.isEmpty()
+        ? ""
+        : "\n\nEvents that were put before a salvage may be gone, and no count has them. So may any"
+            + "\nlower event of these groups that `evbuf ledger` doesn't count.\n"
+            + table;
+  }
+
+  private String rangesText() {
+    String etc = more || ranges.size() > RANGES_IN_TEXT ? ", ..." : "";
+    return ranges.isEmpty()
+        ? "only lower ones"
+        : ranges.stream()
+            .limit(RANGES_IN_TEXT)
+            .map(Range::text)
+            .collect(Collectors.joining(", ", "", etc));
+  }
+}

@@ -1,0 +1,106 @@
+package org.evbuf.monitor;
+
+import static org.evbuf.monitor.Words.named;
+import static org.evbuf.monitor.Words.verb;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.SalvageState;
+import org.evbuf.protocol.SalvageState.Stage;
+
+/** What a salvage has left for an operator to do. Each method adds what it finds. */
+final class SalvageFindings {
+  private record Replica(int group, String node, SalvageState state) {}
+
+  private final ClusterMap map;
+  private final List<Replica> replicas;
+  private final List<Finding> found;
+
+  SalvageFindings(Sample sample, List<Finding> found) {
+    map = sample.map();
+    replicas =
+        map.nodes().stream()
+            .flatMap(node -> sample.fresh(node.id()).stream())
+            .map(Sample.Dated::report)
+            .flatMap(
+                node ->
+                    node.replicas().stream()
+                        .map(each -> new Replica(each.group(), node.address(), each.salvage())))
+            .filter(replica -> replica.state.stage() != Stage.NONE)
+            .toList();
+    this.found = found;
+  }
+
+  void silentSurvivors() {
+    List<Replica> heirs = where(state -> !state.silent().isEmpty());
+    List<String> nodes =
+        heirs.stream()
+            .flatMap(heir -> heir.state.silent().stream())
+            .distinct()
+            .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Words.id(id)))
+            .toList();
+    if (!heirs.isEmpty()) {
+      found.add(
+          Finding.acute(
+                  "survivor",
+                  heirs.size(),
+                  "salvaged %s %s for payloads that %s may have"
+                      .formatted(
+                          groupsOf(heirs),
+                          verb(heirs.size(), "waits", "wait"),
+                          named("node", nodes)),
+                  "Start what is awaited, or mend its links. To give those payloads up, stop it and run evbuf node declare-lost "
+                      + Words.plain(String.join(" ", nodes))
+                      + ".")
+              .about(nodes));
+    }
+  }
+
+  void fullHeirs() {
+    List<Replica> heirs = where(state -> state.stage() == Stage.FULL);
+    List<String> nodes = nodesOf(heirs);
+    if (!heirs.isEmpty()) {
+      found.add(
+          Finding.acute(
+                  "full heir",
+                  heirs.size(),
+                  "salvaged %s %s only one voter until %s %s room for what the other survivors hold"
+                      .formatted(
+                          groupsOf(heirs),
+                          verb(heirs.size(), "has", "have"),
+                          named("node", nodes),
+                          verb(nodes.size(), "has", "have")),
+                  "Get the buffer's events filtered or archived, and stop no node meanwhile.")
+              .about(nodes));
+    }
+  }
+
+  void setAside() {
+    List<Replica> aside = where(state -> state.stage() == Stage.SET_ASIDE);
+    List<String> nodes = nodesOf(aside);
+    if (!aside.isEmpty()) {
+      found.add(
+          Finding.standing(
+                  "set aside",
+                  aside.size(),
+                  "%s %s set aside events that salvaged %s may lack"
+                      .formatted(
+                          named("node", nodes), verb(nodes.size(), "has", "have"), groupsOf(aside)),
+                  "One node at a time: stop it, run evbuf dump DIR --out FOLDER --release, and start it again. Until then those events take room, and it is no copy of those groups.")
+              .about(nodes));
+    }
+  }
+
+  private List<Replica> where(Predicate<SalvageState> test) {
+    return replicas.stream().filter(replica -> test.test(replica.state)).toList();
+  }
+
+  private static String groupsOf(List<Replica> some) {
+    return named("group", some.stream().map(Replica::group).distinct().sorted().toList());
+  }
+
+  private static List<String> nodesOf(List<Replica> some) {
+    return some.stream().map(Replica::node).distinct().toList();
+  }
+}

@@ -1,0 +1,44 @@
+package org.evbuf.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A group was salvaged before the replica that carried on had seen a run's end. Any event of the
+ * group's ranges that was put before then, and that the ledger doesn't count, is gone.
+ *
+ * @param salvagedMs when that last happened, since 1970
+ * @param firstEvent one more than the highest event that the replica knew, or 0. A lower one is
+ *     gone only if it began after that
+ */
+public record Gap(int group, long salvagedMs, long firstEvent, Placement placement, int slot) {
+  /** Event numbers, unsigned, with both ends. */
+  public record Range(long firstEvent, long lastEvent) {}
+
+  /** The group's first ranges from {@link #firstEvent} on, or from a later event. */
+  public List<Range> ranges(long fromEvent, long throughEvent, int most) {
+    List<Range> ranges = new ArrayList<>();
+    long first = Long.compareUnsigned(fromEvent, firstEvent) > 0 ? fromEvent : firstEvent;
+    boolean more = Long.compareUnsigned(first, throughEvent) <= 0;
+    while (more && ranges.size() < most) {
+      long rest =
+          placement.rangeWidth() - 1 - Long.remainderUnsigned(first, placement.rangeWidth());
+      more = Long.compareUnsigned(rest, throughEvent - first) < 0;
+      if (placement.slotOf(first) == slot) {
+        ranges.add(new Range(first, more ? first + rest : throughEvent));
+      }
+      first += rest + 1;
+    }
+    return ranges;
+  }
+
+  /**
+   * Whether the group's share of the span has more numbers than the events that it counts there.
+   */
+  public boolean mayHaveLost(long fromEvent, long throughEvent, long counted) {
+    long belowLast =
+        placement.ordinalsBelow(slot, throughEvent) - placement.ordinalsBelow(slot, fromEvent);
+    int more = Long.compareUnsigned(belowLast, counted);
+    return more > 0 || (more == 0 && placement.slotOf(throughEvent) == slot);
+  }
+}

@@ -1,0 +1,152 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Gap;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.store.Item;
+
+/**
+ * What a group's replicated state has of its salvages: who survived the last, and what they cost.
+ */
+public final class Salvage extends Item {
+  private record Saved(boolean open, List<Long> survivors) {}
+
+  private static final Codec<Saved> SAVED = Codec.of(Saved.class);
+  private static final Codec<Gap> GAP = Codec.of(Gap.class);
+
+  /** More than a checkpoint takes for a gap, or for a survivor. */
+  private static final int ITEM_BYTES = 64;
+
+  private static final class GapItem extends Item {
+    Gap gap;
+
+    GapItem(Gap gap) {
+      this.gap = gap;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      GAP.write(out.writeByte(ItemKind.GAP.ordinal()), gap);
+    }
+  }
+
+  private final EventIndex index;
+  private final NavigableMap<Long, GapItem> gapsByRun = new TreeMap<>();
+  private Saved saved = new Saved(false, List.of());
+
+  Salvage(EventIndex index) {
+    this.index = index;
+  }
+
+  /** Whether the group has yet to regain all its voters. */
+  public boolean open() {
+    return saved.open;
+  }
+
+  /** The nodes that ran with a replica at the last salvage, its heir among them. */
+  public List<Long> survivors() {
+    return saved.survivors;
+  }
+
+  /** The heir calls it, before its state starts the new generation. */
+  public void begin(int group, List<Long> survivors, ClusterMap map, long nowMs) {
+    save(new Saved(true, survivors));
+    index.payloads.repairAll();
+    Queries queries = new Queries(index);
+    for (RunRecord record : map.runs()) {
+      RunConfig config = queries.closed(record.run()) ? null : RunConfig.of(map, record, group);
+      if (config != null) {
+        long first = gapOf(record.run()).map(Gap::firstEvent).orElse(firstUnknown(record.run()));
+        index.snapshot.touch(set(new Gap(group, nowMs, first, config.placement(), config.slot())));
+      }
+    }
+  }
+
+  private long firstUnknown(long number) {
+    Run run = index.runs.active(number);
+    return run == null || run.begun == 0 ? 0 : run.highest + 1;
+  }
+
+  void end() {
+    save(new Saved(false, saved.survivors));
+  }
+
+  private void save(Saved next) {
+    saved = next;
+    index.snapshot.touch(this);
+  }
+
+  /** A claimed event keeps its fragments, since its worker was told that it has them. */
+  void drop(Payloads.Wanted keys) {
+    for (PayloadKey key : PayloadKey.ofRows(keys.run(), new FragmentTable(keys.table()))) {
+      Event event = index.find(key.run(), key.event());
+      if (event != null && event.stage != Stage.GONE && event.token == 0 && key.isOf(event)) {
+        drop(event, key.subdetector());
+      }
+    }
+  }
+
+  private void drop(Event event, int subdetector) {
+    index.snapshot.touch(event);
+    index.payloads.release(event, subdetector, subdetector + 1);
+    event.drop(subdetector);
+    if (event.stage != Stage.FILLING) {
+      index.snapshot.touch(event.run);
+      event.run.incomplete += event.incomplete == Incomplete.NO ? 1 : 0;
+      event.run.replayed -= event.incomplete == Incomplete.REPLAYED ? 1 : 0;
+      event.incomplete = Incomplete.SALVAGED;
+    }
+  }
+
+  /** Those of the highest runs. */
+  public List<Gap> lastGaps(int most) {
+    return gapsByRun.descendingMap().values().stream().limit(most).map(item -> item.gap).toList();
+  }
+
+  Optional<Gap> gapOf(long run) {
+    return Optional.ofNullable(gapsByRun.get(run)).map(item -> item.gap);
+  }
+
+  private GapItem set(Gap gap) {
+    GapItem item = gapsByRun.computeIfAbsent(gap.placement().run(), first -> new GapItem(gap));
+    item.gap = gap;
+    return item;
+  }
+
+  Stream<Item> items() {
+    return saved.survivors.isEmpty()
+        ? Stream.empty()
+        : Stream.concat(Stream.of(this), gapsByRun.values().stream());
+  }
+
+  long snapshotBytes() {
+    return (long) ITEM_BYTES * (saved.survivors.size() + gapsByRun.size());
+  }
+
+  long digest() {
+    return saved.hashCode()
+        + gapsByRun.values().stream().mapToLong(item -> item.gap.hashCode()).sum();
+  }
+
+  @Override
+  public void write(ByteBuf out) {
+    SAVED.write(out.writeByte(ItemKind.SALVAGE.ordinal()), saved);
+  }
+
+  Item read(ItemKind kind, ByteBuf in) {
+    if (kind == ItemKind.GAP) {
+      return set(GAP.read(in));
+    }
+    saved = SAVED.read(in);
+    return this;
+  }
+}

@@ -1,0 +1,180 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.SalvageScenarioTest.gapsOf;
+import static org.evbuf.simulator.SalvageScenarioTest.replicaAt;
+import static org.evbuf.simulator.SalvageScenarioTest.salvage;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.client.Fragment;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState.Stage;
+import org.evbuf.server.raft.Generation;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that was away at a salvage returns with its disk. */
+public class SetAsideScenarioTest {
+  private static final int KNOWN = 5;
+  private static final int SAVED = 9;
+
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4096));
+  private final int group;
+  private final SimNode heir;
+  private final SimNode late;
+  private final SimNode lost;
+
+  public SetAsideScenarioTest() {
+    scenario.pass(3_000);
+    group = scenario.groupOf(0);
+    heir = scenario.followersOf(0).get(0);
+    late = scenario.followersOf(0).get(1);
+    lost = scenario.ownerOf(0);
+    LongStream.range(0, KNOWN).forEach(scenario::save);
+    scenario.pass(10_000);
+  }
+
+  @Test
+  void theGroupAccountsForTheEventsThatItsHeirNeverHeardOf() {
+    salvageAtAnOlderLog();
+    restart(heir);
+
+    assertThat(gapsOf(scenario, 0, 4095))
+        .flatMap(gap -> gap.ranges(0, 4095, 9))
+        .containsExactly(new Gap.Range(KNOWN, 4095));
+    assertThat(gapsOf(scenario, 0, KNOWN - 1)).isEmpty();
+  }
+
+  /** It has yet to hear that its last put was committed. */
+  @Test
+  public void itKeepsWhatTheGroupLacksUntilItIsDumped() {
+    salvageAtAnOlderLog();
+    lost.disk().wipe();
+    List.of(late, lost).forEach(SimNode::start);
+    scenario.pass(70_000);
+    restart(late);
+
+    assertIsSetAside(late, SAVED);
+    assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(SAVED - 1, 0)))
+        .containsExactly(late);
+    assertThat(replicaOf(heir).members().voters()).doesNotContain(late.report().id());
+
+    late.kill();
+    late.releaseByDump();
+    late.start();
+    scenario.simulation.awaitFullCopies();
+    assertThat(replicaOf(late).heldEvents()).isEqualTo(KNOWN);
+  }
+
+  @Test
+  void aNodeThatIsNoMemberKeepsItsEventsThroughOtherGroupsTraffic() {
+    salvageAtAnOlderLog();
+    scenario.cluster.addNodes(2);
+    scenario.simulation.awaitFullCopies();
+    late.start();
+    scenario.pass(40_000);
+
+    for (long event = SAVED; event < 3_000; event++) {
+      assertThat(scenario.put(event * 64, 0, new byte[8_000])).isEqualTo(Answer.SAVED);
+      scenario.act(scenario.claimOne(), Action.Kind.DELETE);
+    }
+
+    assertIsSetAside(late, SAVED);
+    assertThat(late.report().counters().writtenBytes()).isGreaterThan(late.disk().sizeBytes());
+    assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(KNOWN, 0))).contains(late);
+  }
+
+  @Test
+  void anOlderDumpFreesNothing() {
+    late.kill();
+    late.releaseByDump();
+    late.start();
+    scenario.pass(3_000);
+    salvageAtAnOlderLog();
+
+    restart(late);
+
+    assertIsSetAside(late, SAVED);
+  }
+
+  @Test
+  void itCanCarryTheGroupOnIfTheHeirIsLostToo() {
+    salvageAtAnOlderLog();
+    restart(late);
+    heir.kill();
+    scenario.pass(3_000);
+
+    salvageAllAt(late);
+
+    assertThat(scenario.scanAll().value()).hasSize(SAVED);
+  }
+
+  /** The first heir obeyed, and stopped before anyone heard of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSalvageThatIsRepeatedElsewhereOutranksTheFirst(boolean swapped) {
+    SimNode first = swapped ? heir : late;
+    SimNode second = swapped ? late : heir;
+    lost.kill();
+    Runnable mend =
+        scenario
+            .simulation
+            .network()
+            .cut((from, to) -> List.of(first.host(), second.host()).containsAll(List.of(from, to)));
+    scenario.pass(5_000);
+    assertThat(salvage(scenario, group, first)).isEqualTo(Answer.OK);
+    long firstGeneration = generationAt(first);
+    first.kill();
+    mend.run();
+
+    salvageAllAt(second);
+    assertThat(generationAt(second)).isGreaterThan(firstGeneration);
+    scenario.save(KNOWN);
+    List.of(first, lost).forEach(SimNode::start);
+
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).map(Fragment::event).contains(0L, (long) KNOWN);
+  }
+
+  private long generationAt(SimNode node) {
+    return Generation.ofIndex(replicaOf(node).lastIndex());
+  }
+
+  private void salvageAtAnOlderLog() {
+    heir.kill();
+    LongStream.range(KNOWN, SAVED).forEach(scenario::save);
+    List.of(late, lost).forEach(SimNode::kill);
+    restart(heir);
+    salvageAllAt(heir);
+  }
+
+  private void salvageAllAt(SimNode node) {
+    for (ClusterMap.Group each : scenario.cluster.map().groups()) {
+      assertThat(salvage(scenario, each.id(), node)).isEqualTo(Answer.OK);
+    }
+    scenario.pass(3_000);
+  }
+
+  private void restart(SimNode node) {
+    node.cutPower();
+    node.start();
+    scenario.pass(10_000);
+  }
+
+  private void assertIsSetAside(SimNode node, int events) {
+    assertThat(replicaOf(node).salvage().stage()).isEqualTo(Stage.SET_ASIDE);
+    assertThat(replicaOf(node).heldEvents()).isEqualTo(events);
+  }
+
+  private NodeReport.Replica replicaOf(SimNode node) {
+    return replicaAt(node, group).findAny().orElseThrow();
+  }
+}
