@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins the pieces from Netty's decoder into commands. Unlike Netty's aggregators, it refuses an
  * oversized command before storing it, and reads past it, so that the connection lives on.
+ *
+ * <p>A put is never refused for want of memory, since only an owner can tell whether it repeats a
+ * saved fragment. So it takes the room for all its keys at its first word. A value without room is
+ * replaced by its digest.
  */
 final class CommandReader {
   static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES;
@@ -43,10 +47,8 @@ final class CommandReader {
   /** More than any number in a key takes, and about what a value's digest costs. */
   private static final int KEY_BYTES = 96;
 
-  private static final Result OWNER_NOT_ASKED =
-      Result.of(
-          Answer.NO_MAJORITY,
-          "Nothing was done: the gateway has no memory to ask an owner. Try again.");
+  /** An empty word, as it is sent. */
+  private static final int LEAST_WORD_BYTES = "$0\r\n\r\n".length();
 
   private static final byte[] EMPTY = {};
 
@@ -63,16 +65,20 @@ final class CommandReader {
   /** What the command has taken of the gateway's memory. */
   private long bytes;
 
+  /** The room for a put's keys, until that has been taken. */
+  private int wantedBytes;
+
+  /** What is left of that room, once it has. */
+  private int roomBytes;
+
   private @Nullable Result refusal;
   private byte[] word = EMPTY;
+  private int wordLength;
   private int filled;
   private Map<Integer, Command.Digest> digests = Map.of();
 
   /** Stands in for {@link #word} while a value that can't be kept streams past. */
   private @Nullable HashStream64 hasher;
-
-  /** Runs once a put that is refused unread is whole. One that is cut off will be sent again. */
-  private @Nullable Runnable unreadCounter;
 
   CommandReader(MemoryBudget memory, Session session) {
     this.memory = memory;
@@ -102,10 +108,34 @@ final class CommandReader {
     return wordsLeft > 0;
   }
 
+  /** The room that the put being read needs before its next word, or 0. */
+  int wantedBytes() {
+    return wantedBytes;
+  }
+
+  void onRoomTaken() {
+    roomBytes = wantedBytes;
+    wantedBytes = 0;
+  }
+
+  /** Whether the command being read holds memory that others could be waiting for. */
+  boolean holdsRoom() {
+    return bytes + roomBytes > MemoryBudget.SMALL_BYTES;
+  }
+
+  /** So many further bytes can't pass the end of any command's first word. */
+  long leastBytesLeft() {
+    boolean pastFirstWord = isInsideCommand() && (refusal != null || !words.isEmpty());
+    long laterWords = pastFirstWord ? Math.min(wordsLeft - 1, MAX_WORDS) : 0;
+    return laterWords * LEAST_WORD_BYTES + wordLength - filled;
+  }
+
   /** Drops what has been stored of the command being read. */
   void discard() {
-    memory.release(bytes);
+    memory.release(bytes + roomBytes);
     bytes = 0;
+    roomBytes = 0;
+    wantedBytes = 0;
     sizeBytes = 0;
     verb = null;
     words = List.of();
@@ -134,45 +164,58 @@ final class CommandReader {
   }
 
   private void beginWord(int length) {
+    wordLength = length;
     filled = 0;
     if (refusal != null) {
       return;
     }
     sizeBytes += length + WORD_OVERHEAD_BYTES;
-    int cost = costOfWord(length);
     if (sizeBytes > MAX_COMMAND_BYTES) {
       refuse(
           Result.of(
               Answer.INVALID, "a command holds at most " + (MAX_COMMAND_BYTES >> 20) + " MiB"));
-    } else if (bytes + cost <= MemoryBudget.SMALL_BYTES) {
-      memory.take(cost);
-    } else if (!session.isAuthenticated()) {
-      refuse(Session.NOT_AUTHENTICATED);
-    } else if (!memory.tryTake(cost)) {
-      beginWordWithoutRoom(length);
       return;
     }
-    if (refusal == null) {
-      bytes += cost;
+    int paid = payFromRoom(length);
+    if (tryTake(costOfWord(length) - paid)) {
       word = new byte[length];
+    } else if (!session.isAuthenticated()) {
+      refuse(Session.NOT_AUTHENTICATED);
+    } else if (isAtFragmentsValue()) {
+      hasher = FragmentHasher.stream();
+      word = EMPTY;
+    } else {
+      refuse(MemoryBudget.FULL);
     }
   }
 
-  /** A retry of a saved fragment needs no room, so a put goes on with its keys and digests. */
-  private void beginWordWithoutRoom(int length) {
-    int cost = costOfWord(Math.min(length, KEY_BYTES));
-    if (!isPut() || (length > KEY_BYTES && !isAtFragmentsValue())) {
-      refuse(MemoryBudget.FULL);
-    } else if (!memory.tryTakeFromReserve(cost)) {
-      unreadCounter =
-          FragmentCommands.counterOfUnread(
-              session, new Command(verb, words, digests, 0, null), words.size() + wordsLeft);
-      refuse(OWNER_NOT_ASKED);
-    } else {
-      bytes += cost;
-      hasher = length > KEY_BYTES ? FragmentHasher.stream() : null;
-      word = hasher == null ? new byte[length] : EMPTY;
+  /** The room pays for all of a key, and for a value's start or its digest. */
+  private int payFromRoom(int length) {
+    if (wantedBytes > 0) {
+      // With memory to spare, the inlet doesn't stop to ask.
+      memory.take(wantedBytes);
+      onRoomTaken();
     }
+    int paid = Math.min(roomBytes, costOfWord(Math.min(length, KEY_BYTES)));
+    roomBytes -= paid;
+    bytes += paid;
+    return paid;
+  }
+
+  private boolean tryTake(int cost) {
+    if (cost == 0) {
+      return true;
+    } else if (bytes + cost <= MemoryBudget.SMALL_BYTES) {
+      memory.take(cost);
+    } else if (!session.isAuthenticated() || !memory.tryTake(cost)) {
+      return false;
+    }
+    bytes += cost;
+    return true;
+  }
+
+  private static int roomForKeys(int words) {
+    return words * (KEY_BYTES + WORD_OVERHEAD_BYTES) + words / 3 * PUT_OVERHEAD_BYTES;
   }
 
   private int costOfWord(int keptBytes) {
@@ -193,14 +236,13 @@ final class CommandReader {
   }
 
   private void fill(ByteBuf part) {
+    int length = part.readableBytes();
     if (hasher != null) {
-      filled += part.readableBytes();
       hasher.putBytes(ByteBufUtil.getBytes(part));
     } else if (refusal == null) {
-      int length = part.readableBytes();
       part.readBytes(word, filled, length);
-      filled += length;
     }
+    filled += length;
   }
 
   private @Nullable Command endWord() {
@@ -214,11 +256,10 @@ final class CommandReader {
       words.add(word);
     }
     if (--wordsLeft > 0) {
+      if (words.size() == 1 && isPut() && session.isAuthenticated()) {
+        wantedBytes = roomForKeys((int) wordsLeft);
+      }
       return null;
-    }
-    if (unreadCounter != null) {
-      unreadCounter.run();
-      unreadCounter = null;
     }
     int cost = costOfCommand();
     memory.take(cost);

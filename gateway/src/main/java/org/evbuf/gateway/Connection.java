@@ -2,10 +2,8 @@ package org.evbuf.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.redis.RedisCodecException;
@@ -52,6 +50,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private static final int MEMORY_POLL_MS = 10;
   private static final int PASSWORD_CHECK_MS = 1_000;
+  private static final int PACE_CHECK_MS = 2_000;
+  private static final int LEAST_BYTES_PER_CHECK = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private record Running(Command command, CompletableFuture<Result> result) {}
@@ -63,6 +63,10 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private final BooleanSupplier startsPuts;
   private final Outbox outbox;
   private final CommandReader reader;
+
+  /** Goes before the decoder. */
+  final Inlet inlet;
+
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
   private final ArrayDeque<Running> running = new ArrayDeque<>();
 
@@ -72,8 +76,9 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private long unansweredBytes;
   private boolean unreadable;
   private boolean progressed;
-  private int lastReadBytes;
-  private int readBufferBytes;
+
+  /** What it has yet to send of its command by the next check of its pace. */
+  private long owedBytes;
 
   /** The first running command's reply, while it waits for room to read its next page. */
   private @Nullable PagedResult unfinished;
@@ -83,26 +88,27 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private boolean watchingForDeadlock;
   private boolean deadlocked;
 
-  Connection(Channel channel, Session session, GatewayCounts counts, BooleanSupplier startsPuts) {
+  Connection(
+      Channel channel,
+      Session session,
+      GatewayCounts counts,
+      LongAdder receivedBytes,
+      BooleanSupplier startsPuts) {
     this.startsPuts = startsPuts;
     this.channel = channel;
     this.counts = counts;
     this.session = session;
     memory = session.memory;
     reader = new CommandReader(memory, session);
+    inlet =
+        new Inlet(
+            memory,
+            reader,
+            bytes -> {
+              receivedBytes.add(bytes);
+              owedBytes -= bytes;
+            });
     outbox = new Outbox(channel, memory, this::onSent);
-  }
-
-  /** Goes before the decoder, which keeps the last buffer read until a command is whole. */
-  ChannelInboundHandlerAdapter readMeter(LongAdder receivedBytes) {
-    return new ChannelInboundHandlerAdapter() {
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object bytes) {
-        lastReadBytes = ((ByteBuf) bytes).capacity();
-        receivedBytes.add(((ByteBuf) bytes).readableBytes());
-        context.fireChannelRead(bytes);
-      }
-    };
   }
 
   /** Closes a connection that has held a slot or memory, and done nothing, since the last call. */
@@ -122,13 +128,23 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
+  /** Room is taken before a command has arrived, so a slow sender could keep all others waiting. */
+  private void closeIfInTheWay() {
+    if (owedBytes > 0 && reader.holdsRoom() && memory.isAwaited()) {
+      close("it sends its command too slowly, while others wait for memory");
+    }
+    owedBytes = reader.holdsRoom() && channel.config().isAutoRead() ? LEAST_BYTES_PER_CHECK : 0;
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    Future<?> checks =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                this::closeIfOutdated, PASSWORD_CHECK_MS, PASSWORD_CHECK_MS, MILLISECONDS);
+    checkEvery(PASSWORD_CHECK_MS, this::closeIfOutdated);
+    checkEvery(PACE_CHECK_MS, this::closeIfInTheWay);
+  }
+
+  /** Until the connection closes. */
+  void checkEvery(long ms, Runnable check) {
+    Future<?> checks = channel.eventLoop().scheduleWithFixedDelay(check, ms, ms, MILLISECONDS);
     channel.closeFuture().addListener(closed -> checks.cancel(false));
   }
 
@@ -143,7 +159,6 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    countReadBuffer(channel.isActive() && reader.isInsideCommand() ? lastReadBytes : 0);
     advance();
   }
 
@@ -163,7 +178,6 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     session.close();
     reader.discard();
     outbox.discard();
-    countReadBuffer(0);
     waiting.forEach(each -> memory.release(each.bytes()));
     waiting.clear();
     for (Running each : running) {
@@ -204,6 +218,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private void enqueue(Command command) {
     progressed = true;
+    owedBytes = 0;
     unansweredBytes += command.bytes();
     waiting.add(command);
     if (memory.isExhausted()
@@ -244,6 +259,9 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
       answering = answerFinished() && !session.quitting;
     }
     channel.config().setAutoRead(!isBacklogged() && !session.quitting);
+    if (!channel.config().isAutoRead()) {
+      owedBytes = 0;
+    }
     outbox.flush();
     if (session.quitting && outbox.bytes() == 0) {
       channel.close();
@@ -254,7 +272,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private boolean isBacklogged() {
-    return unansweredBytes >= MAX_UNANSWERED_BYTES
+    return inlet.waitsForRoom()
+        || unansweredBytes >= MAX_UNANSWERED_BYTES
         || waiting.size() + running.size() >= MAX_UNANSWERED_COMMANDS
         || (memory.isShort() && unansweredBytes + outbox.bytes() > 0);
   }
@@ -370,11 +389,6 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
           };
       channel.eventLoop().schedule(again, MEMORY_POLL_MS, MILLISECONDS);
     }
-  }
-
-  private void countReadBuffer(int bytes) {
-    memory.take(bytes - readBufferBytes);
-    readBufferBytes = bytes;
   }
 
   private void close(String reason) {

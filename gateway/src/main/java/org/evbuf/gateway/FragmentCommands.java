@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
@@ -88,34 +87,6 @@ final class FragmentCommands {
     return fragments.isEmpty()
         ? CompletableFuture.completedFuture(out -> out.array(0))
         : answerEach(fragments, (item, onResult) -> item.offer(session, run, onResult));
-  }
-
-  /**
-   * What adds to its run's summary a put that is refused before the client has seen it, or null if
-   * it doesn't count.
-   *
-   * @param start as much of it as has been read
-   */
-  static @Nullable Runnable counterOfUnread(Session session, Command start, long allWords) {
-    Verb verb = start.verb();
-    if (verb == null || !session.mayUse(verb)) {
-      return null;
-    }
-    Arguments arguments = new Arguments(start, verb.usage());
-    boolean isOffer = verb.name().equals("EV.OFFER");
-    try {
-      long run = arguments.run();
-      int givenUp = isOffer ? arguments.count("given-up") : 0;
-      int givenUpInDoubt = isOffer ? arguments.count("given-up-in-doubt") : 0;
-      return () -> {
-        Relay relay = session.client.relay();
-        relay.countGivenUp(run, (allWords - 2) / 3, 0);
-        relay.countGivenUp(run, givenUp, givenUpInDoubt);
-      };
-    } catch (EvbufException invalid) {
-      // It names no run or no counts. The client hears of that when it sends it again.
-      return null;
-    }
   }
 
   private static void readRest(Arguments arguments, List<Item> fragments) {

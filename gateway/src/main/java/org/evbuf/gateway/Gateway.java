@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -24,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -46,7 +44,6 @@ import org.evbuf.protocol.net.Transport;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its future.
 public final class Gateway implements AutoCloseable {
   private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
-  private static final int MAX_READ_BYTES = 256 << 10;
 
   /** What a channel takes of its connection's replies at a time. */
   private static final WriteBufferWaterMark WRITE_BYTES =
@@ -193,9 +190,7 @@ public final class Gateway implements AutoCloseable {
         .childOption(
             NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_S)
         .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES)
-        .childOption(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES))
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, Inlet.readBuffers(memory))
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -227,25 +222,12 @@ public final class Gateway implements AutoCloseable {
                 memory,
                 workerLoops),
             counts,
+            receivedBytes,
             () -> startsPuts);
-    long patienceMs = options.patience().toMillis();
-    Future<?> checks =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                connection::closeIfStalled, patienceMs, patienceMs, MILLISECONDS);
-    channel
-        .closeFuture()
-        .addListener(
-            closed -> {
-              checks.cancel(false);
-              connections.release();
-            });
+    connection.checkEvery(options.patience().toMillis(), connection::closeIfStalled);
+    channel.closeFuture().addListener(closed -> connections.release());
     channel
         .pipeline()
-        .addLast(
-            connection.readMeter(receivedBytes),
-            new RedisDecoder(/* decodeInlineCommands= */ true),
-            connection);
+        .addLast(connection.inlet, new RedisDecoder(/* decodeInlineCommands= */ true), connection);
   }
 }

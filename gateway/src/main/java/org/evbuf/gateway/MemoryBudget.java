@@ -1,8 +1,11 @@
 package org.evbuf.gateway;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts all that a gateway holds for its connections: unparsed bytes, commands, claims, what its
@@ -23,6 +26,13 @@ final class MemoryBudget {
 
   static final Result FULL = Result.of(full());
 
+  /** The keys of two full batches. They leave some of the reserve to claims. */
+  private static final int KEYS_RESERVE_BYTES = 6 << 20;
+
+  /** A batch's place among those that wait for room. */
+  record Turn(int bytes, Runnable onTaken) {}
+
+  private final Queue<Turn> turns = new ConcurrentLinkedQueue<>();
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -49,6 +59,45 @@ final class MemoryBudget {
     return tryTake(bytes, limitBytes + (bytes <= SMALL_BYTES ? RESERVE_BYTES / 4 : 0));
   }
 
+  /**
+   * Takes the room for a batch's keys, after the batches that have asked before.
+   *
+   * @param onTaken runs on any thread, and only if the batch has had to wait
+   * @return null if it has been taken at once
+   */
+  @Nullable Turn takeForKeys(int bytes, Runnable onTaken) {
+    if (bytes <= SMALL_BYTES) {
+      take(bytes);
+      return null;
+    } else if (turns.isEmpty() && tryTakeForKeys(bytes)) {
+      return null;
+    }
+    Turn turn = new Turn(bytes, onTaken);
+    turns.add(turn);
+    serveTurns();
+    return turn;
+  }
+
+  /** It may be too late, and then the turn's {@code onTaken} runs all the same. */
+  synchronized void cancel(Turn turn) {
+    turns.remove(turn);
+    serveTurns();
+  }
+
+  boolean isAwaited() {
+    return !turns.isEmpty();
+  }
+
+  private synchronized void serveTurns() {
+    while (!turns.isEmpty() && tryTakeForKeys(turns.element().bytes())) {
+      turns.remove().onTaken().run();
+    }
+  }
+
+  private boolean tryTakeForKeys(int bytes) {
+    return tryTake(bytes, limitBytes + KEYS_RESERVE_BYTES);
+  }
+
   /** Counts memory that is taken whether or not it fits. */
   void take(long bytes) {
     usedBytes.addAndGet(bytes);
@@ -56,6 +105,9 @@ final class MemoryBudget {
 
   void release(long bytes) {
     usedBytes.addAndGet(-bytes);
+    if (isAwaited()) {
+      serveTurns();
+    }
   }
 
   boolean isHalfUsed() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that runs out of memory, or loses a thread or a connection, on a real cluster. */
 @Timeout(120)
@@ -73,38 +74,52 @@ class OwnTroubleTest {
   }
 
   @Test
-  void putsThatAreRefusedUnreadCountInTheRunsSummary() throws Exception {
-    saveEvent(1, 10);
-    String tenFragments = " 1 0 x".repeat(9) + " 2 0 " + "x".repeat(3000);
-    try (Gateway gateway = Gateway.start(options);
-        Wire wire = Wire.to(gateway)) {
-      gateway.memory.take(options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2);
-      assertThat(wire.ask("EV.MPUT none" + tenFragments)).startsWith("-NO_MAJORITY");
-      assertThat(wire.ask("EV.MPUT " + run + tenFragments)).startsWith("-NO_MAJORITY");
-      assertThat(wire.ask("EV.OFFER " + run + " 100 7" + tenFragments)).startsWith("-NO_MAJORITY");
-      assertThat(awaitCountsWithDoubts()).isEqualTo(new RefusalCounts(0, 0, 120, 0, 7));
-    }
-  }
-
-  @Test
-  void anUnreadBatchThatIsCutOffAndSentAgainCountsOnce() throws Exception {
+  void aWaitingBatchThatIsCutOffAndSentAgainCountsOnceInTheRunsSummary() throws Exception {
     saveEvent(1, 10);
     String offer = "EV.OFFER " + run + " 100 7" + " 2 0 x".repeat(10);
     String encoded = Wire.encode((Object[]) offer.split(" "));
     try (Gateway gateway = Gateway.start(options);
         Wire cutOff = Wire.to(gateway);
         Wire wire = Wire.to(gateway)) {
-      gateway.memory.take(options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2);
+      long floodBytes = options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 2L;
+      gateway.memory.take(floodBytes);
       deliver(gateway, cutOff, encoded.substring(0, encoded.length() - 3));
-      assertThat(wire.ask(offer + " 3 0 x")).startsWith("-NO_MAJORITY");
-      assertThat(awaitCountsWithDoubts()).isEqualTo(new RefusalCounts(0, 0, 111, 0, 7));
+      deliver(gateway, wire, encoded);
+      gateway.memory.release(floodBytes);
+      assertThat(wire.read()).isEqualTo(Collections.nCopies(10, "+SAVED"));
+      assertThat(awaitCountsWithDoubts()).isEqualTo(new RefusalCounts(0, 0, 100, 0, 7));
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/flood-gets-no-majority.md",
-      withExceptions = AssertionError.class)
+  void batchesWaitInTurnAndAHolderThatSendsNothingIsClosed() throws Exception {
+    saveEvent(1, 10);
+    String fullBatch =
+        Wire.encode((Object[]) ("EV.MPUT " + run + " 1 0 x".repeat(4096)).split(" "));
+    String smallBatch = Wire.encode((Object[]) ("EV.MPUT " + run + " 2 0 x".repeat(9)).split(" "));
+    String start = fullBatch.substring(0, 100);
+    try (Gateway gateway = Gateway.start(options.withPatience(Duration.ofHours(1)));
+        Wire silent = Wire.to(gateway);
+        Wire large = Wire.to(gateway);
+        Wire small = Wire.to(gateway)) {
+      long allButOneBatch = options.memoryBytes() + (2L << 20);
+      gateway.memory.take(allButOneBatch);
+      deliver(gateway, silent, start);
+      deliver(gateway, large, start);
+      deliver(gateway, small, Wire.encode("PING") + smallBatch + Wire.encode("PING"));
+      large.write(fullBatch.substring(start.length()));
+
+      assertThat(small.read()).isEqualTo("+PONG");
+      assertThat(small.read()).isEqualTo(Collections.nCopies(9, "+SAVED"));
+      assertThat(gateway.counts().droppedConnections.sum()).as("before its turn").isOne();
+      assertThat(small.read()).isEqualTo("+PONG");
+      assertThat(large.read()).isEqualTo(Collections.nCopies(4096, "+SAVED"));
+      assertThat(silent.isAtEnd()).isTrue();
+      awaitHeldBytes(gateway, allButOneBatch);
+    }
+  }
+
+  @Test
   void aBatchWithoutMemoryForItsKeysIsSavedOrRefusedAsOverloaded() throws Exception {
     String retryAndNewOnes = " 1 0 x" + " 2 0 x".repeat(9);
     String command = Wire.encode((Object[]) ("EV.MPUT " + run + retryAndNewOnes).split(" "));

@@ -1,0 +1,133 @@
+package org.evbuf.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.RecvByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a connection's bytes back from the decoder while a batch waits for the room for its keys.
+ * The decoder parses all that it is given, and the pieces of small fragments take many times their
+ * bytes. So once memory is half used, it is given nothing past a command's first word at a time.
+ */
+final class Inlet extends ChannelInboundHandlerAdapter {
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** One of these for each of 4,096 waiting connections leaves room for a batch. */
+  private static final int MAX_HELD_READ_BYTES = 32 << 10;
+
+  private final MemoryBudget memory;
+  private final CommandReader reader;
+  private final IntConsumer onReceived;
+  private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>();
+  private MemoryBudget.@Nullable Turn turn;
+  private int lastReadBytes;
+  private long countedBytes;
+
+  Inlet(MemoryBudget memory, CommandReader reader, IntConsumer onReceived) {
+    this.memory = memory;
+    this.reader = reader;
+    this.onReceived = onReceived;
+  }
+
+  static RecvByteBufAllocator readBuffers(MemoryBudget memory) {
+    return new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES) {
+      @Override
+      @SuppressWarnings("deprecation") // Netty has no other type for this method.
+      public Handle newHandle() {
+        return new DelegatingHandle(super.newHandle()) {
+          @Override
+          public ByteBuf allocate(ByteBufAllocator buffers) {
+            int most = memory.isHalfUsed() ? MAX_HELD_READ_BYTES : MAX_READ_BYTES;
+            return buffers.ioBuffer(Math.min(guess(), most));
+          }
+        };
+      }
+    };
+  }
+
+  boolean waitsForRoom() {
+    return turn != null;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    lastReadBytes = bytes.capacity();
+    onReceived.accept(bytes.readableBytes());
+    unparsed.add(bytes);
+    passOn(context);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    count(context.channel().isActive() && reader.isInsideCommand() ? heldBytes() : 0);
+    context.fireChannelReadComplete();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (turn != null) {
+      memory.cancel(turn);
+    }
+    unparsed.forEach(ByteBuf::release);
+    unparsed.clear();
+    count(0);
+    context.fireChannelInactive();
+  }
+
+  private void passOn(ChannelHandlerContext context) {
+    while (turn == null && !unparsed.isEmpty()) {
+      context.fireChannelRead(memory.isHalfUsed() ? nextPart() : unparsed.remove());
+      int bytes = reader.wantedBytes();
+      if (bytes > 0) {
+        turn =
+            memory.takeForKeys(
+                bytes, () -> context.executor().execute(() -> onTurn(context, bytes)));
+        if (turn == null) {
+          reader.onRoomTaken();
+        } else {
+          context.channel().config().setAutoRead(false);
+        }
+      }
+    }
+  }
+
+  /** What surely belongs to the command being read, and the rest of that line. */
+  private ByteBuf nextPart() {
+    ByteBuf first = unparsed.element();
+    int sure = (int) Math.min(first.readableBytes(), reader.leastBytesLeft());
+    int lineEnd = first.indexOf(first.readerIndex() + sure, first.writerIndex(), (byte) '\n');
+    return lineEnd < 0 || lineEnd + 1 == first.writerIndex()
+        ? unparsed.remove()
+        : first.readRetainedSlice(lineEnd + 1 - first.readerIndex());
+  }
+
+  private void onTurn(ChannelHandlerContext context, int bytes) {
+    turn = null;
+    if (!context.channel().isActive()) {
+      memory.release(bytes);
+      return;
+    }
+    reader.onRoomTaken();
+    passOn(context);
+    channelReadComplete(context);
+  }
+
+  /** The decoder may keep the last buffer read until a command is whole. */
+  private long heldBytes() {
+    return unparsed.isEmpty()
+        ? lastReadBytes
+        : unparsed.stream().mapToLong(ByteBuf::capacity).sum();
+  }
+
+  private void count(long bytes) {
+    memory.release(countedBytes - bytes);
+    countedBytes = bytes;
+  }
+}
