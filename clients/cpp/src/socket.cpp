@@ -50,14 +50,22 @@ Addresses resolve(const Options& options, const Limit& limit) {
 }
 
 // Probes give the other machine something to acknowledge while a reply is awaited.
-void limit_silence(int descriptor, std::chrono::milliseconds silence) {
+void send_probes(int descriptor, bool on) {
   const auto set = [&](int level, int option, int value) {
     setsockopt(descriptor, level, option, &value, sizeof value);
   };
-  set(SOL_SOCKET, SO_KEEPALIVE, silence.count() > 0);
+  set(SOL_SOCKET, SO_KEEPALIVE, on);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence.count()));
+}
+
+// The last moment at which the other machine is known to have owed no acknowledgement.
+Deadline last_in_touch(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const bool owes = info.tcpi_probes > 0 || info.tcpi_unacked > 0;
+  return Clock::now() - std::chrono::milliseconds(owes ? info.tcpi_last_ack_recv : 0);
 }
 
 // OpenSSL would clean up at exit, before the destructors of earlier globals, which may still dial.
@@ -112,10 +120,10 @@ void Socket::Descriptor::reset(int other) {
 }
 
 Socket::Socket(const Options& options, std::chrono::milliseconds silence, const Limit& limit)
-    : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes) {
+    : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes), silence_(silence) {
   if (!reader_) throw std::bad_alloc();
   reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
-  connect(options, silence, limit);
+  connect(options, limit);
   const int on = 1;
   setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   if (!options.ca_file.empty()) start_tls(options, limit);
@@ -148,19 +156,21 @@ Reply Socket::read_reply(const Limit& limit) {
   }
 }
 
-void Socket::outlast_silence() const { limit_silence(descriptor_.number, {}); }
+void Socket::outlast_silence() {
+  silence_ = {};
+  send_probes(descriptor_.number, false);
+}
 
 void Socket::interrupt() const { shutdown(descriptor_.number, SHUT_RDWR); }
 
-void Socket::connect(const Options& options, std::chrono::milliseconds silence,
-                     const Limit& limit) {
+void Socket::connect(const Options& options, const Limit& limit) {
   const Addresses addresses = resolve(options, limit);
   int error = 0;
   for (const addrinfo* each = addresses.get(); each; each = each->ai_next) {
     // An address that never answers leaves time for the next.
     const Limit turn = each->ai_next ? limit.first_half() : limit;
     descriptor_.reset(socket(each->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-    if (descriptor_.number >= 0 && silence.count() > 0) limit_silence(descriptor_.number, silence);
+    if (descriptor_.number >= 0 && silence_.count() > 0) send_probes(descriptor_.number, true);
     socklen_t size = sizeof error;
     if (descriptor_.number < 0 ||
         (::connect(descriptor_.number, each->ai_addr, each->ai_addrlen) != 0 &&
@@ -219,11 +229,17 @@ bool Socket::take_in() {
 
 // False at the limit.
 bool Socket::wait_for(short events, const Limit& limit) const {
+  Deadline owed_since = Clock::now();
+  const bool limited = silence_.count() > 0;
   for (pollfd watched{descriptor_.number, events, 0};;) {
     if (limit.has_passed()) return false;
-    int ready = poll(&watched, 1, static_cast<int>(limit.next_wait().count()));
+    const auto wait = limited ? std::min(limit.next_wait(), silence_ / 8) : limit.next_wait();
+    int ready = poll(&watched, 1, static_cast<int>(wait.count()));
     if (ready > 0) return true;
     if (ready < 0 && errno != EINTR) throw ConnectionError(std::generic_category().message(errno));
+    if (!limited) continue;
+    owed_since = std::max(owed_since, last_in_touch(descriptor_.number));
+    if (Clock::now() - owed_since >= silence_) throw ConnectionError("timed out");
   }
 }
 

@@ -50,6 +50,7 @@ class Limit {
 class Socket {
  public:
   // It fails once the other machine has acknowledged nothing for `silence`, unless that is 0.
+  // A gateway that only stops reading still acknowledges, which TCP_USER_TIMEOUT would ignore.
   Socket(const Options& options, std::chrono::milliseconds silence, const Limit& limit);
   Socket(const Socket&) = delete;
 
@@ -58,7 +59,7 @@ class Socket {
 
   Reply read_reply(const Limit& limit);
 
-  void outlast_silence() const;
+  void outlast_silence();
 
   // Any thread may call it.
   void interrupt() const;
@@ -70,7 +71,7 @@ class Socket {
     ~Descriptor() { reset(); }
   };
 
-  void connect(const Options& options, std::chrono::milliseconds silence, const Limit& limit);
+  void connect(const Options& options, const Limit& limit);
   void start_tls(const Options& options, const Limit& limit);
   bool take_in();
   bool wait_for(short events, const Limit& limit) const;
@@ -81,6 +82,7 @@ class Socket {
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   std::unique_ptr<redisReader, decltype(&redisReaderFree)> reader_;
   std::vector<char> received_;
+  std::chrono::milliseconds silence_;
   bool heard_ = false;
 };
 

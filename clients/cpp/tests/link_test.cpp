@@ -66,6 +66,17 @@ void a_writer_resends_in_time_if_its_gateways_machine_is_reset() {
   CHECK(std::chrono::steady_clock::now() - began < 11s);
 }
 
+void a_writer_stays_with_a_gateway_that_stops_reading() {
+  ScriptedGateway gateway({[](int socket) {
+    std::this_thread::sleep_for(6s);
+    saying("*1\r\n+SAVED\r\n")(socket);
+  }});
+  gateway.options.timeout = 12s;
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+  writer.put({1, 0, std::string(4 << 20, 'x')});
+  writer.close();  // It throws unless the fragment was saved, and no second connection is served.
+}
+
 void a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets() {
   std::promise<void> dialled;
   ScriptedGateway gateway({dropping, [&](int socket) {
@@ -127,6 +138,7 @@ int main() try {
   overload_is_a_kind_of_full();
   replies_are_taken_in_while_a_batch_goes_out();
   a_writer_resends_in_time_if_its_gateways_machine_is_reset();
+  a_writer_stays_with_a_gateway_that_stops_reading();
   a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets();
   a_workers_news_outlast_a_short_break();
   neither_a_trickle_nor_signals_put_off_the_deadline();

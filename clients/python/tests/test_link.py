@@ -1,5 +1,6 @@
 """What the client makes of a gateway that fails."""
 
+import contextlib
 import ctypes
 import math
 import signal
@@ -14,6 +15,7 @@ from unittest import mock
 from scripted_gateway import saying, scripted_gateway, take_name
 
 from evbuf import Answer, Client, RefusedError
+from evbuf._link import Link
 
 SAVED = b"*1\r\n+SAVED\r\n"
 
@@ -35,6 +37,16 @@ class LinkTest(unittest.TestCase):
             vars(socket).pop("TCP_USER_TIMEOUT", None)
             with client.writer(1) as writer:  # It raises unless the fragment was saved.
                 writer.put(5, 0, b"")
+
+    def test_a_writer_stays_with_a_gateway_that_stops_reading(self) -> None:
+        def stall_then_answer(connection: socket.socket) -> None:
+            time.sleep(4)
+            connection.sendall(b"+OK\r\n")
+
+        with scripted_gateway(stall_then_answer) as port:
+            link = Link("127.0.0.1", port, None, None, 60, "writer").another(silence_s=1.5)
+            with contextlib.closing(link):
+                self.assertEqual(link.call("ECHO", bytes(16 << 20)).answer, Answer.OK)
 
     def test_an_error_of_the_connection_is_no_fragments_answer(self) -> None:
         for reply in (

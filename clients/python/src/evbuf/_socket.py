@@ -9,6 +9,7 @@ import select
 import signal
 import socket
 import ssl
+import struct
 import sys
 import time
 from collections.abc import Iterator
@@ -17,7 +18,8 @@ from typing import Any
 
 from evbuf._threads import start_daemon
 
-_TCP_USER_TIMEOUT = 18  # Linux's. A Python that was built for old systems lacks the name.
+# Of Linux's `tcp_info`: unanswered probes, unacknowledged segments, and ms since the last answer.
+_TCP_INFO = struct.Struct("=3xB20xI28xI")
 _CHUNK_BYTES = 256 << 10
 
 
@@ -45,6 +47,7 @@ class Socket:
     """It takes in what arrives while it sends, so a long pipeline can't block both ends.
 
     It fails once the other machine has acknowledged nothing for `silence_s`, if that is given.
+    A gateway that only stops reading still acknowledges, which `TCP_USER_TIMEOUT` would ignore.
     """
 
     def __init__(
@@ -60,15 +63,18 @@ class Socket:
         # `recv` would map and unmap this much memory at every call.
         self._chunk = memoryview(bytearray(_CHUNK_BYTES))
         self._may_lack_tls = ca_file is None
+        self._silence_s = silence_s if silence_s and sys.platform == "linux" else math.inf
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if silence_s is not None:
-                _limit_silence(self._socket, silence_s)
+            if self._silence_s < math.inf:
+                _send_probes(self._socket)
+            self._socket.setblocking(False)
             if ca_file is not None:
                 context = _trusting(ca_file)
-                self._socket.settimeout(seconds_until(deadline))
-                self._socket = context.wrap_socket(self._socket, server_hostname=host)
-            self._socket.setblocking(False)
+                self._socket = context.wrap_socket(
+                    self._socket, server_hostname=host, do_handshake_on_connect=False
+                )
+                self._shake_hands(self._socket, deadline)
         except BaseException:
             self.close()
             raise
@@ -94,8 +100,7 @@ class Socket:
 
     def outlast_silence(self) -> None:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-        if sys.platform == "linux":
-            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, 0)
+        self._silence_s = math.inf
 
     def receive(self, deadline: float) -> None:
         """Adds more to `received`, from whose front the caller deletes what it has read."""
@@ -104,6 +109,15 @@ class Socket:
         self._wait(select.POLLIN, deadline)
         while not self._take_in():
             self._wait(select.POLLIN, deadline)
+
+    def _shake_hands(self, tls: ssl.SSLSocket, deadline: float) -> None:
+        while True:
+            try:
+                return tls.do_handshake()
+            except ssl.SSLWantReadError:
+                self._wait(select.POLLIN, deadline)
+            except ssl.SSLWantWriteError:
+                self._wait(select.POLLOUT, deadline)
 
     def _take_in(self) -> bool:
         try:
@@ -122,7 +136,15 @@ class Socket:
     def _wait(self, events: int, deadline: float) -> None:
         poll = select.poll()
         poll.register(self._socket, events)
-        poll.poll(min(seconds_until(deadline), 3600) * 1000)
+        owed_since = time.monotonic()
+        while not poll.poll(min(seconds_until(deadline), self._silence_s / 8, 3600) * 1000):
+            if self._silence_s < math.inf:
+                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                probes, segments, unheard_ms = _TCP_INFO.unpack(info)
+                if not probes and not segments:
+                    owed_since = time.monotonic()
+                elif min(time.monotonic() - owed_since, unheard_ms / 1000) >= self._silence_s:
+                    raise TimeoutError("timed out")
 
 
 def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
@@ -135,13 +157,12 @@ def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
     return context
 
 
-def _limit_silence(connection: socket.socket, seconds: float) -> None:
-    """Probes give it something to acknowledge while a reply is awaited."""
+def _send_probes(connection: socket.socket) -> None:
+    """They give the other machine something to acknowledge while a reply is awaited."""
     if sys.platform == "linux":
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-        connection.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, int(seconds * 1000))
 
 
 def _connect(host: str, port: int, deadline: float, silence_s: float) -> socket.socket:
