@@ -243,6 +243,7 @@
       <properties>
         <excludedGroups>slow</excludedGroups>
         <skipITs>true</skipITs>
+        <forkCount>0.5C</forkCount>
       </properties>
     </profile>
     <!-- -Dbuilt=NAME tests one module as it was last built, so several can run in one checkout. -->

@@ -22,12 +22,14 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dumps the samples of stored data, and replays them into a cluster. */
+@Tag("slow")
 class DumpTest {
   private static LocalCluster cluster;
   private static EvbufClient client;

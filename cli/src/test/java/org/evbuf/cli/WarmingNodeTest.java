@@ -13,9 +13,11 @@ import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.node.Wiring;
 import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class WarmingNodeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 

@@ -18,12 +18,14 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bursts at the stated limits, which the simulator's tiny data can't make. No node may stop. */
 @Timeout(120)
+@Tag("slow")
 class RealSizesTest {
   private static final long RUN = 1;
   private static final ClaimOptions CLAIM =

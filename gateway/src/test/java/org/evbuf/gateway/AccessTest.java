@@ -21,12 +21,14 @@ import org.evbuf.protocol.net.CredentialsFolder;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Passwords, TLS and roles, against a secured cluster. */
+@Tag("slow")
 class AccessTest {
   private static final List<String> COMMANDS =
       Verb.ALL.stream().map(Verb::name).filter(name -> name.startsWith("EV.")).toList();

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts that are added and renewed, and sets that are replaced. */
 @Timeout(120)
+@Tag("slow")
 class CredentialsFolderTest {
   private static final Path SET_0_5_0 = Path.of("src/test/resources/credentials-0.5.0");
   private static final InetSocketAddress FARM17 = InetSocketAddress.createUnresolved("farm17", 0);

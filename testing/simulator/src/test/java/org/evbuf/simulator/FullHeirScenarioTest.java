@@ -23,6 +23,7 @@ import org.evbuf.server.store.Disk;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Of five replicas two survive: one that was away while the buffer filled, and has no room to
  * repair itself, and one that has every payload.
  */
+@Tag("slow")
 class FullHeirScenarioTest {
   private static final int BYTES = 4_000;
   private static final int LAG_EVENTS = 100;

@@ -10,9 +10,11 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Lost copies take the room that the farm frees, before new events do. */
+@Tag("slow")
 class FullRepairScenarioTest {
   private static final int FRAGMENT_BYTES = 8_000;
 

@@ -9,11 +9,13 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RunSettings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a buffer that is nearly full must not give up its half-built events. */
+@Tag("slow")
 class HeldBackScenarioTest {
   private static final byte[] FRAGMENT = new byte[8_000];
   private static final RunSettings SETTINGS = RunSettings.of(2);

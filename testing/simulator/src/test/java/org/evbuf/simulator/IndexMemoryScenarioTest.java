@@ -12,9 +12,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No repair gives a node more index than its heap holds, and each ends once there is room. */
+@Tag("slow")
 class IndexMemoryScenarioTest {
   private static final long INDEX_BYTES = 200_000;
 

@@ -14,10 +14,12 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One readout has filled the buffer, and the others put large fragments in order. */
+@Tag("slow")
 class LastReserveScenarioTest {
   private static final ClaimOptions CLAIM =
       Scenario.options(Queue.READY)

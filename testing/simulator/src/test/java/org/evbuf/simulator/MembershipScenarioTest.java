@@ -15,6 +15,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A group's members or owner change while its puts go on. The check of the majority rule judges
  * each change, and {@link PlantedBugTest} shows that it would object.
  */
+@Tag("slow")
 public class MembershipScenarioTest {
   private static final int PUT_GAP_MS = 5;
   private static final byte[] LAST_VALUE = bytes("in the log's last block");

@@ -20,9 +20,11 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changing an open run, and discarding a closed one. */
+@Tag("slow")
 class RunControlScenarioTest {
   private static final long RUN = Scenario.RUN;
   private static final RunSettings NARROW = RunSettings.of(1).withRangeWidth(1);

@@ -7,10 +7,12 @@ import static org.evbuf.simulator.Scenario.key;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.world.Timeline;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's groups get their ranges in turn, so they meet its slow disk one after another. */
+@Tag("slow")
 class SlowDiskScenarioTest {
   private static final int CALM_EVENTS = 1000;
   private static final int EVENTS = 3000;

@@ -22,9 +22,11 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.world.CpuCost;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node that works, but slowly. Each node starts out owning one group. */
+@Tag("slow")
 class SlowNodeScenarioTest {
   private Scenario scenario;
   private List<CheckedClient> readouts;

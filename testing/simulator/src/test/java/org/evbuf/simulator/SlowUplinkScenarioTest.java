@@ -14,12 +14,14 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data links that move, but carry less than the 20 kB a second that each owner is given. */
+@Tag("slow")
 class SlowUplinkScenarioTest {
   private static final int FRAGMENT_BYTES = 3_000;
 
