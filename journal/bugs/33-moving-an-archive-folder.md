@@ -1,6 +1,6 @@
 # 33. Moving an archive folder to another disk destroys kept events
 
-Status: open
+Status: limit
 
 **Found by** the archive tester, a model.
 
@@ -23,6 +23,13 @@ as do "being copied" and "left alone". The removal takes any subfolder too, so n
 
 And none helps when `--out` itself is moved, and the archiver ends between the copy and the removal. No process is left then, and no place that the removal spares.
 
-**What changed.** The manual's sentence was false, and is gone. It now has a loop that moves file by file, which is safe since a file is complete when it appears and never changes.
+**The proof.** An archiver must at some time delete an event whose only file is under `--out`, or the buffer fills. Let `mv` list that folder before the file appears, and be paused until the archiver
+has deleted the event and ended. Up to then the archiver has seen just what it sees beside a program that only reads, so it acts the same. Then `mv` removes the file, and no part of evbuf is running there.
 
-**Tests.** `MovingFilesTest.theManualsLoopMovesEveryFile` runs that loop to another file system while files are being added. `aFolderMayBeMovedWhileItIsFilled` shows the loss, and is expected to fail.
+**What changed.** The manual's sentence was false, and is gone. It first gave a shell loop that moved file by file, but `mv` doesn't sync its copy, so a power cut could lose a file.
+`evbuf archive --move-to` now copies, syncs, compares and removes each file. It never removes a copy, as that may by then be another mover's only one.
+Before it removes a file, it renames it and looks whether the copy is still there: the two folders may be one, by a link or a second mount.
+
+An archiver with a mover was killed eight times, and its target was then unmounted for 5 s. All 284,409 fragments arrived.
+
+**Tests.** In `MovingFilesTest`, `aFileThatComesBetweenTheCopyAndTheRemovalIsMovedToo` has the order of steps in which `mv` loses a file. It replaces a test that ran `cp` and `rm -r` itself, which no change could have made pass.

@@ -1,6 +1,6 @@
 # A replay can't vouch for finished events beside incomplete ones
 
-Status: open
+Status: fixed
 
 **Found by** the operator's tester, a model.
 
@@ -10,22 +10,23 @@ That exited 1, and said that up to 10 events were finished without all their fra
 **Cause.** Once an event is finished and its retry window has passed, its run keeps only a count of incomplete events. Had 10 of the shared events been cut short, and the other 10 been whole,
 every call would have got the same answer. That case is [a loss](replay-repeat-hides-a-loss.md), so the replay can't succeed in either.
 
-**Fixed:** the false statement. The error now says that the run can't tell.
+**Fix.** A replay marks an event `REPLAYED` once it has put all that the archive has, and the ledger counts those apart. They raise no doubt, since all of an archiver's copies of an event are equal.
+A dump's are not, so a replay of dumps neither gives that reason nor trusts the count. A salvage that drops a fragment of such an event takes it out of the count.
 
-**Why it stays.** Call a replay exact if it succeeds just when no filter lacked a fragment that its files have.
+**Why other incomplete events must still raise a doubt.** Call a replay exact if it succeeds just when no filter lacked a fragment that its files have.
 
 1. *No change to the replay alone is exact.* Let one run finish event 0 incomplete and event 1 whole, and another the reverse. Past the retry window both keep the same: the finished numbers 0 and 1, and one incomplete event.
    A replay of a whole event 1 gets the same answers from both, but must succeed in the first and fail in the second.
 2. *No bounded record in the nodes is exact.* Let a run finish N events, of which any subset was cut short. Replays of one event each would read that subset back. So the run must be in one of 2^N states, which takes N bits,
    and a run has no greatest length. A group keeps [256 KiB](../finished-spans.md) for a run's finished events, since more made an empty buffer answer `FULL`.
 
-So some replays must end in doubt. These would make them fewer. They were thought through, not built:
+So some replays must end in doubt. These other ways to make them fewer were thought through, not built:
 
 | Option | Why not |
 |---|---|
 | A second bit for each finished event, while it is remembered one by one | It clears the case that was found, but no event that is archived incomplete. A full node would remember half as many, so readouts would get `TOO_LATE` sooner |
 | A count of the events that any order marked | It hides a half-put event that an operator has marked |
-| A count of those that a replay marked after putting all it had | Sound, and the best of these: a doubt would remain only in a run that has other incomplete events. It takes a new order, a new stored count and a new field in the ledger |
 | Reading the archive's other streams for their incomplete events | The replay wasn't given them, and they may have been moved away |
 
-**Tests.** In `ReplayTest`: `aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived` is expected to fail, and `aRunThatCutAnEventShortAnswersLikeOneThatHadItWhole` shows the two runs of step 1.
+**Tests.** In `ReplayTest`: `aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived`, `aReplaysMarksHideNoEventThatWasCutShort` and `aDumpAndAnArchiveDoNotVouchForEachOther`.
+`aRunThatCutAnEventShortAnswersLikeOneThatHadItWhole` shows the two runs of step 1.

@@ -22,6 +22,12 @@ public final class LocalPath {
     return Path.of(text);
   }
 
+  /** Where evbuf keeps what this user's commands remember between starts. */
+  public static Path stateFolder() {
+    String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    return parse(state.isEmpty() ? "~/.local/state" : state).resolve("evbuf");
+  }
+
   static void check(String text) {
     if (REMOTE.matcher(text).lookingAt()) {
       throw new IllegalArgumentException(

@@ -46,11 +46,10 @@ public final class Volumes {
 
   /** This machine's, as this user knows them. */
   public static Volumes local() {
-    String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path folder =
-        state.isEmpty() ? Path.of(System.getProperty("user.home"), ".local/state") : Path.of(state);
     return new Volumes(
-        Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), folder.resolve("evbuf/volumes"));
+        Path.of("/proc/self/mounts"),
+        Path.of("/etc/fstab"),
+        LocalPath.stateFolder().resolve("volumes"));
   }
 
   /**

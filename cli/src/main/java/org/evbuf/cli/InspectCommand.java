@@ -103,6 +103,8 @@ final class InspectCommand implements Callable<Integer> {
             lacking + setAside(found),
             found.intact
                 ? "INTACT: every stored fragment matches its hash."
-                : "DAMAGED: " + found.damage + ". Once started, the node repairs from its peers.");
+                : "DAMAGED: "
+                    + found.damage
+                    + ". Once started, the node repairs from its peers. If they are lost, first save its events with `evbuf dump`.");
   }
 }

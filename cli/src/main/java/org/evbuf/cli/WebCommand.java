@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.evbuf.archive.LocalPath;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClientThreads;
 import org.evbuf.client.ClusterFollower;
@@ -34,9 +35,6 @@ final class WebCommand implements Callable<Integer> {
   @Nullable Path history;
 
   private static Path defaultHistory(EvbufClient client, List<String> seeds) throws IOException {
-    String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path folder =
-        state.isEmpty() ? Path.of(System.getProperty("user.home"), ".local/state") : Path.of(state);
     String cluster =
         client
             .admin()
@@ -44,7 +42,7 @@ final class WebCommand implements Callable<Integer> {
             .handle((map, down) -> down == null ? ClusterMap.nameOf(map.clusterId()) : "")
             .completeOnTimeout("", NAME_WAIT_S, TimeUnit.SECONDS)
             .join();
-    return HistoryFolder.fileFor(folder.resolve("evbuf"), cluster, seeds);
+    return HistoryFolder.fileFor(LocalPath.stateFolder(), cluster, seeds);
   }
 
   @Override

@@ -11,6 +11,7 @@ import static org.evbuf.cli.StoredData.READY;
 import static org.evbuf.cli.StoredData.value;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -112,6 +114,20 @@ class DumpTest {
         .endsWith("exit 1");
     assertThat(data.resolve("dumped")).doesNotExist();
     assertThat(out.resolve("account").toFile().list()).hasSize(1);
+  }
+
+  /** Only the head of the last entry has the hash of its fragment. */
+  @Test
+  void aDamagedLogCostsOnlyWhatFollows() throws IOException {
+    byte[] last = value(IN_THE_TAIL, 2);
+    damaged(
+        data,
+        ByteBuffer.allocate(Long.BYTES).putLong(FragmentHasher.hash(last, 0, last.length)).array());
+    assertThat(dump(data, " --release"))
+        .contains("INCOMPLETE: the log is damaged", "NOT RELEASED")
+        .endsWith("exit 1");
+    assertThat(replay()).endsWith("exit 0");
+    expectValues(LongStream.of(KEPT, CLAIMED, MARKED, FILLING, READY));
   }
 
   @Test

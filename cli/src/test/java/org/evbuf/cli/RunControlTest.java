@@ -1,15 +1,10 @@
 package org.evbuf.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -208,21 +203,6 @@ class RunControlTest {
 
   /** Both streams, and then the exit code. */
   private String output(String line, String typed) {
-    String[] words = (line + " --connect " + String.join(",", cluster.addresses())).split(" ");
-    InputStream in = System.in;
-    PrintStream out = System.out;
-    PrintStream err = System.err;
-    ByteArrayOutputStream printed = new ByteArrayOutputStream();
-    try (PrintStream both = new PrintStream(printed, true, UTF_8)) {
-      System.setIn(new ByteArrayInputStream(typed.getBytes(UTF_8)));
-      System.setOut(both);
-      System.setErr(both);
-      both.print("exit " + Main.commandLine(words).execute(words));
-    } finally {
-      System.setIn(in);
-      System.setOut(out);
-      System.setErr(err);
-    }
-    return printed.toString(UTF_8);
+    return Printed.by(line + " --connect " + String.join(",", cluster.addresses()), typed);
   }
 }

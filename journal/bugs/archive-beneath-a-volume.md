@@ -1,0 +1,15 @@
+# Files beneath an unmounted volume, or in a folder named `s3:`, count as archived
+
+Status: fixed
+
+**Found by** the site's tester, a model.
+
+**How it showed.** The archive's volume was unmounted and mounted again. The 300 events in between were deleted as archived, and their files lay hidden beneath it. `--out s3://bucket` made a local folder.
+
+**Cause.** The archiver made whatever folders its path lacked.
+
+**Fix.** [Known volumes must be mounted](../absent-volumes.md), before and after each file. That holds for `dump` and `--move-to` too, and `scan`, `read` and `credentials` look before they write. No path of any command may be an address.
+
+A run's or stream's folder on a volume of its own could not be written at all, since no rename crosses volumes. It now has its own `.partial`.
+
+**Tests.** `VolumesTest`, `LocalPathTest`, `DumpTest.noCommandTakesAnAddressForAFolder` and `MovingFilesTest.aRunOrAStreamMayLieOnAnotherFileSystem`.
