@@ -1,6 +1,8 @@
 package org.evbuf.client;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.OrderOrigin;
 
 /** Another process, for which a program such as the gateway gives orders. */
 @FunctionalInterface
@@ -13,4 +15,9 @@ public interface Requester {
    * found out after this call, which comes on the client's thread.
    */
   CompletableFuture<Long> stillWaitsMs();
+
+  /** As of now, if {@link #stillWaitsMs} can't be sure. It is called on the client's thread. */
+  default Optional<OrderOrigin> origin() {
+    return Optional.empty();
+  }
 }

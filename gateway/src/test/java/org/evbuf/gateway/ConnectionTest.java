@@ -287,7 +287,7 @@ class ConnectionTest {
     other.send("EV.MPUT", 1, 8, 0, FOUR_MIB, 9, 0, FOUR_MIB);
     long hash = FragmentHasher.hash(FOUR_MIB.getBytes(StandardCharsets.UTF_8), 0, 4 << 20);
     Call retry = script.next("putIfSaved");
-    assertThat(retry.arguments()).startsWith(1L, 8L, 0, 4 << 20, hash);
+    assertThat(retry.arguments()).startsWith("127.0.0.1", 1L, 8L, 0, 4 << 20, hash);
     retry.result().complete(SAVED);
     script.next("putIfSaved").result().complete(new PutResult(Answer.FULL, 250, "Wait."));
     assertThat(other.read()).isEqualTo(List.of("+SAVED", "-FULL OVERLOADED Wait."));

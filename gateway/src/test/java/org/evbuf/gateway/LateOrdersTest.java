@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order is held between its client and the gateway, and arrives after a later one. */
 @Timeout(300)
@@ -179,12 +178,10 @@ class LateOrdersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/bare-order-arrives-late.md",
-      withExceptions = AssertionError.class)
   void aBareOrderThatArrivesWithoutItsHangUpUndoesNothing() throws Exception {
     try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Wire toGateway = Wire.to(gateway)) {
+      assertThat(toGateway.ask("PING")).as("the gateway has the connection").isEqualTo("+PONG");
       try (Wire client = new Wire(new Socket(proxy.getInetAddress(), proxy.getLocalPort()))) {
         client.send("EV.EXPECT", run, 1, 0, "NO");
       }
@@ -194,6 +191,31 @@ class LateOrdersTest {
       }
       assertThat(record().leftOut()).isEmpty();
     }
+  }
+
+  @Test
+  void anOvertakenBareOrderEndsItsConnectionAndWorksOnANewOne() throws Exception {
+    String order = "EV.CHANGE " + run + " QUARANTINE-AFTER ";
+    try (Wire old = Wire.to(gateway)) {
+      assertThat(old.ask(order + 5)).isEqualTo("+OK");
+      assertThat(old.ask(order + 6)).isEqualTo("+OK");
+      later.changeRun(run, RunChange.NONE.withQuarantineAfter(9)).join();
+      assertThat(old.call("EV.CHANGE", run, "MAX-STOPPED", 0)).isEqualTo("+OK");
+
+      old.write(
+          Wire.encode("EV.CHANGE", run, "QUARANTINE-AFTER", 7) + Wire.encode("EV.CLOSE", run));
+      assertThat(old.read()).asString().startsWith("-NO_MAJORITY Nothing was done");
+      assertThat(old.isAtEnd()).isTrue();
+    }
+    assertThat(record().settings().quarantineAfter()).isEqualTo(9);
+    assertThat(record().state()).isEqualTo(RunRecord.State.OPEN);
+    String reply;
+    do {
+      try (Wire next = Wire.to(gateway)) {
+        reply = next.ask(order + 7);
+      }
+    } while (reply.startsWith("-NO_MAJORITY"));
+    assertThat(record().settings().quarantineAfter()).isEqualTo(7);
   }
 
   /** A command holds memory until it has ended, even if its connection has closed. */

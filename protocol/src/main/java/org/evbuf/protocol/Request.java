@@ -76,9 +76,15 @@ public sealed interface Request {
    * Has the order carried out, or gets a new {@link Reply.Ticket} if this one is void.
    *
    * @param leftMs how long the call had until its deadline when the ticket reached it
+   * @param origin present if the order may be much older than its ticket
    */
   @Tag(110)
-  record Ticketed(Order order, Reply.Ticket ticket, long leftMs) implements Request {}
+  record Ticketed(Order order, Reply.Ticket ticket, long leftMs, Optional<OrderOrigin> origin)
+      implements Request {
+    public Ticketed(Order order, Reply.Ticket ticket, long leftMs) {
+      this(order, ticket, leftMs, Optional.empty());
+    }
+  }
 
   /**
    * The node's cached map, as {@link Reply.MapEdits} if it still has those and otherwise as {@link

@@ -23,6 +23,7 @@ record Orders(ClientContext context, Router router, @Nullable Requester requeste
         : new RelayedOrderCall<>(
             context,
             this::stillWaitsMs,
+            requester::origin,
             call -> router.to(group).submit(call),
             order,
             deadlineMs,

@@ -13,12 +13,14 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.controller.AdminCommands;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.NodeLiveness;
 import org.evbuf.server.controller.Planner;
+import org.evbuf.server.controller.RecentOrders;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
@@ -47,7 +49,11 @@ public final class ControllerService {
       new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
 
   private record WaitingCommand(
-      Request.ToController request, long term, BooleanSupplier lasts, Consumer<Reply> caller) {}
+      Request.ToController request,
+      Request.@Nullable Ticketed send,
+      long term,
+      BooleanSupplier lasts,
+      Consumer<Reply> caller) {}
 
   /** Commands wait here while an edit commits, and then share the next. */
   private final Deque<WaitingCommand> waiting = new ArrayDeque<>();
@@ -58,6 +64,7 @@ public final class ControllerService {
   private final Replicas replicas;
   private final RunRecorder recorder;
   private @Nullable NodeLiveness liveness;
+  private RecentOrders recentOrders = new RecentOrders(Long.MAX_VALUE);
   private long term;
   private boolean editing;
   private long plannedMs;
@@ -88,6 +95,7 @@ public final class ControllerService {
     if (liveness == null || term != replica().term()) {
       term = replica().term();
       liveness = new NodeLiveness(clockMs);
+      recentOrders = new RecentOrders(clockMs.getAsLong());
       editing = false;
     }
     return liveness;
@@ -213,9 +221,14 @@ public final class ControllerService {
   /**
    * Handles a request, once a round has confirmed that this node is the controller.
    *
+   * @param send what an order came in
    * @param lasts whether an order may still act when the edits before it have committed
    */
-  public void handle(Request.ToController request, BooleanSupplier lasts, Consumer<Reply> caller) {
+  public void handle(
+      Request.ToController request,
+      Request.@Nullable Ticketed send,
+      BooleanSupplier lasts,
+      Consumer<Reply> caller) {
     NodeLiveness current = liveness();
     if (current == null) {
       caller.accept(Refusals.CHANGING_OWNER);
@@ -231,7 +244,7 @@ public final class ControllerService {
     } else if (request instanceof Request.Summarise asked) {
       caller.accept(records().summarise(asked.run()));
     } else {
-      waiting.add(new WaitingCommand(request, term, lasts, caller));
+      waiting.add(new WaitingCommand(request, send, term, lasts, caller));
       editNext();
     }
   }
@@ -262,8 +275,19 @@ public final class ControllerService {
     if (command.term != term) {
       // Another owner may have carried out later orders since.
       return Refusals.CHANGING_OWNER;
+    } else if (!command.lasts.getAsBoolean()) {
+      return Refusals.ORDER_LAPSED;
+    } else if (command.send != null && recentOrders.mayHaveOvertaken(command.send)) {
+      return new Reply.Refused(Answer.NO_MAJORITY, OrderOrigin.OVERTAKEN);
     }
-    return command.lasts.getAsBoolean() ? commands.decide(command.request) : Refusals.ORDER_LAPSED;
+    Reply decided = commands.decide(command.request);
+    if (command.send != null && decided instanceof Reply.Run done) {
+      if (records().map().run(done.run().run()).isEmpty()) {
+        recentOrders.onOpened(done.run().run(), clockMs.getAsLong());
+      }
+      recentOrders.onCarriedOut(command.send);
+    }
+    return decided;
   }
 
   private Reply orMap(@Nullable Reply decided) {

@@ -269,7 +269,11 @@ public final class RequestDispatcher {
     if (permit != null && !permit.lasts()) {
       caller.accept(Refusals.ORDER_LAPSED);
     } else if (request instanceof Request.ToController command) {
-      controller.handle(command, () -> permit == null || permit.lasts(), caller);
+      controller.handle(
+          command,
+          permit == null ? null : permit.send,
+          () -> permit == null || permit.lasts(),
+          caller);
     } else if (request instanceof Request.AskIfOutNeeded ask) {
       caller.accept(new Reply.Count(absences.needsThoseOut(replica, ask.mapVersion()) ? 1 : 0));
     } else if (request instanceof Request.Read read && replica instanceof EventReplica events) {

@@ -36,7 +36,7 @@ public final class Tickets {
 
   /** An order that is being carried out. */
   final class Permit {
-    private final Request.Ticketed send;
+    final Request.Ticketed send;
     private final Subject subject;
 
     private Permit(Request.Ticketed send, Subject subject) {

@@ -1,6 +1,8 @@
 package org.evbuf.client.core.rpc;
 
+import java.util.Optional;
 import java.util.function.Function;
+import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
@@ -27,15 +29,15 @@ sealed class OrderCall<T> extends SingleCall<T> permits RelayedOrderCall {
   @Override
   public boolean accept(Reply reply) {
     if (reply instanceof Reply.Ticket ticket) {
-      use(ticket, deadlineMs - context.nowMs());
+      use(ticket, deadlineMs - context.nowMs(), Optional.empty());
       hasNewTicket = true;
       return false;
     }
     return super.accept(reply);
   }
 
-  final void use(Reply.Ticket ticket, long leftMs) {
-    nextSend = new Request.Ticketed(order, ticket, leftMs);
+  final void use(Reply.Ticket ticket, long leftMs, Optional<OrderOrigin> origin) {
+    nextSend = new Request.Ticketed(order, ticket, leftMs, origin);
   }
 
   /** Another order on the same subject would void a ticket that waited. */

@@ -1,10 +1,12 @@
 package org.evbuf.client.core.rpc;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evbuf.client.Requester;
+import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
@@ -16,6 +18,7 @@ public final class RelayedOrderCall<T> extends OrderCall<T> {
   private static final String TOO_LATE = "the round trips to the order's sender took too long";
 
   private final Supplier<CompletableFuture<Long>> stillWaitsMs;
+  private final Supplier<Optional<OrderOrigin>> originNow;
   private final Consumer<RetryingCall> submit;
   private boolean hasAsked;
 
@@ -23,12 +26,14 @@ public final class RelayedOrderCall<T> extends OrderCall<T> {
   public RelayedOrderCall(
       ClientContext context,
       Supplier<CompletableFuture<Long>> stillWaitsMs,
+      Supplier<Optional<OrderOrigin>> originNow,
       Consumer<RetryingCall> submit,
       Request.Order order,
       long deadlineMs,
       Function<Reply, T> reader) {
     super(context, order, deadlineMs, reader);
     this.stillWaitsMs = stillWaitsMs;
+    this.originNow = originNow;
     this.submit = submit;
   }
 
@@ -42,14 +47,16 @@ public final class RelayedOrderCall<T> extends OrderCall<T> {
     }
     // It leaves its sender while it asks, which would take the wait for the owner's silence.
     long askedMs = context.nowMs();
+    Optional<OrderOrigin> origin = originNow.get();
     ClientContext.when(
         stillWaitsMs.get(),
-        waitsMs -> proceed(ticket, askedMs, waitsMs),
+        waitsMs -> proceed(ticket, origin, askedMs, waitsMs),
         gone -> giveUp(gone.detail()));
     return true;
   }
 
-  private void proceed(Reply.Ticket ticket, long askedMs, long waitsMs) {
+  private void proceed(
+      Reply.Ticket ticket, Optional<OrderOrigin> origin, long askedMs, long waitsMs) {
     // The first question is no retry. But only a deadline of the process's own makes it safe to
     // wait.
     if (!hasAsked && waitsMs != Requester.NO_DEADLINE) {
@@ -59,7 +66,7 @@ public final class RelayedOrderCall<T> extends OrderCall<T> {
     if (context.nowMs() >= deadlineMs) {
       giveUp(TOO_LATE);
     } else {
-      use(ticket, Math.min(deadlineMs - askedMs, waitsMs));
+      use(ticket, Math.min(deadlineMs - askedMs, waitsMs), origin);
       submit.accept(this);
     }
   }

@@ -1,0 +1,97 @@
+package org.evbuf.server.controller;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.protocol.OrderOrigin;
+import org.evbuf.protocol.Request;
+
+/**
+ * Who last gave an order on each setting of a run in the controller's present term, and when. An
+ * order of unknown age must not undo one that may be later. One that changed nothing counts too.
+ */
+public final class RecentOrders {
+  static final int MAX_SETTINGS = 16_384;
+
+  private enum Part {
+    OPENING,
+    INCOMPLETE_AFTER,
+    QUARANTINE_AFTER,
+    MAX_STOPPED
+  }
+
+  /** {@code part} is a {@link Part}, or the number of a subdetector. */
+  private record Setting(long run, Object part) {}
+
+  private record Given(long connection, long atMs) {}
+
+  /** The oldest comes first. */
+  private final Map<Setting, Given> latest = new LinkedHashMap<>();
+
+  /** Any order may have been given until then. */
+  private long forgottenMs;
+
+  public RecentOrders(long termBeganMs) {
+    forgottenMs = termBeganMs;
+  }
+
+  /** While this is remembered, so is every order on the run. */
+  public void onOpened(long run, long atMs) {
+    latest.putIfAbsent(new Setting(run, Part.OPENING), new Given(0, atMs));
+    forgetOldest();
+  }
+
+  public void onCarriedOut(Request.Ticketed send) {
+    long connection = send.origin().map(OrderOrigin::connection).orElse(0L);
+    Given given = new Given(connection, send.ticket().issuedMs());
+    for (Setting setting : settingsOf(send.order())) {
+      latest.remove(setting);
+      latest.put(setting, given);
+    }
+    forgetOldest();
+  }
+
+  public boolean mayHaveOvertaken(Request.Ticketed send) {
+    if (send.origin().isEmpty()) {
+      return false;
+    }
+    OrderOrigin origin = send.origin().get();
+    long earliestMs = send.ticket().issuedMs() - origin.ageMs();
+    return settingsOf(send.order()).stream()
+        .anyMatch(setting -> mayBeSetSince(setting, earliestMs, origin.connection()));
+  }
+
+  private boolean mayBeSetSince(Setting setting, long sinceMs, long exceptBy) {
+    Given last = latest.get(setting);
+    if (last != null) {
+      return last.connection != exceptBy && last.atMs >= sinceMs;
+    }
+    return forgottenMs >= sinceMs && !latest.containsKey(new Setting(setting.run, Part.OPENING));
+  }
+
+  private void forgetOldest() {
+    for (Iterator<Given> oldest = latest.values().iterator(); latest.size() > MAX_SETTINGS; ) {
+      forgottenMs = Math.max(forgottenMs, oldest.next().atMs);
+      oldest.remove();
+    }
+  }
+
+  private static List<Setting> settingsOf(Request.Order order) {
+    if (order instanceof Request.Expect expect) {
+      return settings(expect.run(), expect.subdetectors());
+    } else if (order instanceof Request.ChangeRun change) {
+      List<Part> parts = new ArrayList<>();
+      change.change().incompleteAfterMs().ifPresent(any -> parts.add(Part.INCOMPLETE_AFTER));
+      change.change().quarantineAfter().ifPresent(any -> parts.add(Part.QUARANTINE_AFTER));
+      change.change().maxStoppedPercent().ifPresent(any -> parts.add(Part.MAX_STOPPED));
+      return settings(change.run(), parts);
+    }
+    return List.of();
+  }
+
+  private static List<Setting> settings(long run, List<?> parts) {
+    return parts.stream().map(part -> new Setting(run, part)).toList();
+  }
+}
