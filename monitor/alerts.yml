@@ -107,11 +107,11 @@ groups:
           summary: Events wait {{ $value | humanizeDuration }} for a worker.
 
       - alert: EvbufWorkerHung
-        expr: max by (run, worker) (evbuf_overdue_claim_seconds)
+        expr: max by (run, worker, name) (evbuf_overdue_claim_seconds)
         for: 15s
         labels: { severity: warning }
         annotations:
-          summary: Worker {{ $labels.worker }} has held an event of run {{ $labels.run }} for {{ $value | humanizeDuration }}. Restart it.
+          summary: Worker {{ or $labels.name $labels.worker }} has held an event of run {{ $labels.run }} for {{ $value | humanizeDuration }}. Restart it.
 
       - alert: EvbufControllerDown
         expr: min(evbuf_controller_stopped) == 1

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Sample;
+import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.SpanLedger;
@@ -211,6 +212,7 @@ final class BookkeepingCommands {
   }
 
   private static String nameOf(HeldEvent.Holder holder) {
-    return (holder.queue() == Queue.READY ? "filter " : "archiver ") + holder.worker();
+    return (holder.queue() == Queue.READY ? "filter " : "archiver ")
+        + ClientName.orNumber(holder.name(), holder.worker());
   }
 }

@@ -29,6 +29,7 @@ public final class Main implements Runnable {
           NodeCommand.class,
           ZoneCommand.class,
           StatusCommand.class,
+          ReadoutsCommand.class,
           BusyCommand.class,
           SlowCommand.class,
           RunCommand.class,

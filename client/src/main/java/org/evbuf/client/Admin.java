@@ -11,6 +11,7 @@ import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -147,6 +148,9 @@ public interface Admin {
 
   /** The slowest puts and the last elections of the node at {@code host:port}. */
   CompletableFuture<Delays> delays(String address);
+
+  /** What one node has seen of the readouts of these runs. */
+  CompletableFuture<List<ReadoutReport>> readouts(String address, List<Long> runs);
 
   /**
    * The clock of the node at {@code host:port}, in milliseconds since 1970. It is set from its

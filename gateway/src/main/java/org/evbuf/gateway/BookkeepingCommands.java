@@ -98,7 +98,7 @@ final class BookkeepingCommands {
   }
 
   private static void write(RespWriter out, HeldEvent event) {
-    out.map(event.holder().isPresent() ? 8 : 3);
+    out.map(event.holder().isPresent() ? 9 : 3);
     out.text("event").event(event.event());
     out.text("age-ms").integer(event.ageMs());
     out.text("missing").integers(event.missing());
@@ -111,6 +111,7 @@ final class BookkeepingCommands {
               out.text("attempt").integer(holder.attempt());
               out.text("renewals").integer(holder.renewals());
               out.text("lease-left-ms").integer(holder.leaseLeftMs());
+              out.text("name").text(holder.name());
             });
   }
 

@@ -26,14 +26,19 @@ final class Diagnosis {
 
   private Diagnosis() {}
 
+  /** From the reports alone, which name no readout. */
   static Summary of(Sample sample) {
+    return of(sample, ClusterReadouts.NONE);
+  }
+
+  static Summary of(Sample sample, ClusterReadouts readouts) {
     ClusterMap map = sample.map();
     if (map.clusterId() == 0) {
       return stopped(
           "no cluster has been formed yet", "Run evbuf cluster init.", Summary.Facts.NONE);
     }
     Traffic traffic = new Traffic(sample);
-    Summary.Facts facts = Survey.of(sample, traffic);
+    Summary.Facts facts = Survey.of(sample, traffic, readouts);
     if (facts.groups().count() == 0) {
       return stopped(
           forming(map.shape(), facts.nodes()),

@@ -11,6 +11,7 @@ import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
@@ -82,10 +83,14 @@ final class EventFindings {
               : "missing from "
                   + verb(silent.size(), "", "up to ")
                   + count(run.lacking().get(0).events(), "recent event");
+      String culprit = ReadoutFindings.culprit(run, silent);
       String text =
           String.format(
               "%s of run %s %s silent (%s)",
-              named("subdetector", silent), run.run(), verb(silent.size(), "is", "are"), detail);
+              named("subdetector", silent),
+              run.run(),
+              verb(silent.size(), "is", "are"),
+              culprit.isEmpty() ? detail : culprit + "; " + detail);
       String advice =
           String.format(
               "Restart the silent readout, or go on without it: evbuf run leave-out %s %s --from EVENT.",
@@ -184,7 +189,7 @@ final class EventFindings {
       String text =
           String.format(
               "worker %s has %s its claim on %s of run %s for %s without finishing%s",
-              oldest.worker(),
+              ClientName.orNumber(oldest.name(), oldest.worker()),
               oldest.renewed() ? "renewed" : "held",
               someOf(events),
               run.run(),

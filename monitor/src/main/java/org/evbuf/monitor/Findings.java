@@ -12,6 +12,10 @@ final class Findings {
     ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, found);
     SalvageFindings salvage = new SalvageFindings(sample, found);
     EventFindings events = new EventFindings(facts, traffic, found);
+    ReadoutFindings readouts = new ReadoutFindings(facts, found);
+    // A holdup says what is silent or stuck, and more exactly.
+    List<Summary.Run> moving =
+        facts.runs().stream().filter(run -> !readouts.isHeldUp(run)).toList();
     boolean groupsStopped = facts.groups().stoppedShare() > 0;
     cluster.histories();
     cluster.majorities();
@@ -22,7 +26,8 @@ final class Findings {
     }
     facts.runs().forEach(events::ranges);
     cluster.refusals();
-    facts.runs().forEach(events::silent);
+    facts.runs().forEach(readouts::holdup);
+    moving.forEach(events::silent);
     events.farm();
     events.archive();
     cluster.busy();
@@ -32,10 +37,11 @@ final class Findings {
     }
     cluster.zonesOut();
     events.timeouts();
-    facts.runs().forEach(events::stuck);
+    moving.forEach(events::stuck);
     events.overdue();
     events.quarantine();
     cluster.nodesSlow();
+    facts.runs().forEach(readouts::late);
     facts.runs().forEach(events::leftOut);
     cluster.controller();
     cluster.unreadable();

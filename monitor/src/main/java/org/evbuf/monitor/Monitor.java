@@ -1,5 +1,6 @@
 package org.evbuf.monitor;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -28,16 +29,18 @@ public final class Monitor {
   private final Supplier<CompletableFuture<ClusterStatus>> source;
   private final Consumer<String> onWrongCluster;
   private final LongSupplier clockMs;
+  private final ReadoutWatch readouts;
   private @Nullable Sample last;
 
   public Monitor(EvbufClient client) {
-    this(client.admin()::status, Poller::nowMs);
+    this(client.admin()::status, client.admin()::readouts, Poller::nowMs, message -> {});
   }
 
   /** Moves on to a cluster that is formed anew, and tells {@code onMove} which two they are. */
   Monitor(ClusterFollower cluster, Consumer<String> onMove) {
     this(
         () -> cluster.current().admin().status(),
+        (address, runs) -> cluster.current().admin().readouts(address, runs),
         Poller::nowMs,
         message -> {
           cluster.replace(cluster.current(), message);
@@ -46,13 +49,19 @@ public final class Monitor {
   }
 
   Monitor(Supplier<CompletableFuture<ClusterStatus>> source, LongSupplier clockMs) {
-    this(source, clockMs, message -> {});
+    this(
+        source,
+        (address, runs) -> CompletableFuture.completedFuture(List.of()),
+        clockMs,
+        message -> {});
   }
 
   private Monitor(
       Supplier<CompletableFuture<ClusterStatus>> source,
+      ReadoutWatch.Source readoutSource,
       LongSupplier clockMs,
       Consumer<String> onWrongCluster) {
+    readouts = new ReadoutWatch(readoutSource);
     this.onWrongCluster = onWrongCluster;
     this.source = source;
     this.clockMs = clockMs;
@@ -74,9 +83,10 @@ public final class Monitor {
         Thread.sleep(FIRST_SPAN_MS);
         sample = sample();
       }
-      return Diagnosis.of(sample);
+      return Diagnosis.of(sample, readouts.at(sample));
     } catch (ExecutionException failure) {
       last = null;
+      readouts.forget();
       EvbufException refusal = EvbufException.of(failure);
       if (refusal.answer() == Answer.WRONG_CLUSTER) {
         onWrongCluster.accept(refusal.detail());

@@ -197,7 +197,9 @@ final class NodeMetrics extends Metrics {
       }
       for (NodeReport.Overdue claim : run.unusuallyOverdue()) {
         overdue.merge(
-            labels.add("worker", Long.toString(claim.worker())), claim.heldMs() / 1e3, Math::max);
+            labels.add("worker", Long.toString(claim.worker())).add("name", claim.name()),
+            claim.heldMs() / 1e3,
+            Math::max);
       }
     }
     gauge("events", "Events in the owned groups.", events);

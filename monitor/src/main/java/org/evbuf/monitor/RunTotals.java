@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
@@ -33,7 +34,11 @@ final class RunTotals {
    * @param turnedAway whether it has just turned so many away that a readout may only seem silent
    */
   static List<Summary.Run> of(
-      ClusterMap map, List<NodeReport> up, boolean disturbed, boolean turnedAway) {
+      ClusterMap map,
+      List<NodeReport> up,
+      ClusterReadouts readouts,
+      boolean disturbed,
+      boolean turnedAway) {
     Map<Integer, NodeReport> firstOwners = firstOwners(up);
     Map<Long, NodeReport.Run> totals = new HashMap<>();
     Map<Long, Ledger> twice = new HashMap<>();
@@ -58,7 +63,8 @@ final class RunTotals {
                 record,
                 total != null ? total : NodeReport.Run.empty(record.run()),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
-                total == null || turnedAway ? List.of() : ranked(lacking(total, disturbed))));
+                total == null || turnedAway ? List.of() : ranked(lacking(total, disturbed)),
+                readouts.ofRun(record.run())));
       }
     }
     return runs;
@@ -85,7 +91,8 @@ final class RunTotals {
       RunRecord record,
       NodeReport.Run total,
       Ledger twice,
-      List<Summary.Lack> lacking) {
+      List<Summary.Lack> lacking,
+      List<Readout> readouts) {
     Ledger ledger = minus(total.ledger(), twice);
     Summary.Stuck stuck = Summary.Stuck.NONE;
     if (total.stuck().isPresent()) {
@@ -119,11 +126,33 @@ final class RunTotals {
                 claim ->
                     new Summary.Overdue(
                         Long.toString(claim.worker()),
+                        claim.name(),
                         Long.toUnsignedString(claim.event()),
                         claim.heldMs(),
                         claim.renewed()))
             .toList(),
-        total.quarantined().stream().map(Long::toUnsignedString).toList());
+        total.quarantined().stream().map(Long::toUnsignedString).toList(),
+        total.holdup().map(holdup -> describe(holdup, total.sinceCompleteMs())).orElse(null),
+        readouts);
+  }
+
+  private static Summary.Holdup describe(Holdup holdup, long sinceCompleteMs) {
+    return new Summary.Holdup(
+        Long.toUnsignedString(holdup.event()),
+        holdup.unoffered().stream()
+            .flatMap(each -> holdup.unofferedSpan(each).stream())
+            .map(RunTotals::gap)
+            .toList(),
+        holdup.offeredBytes(),
+        holdup.suspects().stream().map(RunTotals::gap).toList(),
+        sinceCompleteMs);
+  }
+
+  private static Summary.Gap gap(Holdup.Suspect span) {
+    return new Summary.Gap(
+        span.subdetector(),
+        Long.toUnsignedString(span.firstEvent()),
+        Long.toUnsignedString(span.lastEvent()));
   }
 
   /** By subdetector, how many events show that it is silent while others send. */

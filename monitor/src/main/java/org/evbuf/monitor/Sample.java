@@ -62,6 +62,14 @@ record Sample(
             .anyMatch(last -> last.report.address().equals(address));
   }
 
+  /** The reports of the nodes that are up. */
+  List<NodeReport> up() {
+    return map.nodes().stream()
+        .flatMap(node -> fresh(node.id()).stream())
+        .map(Dated::report)
+        .toList();
+  }
+
   /** The node's report, unless the node is down. */
   Optional<Dated> fresh(long node) {
     return Optional.ofNullable(reports.get(node)).filter(last -> atMs - last.atMs < DOWN_AFTER_MS);

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The read-only web page of a cluster. It also serves the summary, at {@code /status.json}. */
+/**
+ * The read-only web page of a cluster. It also serves the summary, at {@code /status.json}, and the
+ * readouts' {@code /metrics}.
+ */
 public final class StatusPage implements AutoCloseable {
   /** Twice as often as nodes report, so that the page adds little to a report's age. */
   private static final long POLL_MS = Monitor.PERIOD_MS / 2;
@@ -92,6 +96,7 @@ public final class StatusPage implements AutoCloseable {
   private final Poller poller;
   private volatile Content status = Content.json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
   private volatile Content view;
+  private volatile Summary latest = Diagnosis.FIRST_SAMPLE_PENDING;
 
   private @Nullable Known known;
   private String notice = "";
@@ -112,31 +117,16 @@ public final class StatusPage implements AutoCloseable {
             FOR_SCRIPT,
             new View(0, Diagnosis.FIRST_SAMPLE_PENDING, null, history, conditions.episodes(), ""));
     Source source = newSource.apply(this::onNewCluster);
-    server =
-        new HttpServer(
-            address,
-            credentials,
-            Map.of(
-                "/",
-                resource("index.html", "text/html"),
-                "/page.css",
-                resource("page.css", "text/css"),
-                "/page.js",
-                resource("page.js", "text/javascript"),
-                "/chart.js",
-                resource("chart.js", "text/javascript"),
-                "/nodes.js",
-                resource("nodes.js", "text/javascript"),
-                "/text.js",
-                resource("text.js", "text/javascript"),
-                "/conditions.js",
-                resource("conditions.js", "text/javascript"),
-                "/icon.svg",
-                resource("icon.svg", "image/svg+xml"),
-                "/status.json",
-                () -> status,
-                "/view.json",
-                () -> view));
+    Map<String, Supplier<Content>> paths = new HashMap<>();
+    paths.put("/", resource("index.html", "text/html"));
+    paths.put("/page.css", resource("page.css", "text/css"));
+    paths.put("/icon.svg", resource("icon.svg", "image/svg+xml"));
+    for (String script : List.of("page", "chart", "nodes", "readouts", "text", "conditions")) {
+      paths.put("/" + script + ".js", resource(script + ".js", "text/javascript"));
+    }
+    paths.put("/status.json", () -> status);
+    paths.put("/view.json", () -> view);
+    server = new HttpServer(address, credentials, paths, () -> new ReadoutMetrics(latest));
     poller = new Poller("evbuf-page", POLL_MS, () -> publish(source.next()));
   }
 
@@ -204,6 +194,7 @@ public final class StatusPage implements AutoCloseable {
       file.onChange();
       notices = (notices + " " + file.trouble()).strip();
     }
+    latest = summary;
     status = Content.json(FOR_USERS, summary);
     view =
         Content.json(

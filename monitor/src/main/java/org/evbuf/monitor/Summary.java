@@ -6,6 +6,7 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster, in the shape in which it is given as JSON. Counts come from reports that
@@ -130,6 +131,8 @@ public record Summary(
    * @param unclaimedMs for how long events have been ready with no filter holding or claiming any
    * @param overdue the oldest few claims that filters don't finish
    * @param quarantined a few such events
+   * @param holdup null while the buffer has room
+   * @param readouts the worst first; none once the run is closed
    */
   public record Run(
       long run,
@@ -144,10 +147,31 @@ public record Summary(
       RangeWidth.Fit ranges,
       long unclaimedMs,
       List<Overdue> overdue,
-      List<String> quarantined) {}
+      List<String> quarantined,
+      @Nullable Holdup holdup,
+      List<Readout> readouts) {}
+
+  /**
+   * What a run's unbuilt events wait for in a nearly full buffer.
+   *
+   * @param event the lowest of them
+   * @param unoffered what that one lacks and no readout offers. If nothing, it waits only for room
+   * @param offeredBytes the length of the fragments that are offered for it
+   * @param suspects what any half-built event lacks and no readout offers
+   * @param sinceCompleteMs since an event last got all its fragments
+   */
+  public record Holdup(
+      String event,
+      List<Gap> unoffered,
+      long offeredBytes,
+      List<Gap> suspects,
+      long sinceCompleteMs) {}
+
+  /** Events from the first to the last, though maybe not all, lack this subdetector. */
+  public record Gap(int subdetector, String firstEvent, String lastEvent) {}
 
   /** Its numbers are text, as JSON numbers can't hold 64 bits. */
-  public record Overdue(String worker, String event, long heldMs, boolean renewed) {}
+  public record Overdue(String worker, String name, String event, long heldMs, boolean renewed) {}
 
   /**
    * The events that have been filling for over four seconds.

@@ -1,5 +1,7 @@
 package org.evbuf.monitor;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.evbuf.monitor.Words.bytes;
 import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.duration;
@@ -11,6 +13,8 @@ import static org.evbuf.monitor.Words.plain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 
@@ -112,6 +116,15 @@ public final class SummaryText {
         number((double) ledger.claimed()) + " claimed",
         number((double) ledger.kept()) + " kept",
         number((double) ledger.quarantined()) + " quarantined");
+    if (!run.readouts().isEmpty()) {
+      Map<Readout.State, Long> counts =
+          run.readouts().stream().collect(groupingBy(Readout::state, TreeMap::new, counting()));
+      row(
+          "  readouts",
+          counts.entrySet().stream()
+              .map(each -> number((double) each.getValue()) + " " + lower(each.getKey()))
+              .toArray(String[]::new));
+    }
   }
 
   private void nodes() {

@@ -33,15 +33,11 @@ final class Survey {
 
   private Survey(Sample sample, Traffic traffic) {
     this.sample = sample;
-    up =
-        sample.map().nodes().stream()
-            .flatMap(node -> sample.fresh(node.id()).stream())
-            .map(Sample.Dated::report)
-            .toList();
+    up = sample.up();
     this.traffic = traffic;
   }
 
-  static Summary.Facts of(Sample sample, Traffic traffic) {
+  static Summary.Facts of(Sample sample, Traffic traffic, ClusterReadouts readouts) {
     Survey survey = new Survey(sample, traffic);
     Rates rates = survey.traffic.rates(sample.map().shape().replicas());
     Summary.Busy busy = survey.busy();
@@ -51,7 +47,7 @@ final class Survey {
     boolean turnedAway =
         traffic.latest(Count.SHED_FRAGMENTS) >= Math.max(1, traffic.latest(Count.BEGUN))
             || traffic.hadOutageWithin(LATELY_S);
-    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, disturbed, turnedAway);
+    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, readouts, disturbed, turnedAway);
     return new Summary.Facts(
         ClusterMap.nameOf(sample.map().clusterId()),
         sample.map().node(sample.controller()).map(ClusterMap.Node::address).orElse(""),

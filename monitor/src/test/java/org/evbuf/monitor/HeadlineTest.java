@@ -165,8 +165,8 @@ class HeadlineTest {
   void hungWorkerAndQuarantinedEventsAreNamed() {
     cluster.overdue =
         List.of(
-            new NodeReport.Overdue(4711, 12, 90_000, true),
-            new NodeReport.Overdue(4711, -1, 80_000, true));
+            new NodeReport.Overdue(4711, "", 12, 90_000, true),
+            new NodeReport.Overdue(4711, "", -1, 80_000, true));
     cluster.quarantined = 1;
     cluster.quarantinedEvents = List.of(33L);
     Summary summary = after(1);

@@ -75,7 +75,7 @@ class NodeEndpointTest {
     cluster.stopped = List.of(0, 3, 4);
     cluster.out.add(2);
     cluster.awaited.add(2L);
-    cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000, true));
+    cluster.overdue = List.of(new NodeReport.Overdue(4711, "farm17:88", 12, 90_000, true));
     cluster.tick();
     try (NodeEndpoint endpoint = start(OPEN)) {
       return send(request(endpoint, "/metrics")).body();
@@ -93,7 +93,7 @@ class NodeEndpointTest {
             "evbuf_stopped_groups 2.0",
             "evbuf_controller_stopped 1.0",
             "evbuf_awaited_node{address=\"buffer2:7400\",id=\"" + Words.id(2) + "\"} 1.0",
-            "evbuf_overdue_claim_seconds{run=\"7\",worker=\"4711\"} 90.0",
+            "evbuf_overdue_claim_seconds{name=\"farm17:88\",run=\"7\",worker=\"4711\"} 90.0",
             "evbuf_late_copy_bytes 5000.0",
             "evbuf_late_copy_age_seconds 4.0",
             "evbuf_put_wait_seconds_bucket{le=\"0.002\"} 0",

@@ -223,7 +223,7 @@ class StatusPageTest {
     ModelCluster cluster = new ModelCluster(5);
     open(cluster);
     String green = colour();
-    cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000, true));
+    cluster.overdue = List.of(new NodeReport.Overdue(4711, "", 12, 90_000, true));
     summary = cluster.diagnose();
     browser.await("#findings li", "evbuf take-back 7 12");
     String amber = colour();

@@ -29,6 +29,11 @@ public final class ClientName {
     return name.toString();
   }
 
+  /** What to call a worker, whose name may be unknown. */
+  public static String orNumber(String name, Object worker) {
+    return name.isEmpty() ? worker.toString() : name;
+  }
+
   private static boolean isPrintable(int codePoint) {
     return switch (Character.getType(codePoint)) {
       case Character.CONTROL,

@@ -16,10 +16,17 @@ public record HeldEvent(
   /**
    * A claim.
    *
+   * @param name the worker's, or empty if the owner has loaded the claim from a checkpoint
    * @param queue {@code KEPT} if the worker is an archiver
    */
   public record Holder(
-      long worker, Queue queue, long token, int attempt, int renewals, long leaseLeftMs) {}
+      long worker,
+      String name,
+      Queue queue,
+      long token,
+      int attempt,
+      int renewals,
+      long leaseLeftMs) {}
 
   /** Which events a list has, and in which order. */
   public enum Listing {

@@ -265,7 +265,7 @@ public record NodeReport(
   }
 
   /** A claim that its filter doesn't finish. */
-  public record Overdue(long worker, long event, long heldMs, boolean renewed) {}
+  public record Overdue(long worker, String name, long event, long heldMs, boolean renewed) {}
 
   /** One group's part of a run's ledger. */
   public record Share(int group, Ledger ledger) {}

@@ -177,6 +177,9 @@ public sealed interface Reply {
   @Tag(61)
   record Delayed(Delays delays) implements Reply {}
 
+  @Tag(62)
+  record Readouts(List<ReadoutReport> readouts) implements Reply {}
+
   /** The last report of each node that has reported to this controller, and the map's version. */
   @Tag(14)
   record Reports(long controller, long mapVersion, List<Heard> nodes) implements Reply {}

@@ -26,6 +26,7 @@ public sealed interface Request {
     } else if (this instanceof Status
         || this instanceof Describe
         || this instanceof DescribeDelays
+        || this instanceof ListReadouts
         || this instanceof Bookkeeping) {
       return role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof FetchMap
@@ -382,6 +383,10 @@ public sealed interface Request {
   /** What has lately been slow at the node: {@link Reply.Delayed}. */
   @Tag(61)
   record DescribeDelays() implements Request {}
+
+  /** What the node has seen of the readouts of these runs: {@link Reply.Readouts}. */
+  @Tag(62)
+  record ListReadouts(List<Long> runs) implements Request {}
 
   /**
    * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.

@@ -10,6 +10,8 @@ public record Sender(String name, int rows) {
   public Sender {
     if (rows < 1) {
       throw new IllegalArgumentException("a sender has a row or more");
+    } else if (name.length() > ClientName.MAX_CHARS) {
+      throw new IllegalArgumentException("a sender's name is too long");
     }
   }
 

@@ -32,6 +32,7 @@ import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunChange;
@@ -307,6 +308,14 @@ final class AdminCalls implements Admin {
         address,
         new Request.DescribeDelays(),
         reply -> RetryingCall.expect(Reply.Delayed.class, reply).delays());
+  }
+
+  @Override
+  public CompletableFuture<List<ReadoutReport>> readouts(String address, List<Long> runs) {
+    return askNode(
+        address,
+        new Request.ListReadouts(List.copyOf(runs)),
+        reply -> RetryingCall.expect(Reply.Readouts.class, reply).readouts());
   }
 
   @Override

@@ -1,6 +1,7 @@
 import { chart } from "./chart.js";
 import { showConditions } from "./conditions.js";
 import { showNodes } from "./nodes.js";
+import { showReadouts } from "./readouts.js";
 import { byId, bytes, clock, compact, duration, element, number, percent, setText } from "./text.js";
 
 const REFRESH_MS = 500;
@@ -168,6 +169,7 @@ function show(view) {
     ? facts.runs.map((run) => runOf(run, isCounted(now)))
     : [element("p", "note", "No run is open")];
   byId("runs").replaceChildren(...runs);
+  showReadouts(facts.runs);
   showCopies(facts);
   showNodes(facts.nodes);
 }

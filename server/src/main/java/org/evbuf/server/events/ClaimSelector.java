@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
@@ -140,7 +141,8 @@ public final class ClaimSelector {
     boolean proven = alone && index.provenWorkers.provenFor(events.get(0), request.worker());
     int leaseMs = alone ? leaseFor(events.get(0), request.leaseMs()) : request.leaseMs();
     return new Chosen(
-        new Command.Claim(request.queue(), leaseMs, request.worker(), keys),
+        new Command.Claim(
+            request.queue(), leaseMs, request.worker(), keys, ClientName.of(request.name())),
         proven,
         Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
   }

@@ -78,6 +78,8 @@ final class Claims {
       event.failures = event.failures.unconfirmed();
     }
     event.worker = claim.worker();
+    // All of a worker's events share one copy, so the name adds nothing to their heap.
+    event.workerName = claim.name().intern();
     event.leaseMs = claim.leaseMs();
     event.renewals = 0;
     event.claimedMs = index.counters.timeMs;

@@ -33,7 +33,13 @@ public sealed interface Command {
   record Put(long run, byte[] table) implements Command {}
 
   @Tag(3)
-  record Claim(Queue queue, int leaseMs, long worker, List<Key> events) implements Command {}
+  record Claim(Queue queue, int leaseMs, long worker, List<Key> events, String name)
+      implements Command {
+    @FormerComponents(before = 8)
+    public Claim(Queue queue, int leaseMs, long worker, List<Key> events) {
+      this(queue, leaseMs, worker, events, "");
+    }
+  }
 
   /** Makes the group's further tokens those of this cluster. Repeating it changes nothing. */
   @Tag(20)

@@ -79,6 +79,10 @@ final class Event extends Item {
   long token;
 
   long worker;
+
+  /** It comes with the claim's entry. A checkpoint leaves it out. */
+  String workerName = "";
+
   int leaseMs;
   int renewals;
   int filterAttempts;

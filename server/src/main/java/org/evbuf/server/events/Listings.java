@@ -72,6 +72,7 @@ public final class Listings {
             : Optional.of(
                 new HeldEvent.Holder(
                     event.worker,
+                    event.workerName,
                     event.stage == Stage.CLAIMED ? Queue.READY : Queue.KEPT,
                     event.token,
                     event.attempt(),

@@ -86,6 +86,20 @@ public final class Queries {
     return found != null && found.discarding;
   }
 
+  /** How long the fragment's event has waited for it, or -1 if it waits no more. */
+  public long waitedMs(long run, FragmentTable rows, int row) {
+    Run found = index.runs.active(run);
+    if (found == null || rows.subdetector(row) >= found.subdetectors()) {
+      return -1;
+    }
+    Event event = found.events.get(rows.event(row));
+    if (event == null) {
+      return 0;
+    }
+    boolean awaited = event.stage == Stage.FILLING && !event.has(rows.subdetector(row));
+    return awaited ? index.clockMs.getAsLong() - event.sinceMs : -1;
+  }
+
   public boolean begun(long run, long event) {
     return index.find(run, event) != null;
   }

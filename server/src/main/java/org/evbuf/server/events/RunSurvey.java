@@ -109,7 +109,9 @@ public final class RunSurvey {
       } else if (event.run.equals(run)
           && event.stage == Stage.CLAIMED
           && (event.renewals == 0 || heldMs >= 2L * event.leaseMs)) {
-        found.add(new NodeReport.Overdue(event.worker, event.number, heldMs, event.renewals > 0));
+        found.add(
+            new NodeReport.Overdue(
+                event.worker, event.workerName, event.number, heldMs, event.renewals > 0));
       }
     }
     return found;

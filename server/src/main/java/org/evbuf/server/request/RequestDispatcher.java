@@ -29,6 +29,7 @@ import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.session.ReadoutTable;
 import org.evbuf.server.session.ReplyQueue;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
@@ -53,6 +54,7 @@ public final class RequestDispatcher {
   private final ReadHandler reads;
   private final Map<Link, ClientSession> sessions = new HashMap<>();
   private final ReplyQueue replies;
+  private final ReadoutTable readouts;
   private final Admission admission;
   private final OwnerWatches owners;
   private final OwnerAnnouncer announcer;
@@ -89,6 +91,7 @@ public final class RequestDispatcher {
     this.absences = absences;
     this.reporter = reporter;
     replies = new ReplyQueue(limits, clockMs);
+    readouts = new ReadoutTable(clockMs);
     this.owners = owners;
     this.announcer = announcer;
     this.reachability = reachability;
@@ -191,6 +194,8 @@ public final class RequestDispatcher {
       caller.accept(cachedMap.newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.DescribeDelays) {
       caller.accept(new Reply.Delayed(reporter.delays()));
+    } else if (request instanceof Request.ListReadouts list) {
+      caller.accept(new Reply.Readouts(readouts.list(list.runs())));
     } else if (request instanceof Request.ReadClock) {
       caller.accept(new Reply.Count(clockMs.getAsLong()));
     } else if (request instanceof Request.Form form) {
@@ -221,7 +226,8 @@ public final class RequestDispatcher {
             || request instanceof Request.AskIfOutNeeded)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
     } else if (replica != null && replica.takingOver() && request instanceof Request.Put put) {
-      admission.hold(session, replica, put, caller);
+      admission.hold(
+          session, replica, put, readouts.track(put, ReadoutTable.Events.UNKNOWN, caller));
     } else if (replica == null || leadership == null || !leadership.serving()) {
       caller.accept(owners.ownerOf(request.group()));
     } else if (replica instanceof EventReplica events
@@ -296,9 +302,9 @@ public final class RequestDispatcher {
   private void change(
       ClientSession session, OwnerState owner, Request.ToOwner request, Consumer<Reply> caller) {
     if (request instanceof Request.Put put) {
-      admission.put(session, owner, put, caller);
+      admission.put(session, owner, put, readouts.track(put, owner.queries()::waitedMs, caller));
     } else if (request instanceof Request.Compare compare) {
-      admission.compare(session, owner, compare, caller);
+      admission.compare(session, owner, compare, readouts.track(compare, caller));
     } else if (request instanceof Request.Act act) {
       actions.act(owner, act, caller);
     } else if (request instanceof Request.ConfirmRevision confirm) {

@@ -25,7 +25,8 @@ class OverdueClaimsTest extends GroupFixture {
     pass(60_000);
     claim(4711, 1);
     assertThat(afterRenewingFor(19)).isEmpty();
-    assertThat(afterRenewingFor(2)).containsExactly(new NodeReport.Overdue(4711, 3, 21_000, true));
+    assertThat(afterRenewingFor(2))
+        .containsExactly(new NodeReport.Overdue(4711, "", 3, 21_000, true));
     act(3, Action.Kind.GIVE_BACK);
     claim(12, 1);
     assertThat(afterRenewingFor(1)).isEmpty();
@@ -48,7 +49,7 @@ class OverdueClaimsTest extends GroupFixture {
     claim(4711, 1);
     pass(21_000);
     assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue())
-        .containsExactly(new NodeReport.Overdue(4711, 3, 21_000, false));
+        .containsExactly(new NodeReport.Overdue(4711, "", 3, 21_000, false));
     act(3, Action.Kind.DELETE);
     fill(4);
     claim(4711, 1);

@@ -153,7 +153,7 @@ class CheckerTest {
     Consumer<Answer> delete = checker.act(grant, DELETE);
     checker
         .takeBack(1, 5)
-        .accept(Optional.of(new HeldEvent.Holder(1, Queue.READY, 10, 1, 0, LEASE_MS)));
+        .accept(Optional.of(new HeldEvent.Holder(1, "", Queue.READY, 10, 1, 0, LEASE_MS)));
     assertCaught(() -> delete.accept(Answer.OK), "was taken back");
   }
 

@@ -1,0 +1,66 @@
+package org.evbuf.monitor;
+
+import java.util.List;
+
+/**
+ * A readout in one run, as the nodes that answered have seen it since they started.
+ *
+ * @param lastEvent the highest that it has sent; text, as JSON numbers can't hold 64 bits
+ * @param silentMs since its last fragment came
+ * @param lagMs how long after their events' first fragments its own have lately come
+ * @param saved fragments
+ * @param refused fragments that an owner has answered otherwise, counting each resend
+ */
+public record Readout(
+    String name,
+    State state,
+    List<Integer> subdetectors,
+    double fragmentsPerSecond,
+    double bytesPerSecond,
+    String lastEvent,
+    long silentMs,
+    int lagMs,
+    long saved,
+    long refused,
+    double refusedPerSecond) {
+
+  /** In the order in which readouts are listed. */
+  public enum State {
+    /** The run's other readouts have gone on without it. */
+    SILENT,
+    /** It lags far behind most of them. */
+    LATE,
+    /** Some of its fragments were just refused. */
+    REFUSED,
+    OK,
+    /** It fell silent, and a new name has since taken its subdetectors up, as after a restart. */
+    REPLACED
+  }
+
+  public static final List<String> HEADINGS =
+      List.of(
+          "READOUT",
+          "STATE",
+          "SUBDETECTOR",
+          "FRAGMENTS/S",
+          "RATE",
+          "LAST EVENT",
+          "HEARD",
+          "LAG",
+          "REFUSED");
+
+  /** Its row under {@link #HEADINGS}. */
+  public List<String> cells() {
+    String first = subdetectors.isEmpty() ? "-" : subdetectors.get(0).toString();
+    return List.of(
+        Words.plain(name),
+        Words.lower(state),
+        subdetectors.size() > 1 ? first + " and " + (subdetectors.size() - 1) + " more" : first,
+        Words.number(fragmentsPerSecond),
+        Words.bytes(bytesPerSecond) + "/s",
+        lastEvent,
+        Words.duration(silentMs) + " ago",
+        Words.duration(lagMs),
+        Words.number((double) refused));
+  }
+}

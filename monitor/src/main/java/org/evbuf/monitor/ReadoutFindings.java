@@ -1,0 +1,182 @@
+package org.evbuf.monitor;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static org.evbuf.monitor.Finding.acute;
+import static org.evbuf.monitor.Finding.standing;
+import static org.evbuf.monitor.Words.duration;
+import static org.evbuf.monitor.Words.named;
+import static org.evbuf.monitor.Words.verb;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.monitor.Readout.State;
+import org.evbuf.monitor.Summary.Gap;
+
+/** Which readouts are late or stop a full buffer. Each method adds what it finds. */
+final class ReadoutFindings {
+  /** Longer than the rounds of resends that an event needs in a full buffer. */
+  private static final long STOPPED_AFTER_MS = 3_000;
+
+  private static final int MOST_COMMANDS = 8;
+
+  private final Summary.Facts facts;
+  private final List<Finding> found;
+
+  ReadoutFindings(Summary.Facts facts, List<Finding> found) {
+    this.facts = facts;
+    this.found = found;
+  }
+
+  /**
+   * Whether the run has stopped in a buffer that is full of half-built events. While other events
+   * fill it, the farm or the archive can make room, and nothing need be given up. A group without
+   * an owner may have the lowest event, for which the readouts rightly wait.
+   */
+  boolean isHeldUp(Summary.Run run) {
+    Summary.Holdup holdup = run.holdup();
+    return holdup != null
+        && holdup.sinceCompleteMs() >= STOPPED_AFTER_MS
+        && facts.groups().allOwned()
+        && 2 * facts.ledger().filling() >= facts.ledger().held();
+  }
+
+  void holdup(Summary.Run run) {
+    Summary.Holdup holdup = run.holdup();
+    if (holdup == null || !isHeldUp(run)) {
+      return;
+    }
+    boolean covered = holdup.unoffered().isEmpty();
+    List<Gap> gaps = covered ? holdup.suspects() : holdup.unoffered();
+    List<Integer> subdetectors = gaps.stream().map(Gap::subdetector).toList();
+    String text = "event " + holdup.event() + " of run " + run.run();
+    if (covered) {
+      text += " waits for " + Words.bytes((double) holdup.offeredBytes()) + " of room";
+      text += gaps.isEmpty() ? "" : ", and later ones lack " + named("subdetector", subdetectors);
+    } else {
+      text += " lacks " + named("subdetector", subdetectors) + ", which nobody offers";
+    }
+    String culprit = refusedElsewhere(run, subdetectors);
+    String first = culprit.isEmpty() ? "" : "See to that other run first. ";
+    culprit = culprit.isEmpty() ? culprit(run, subdetectors) : culprit;
+    // A live readout has yet to offer its later fragments too, so a suspect alone is no proof.
+    List<Gap> sure =
+        covered
+            ? gaps.stream()
+                .filter(gap -> !readouts(run, List.of(gap.subdetector()), State.SILENT).isEmpty())
+                .toList()
+            : gaps;
+    String advice =
+        sure.isEmpty()
+            ? "Look for a readout that has skipped events, with evbuf run oldest %s and evbuf readouts %s, or add nodes."
+                .formatted(run.run(), run.run())
+            : "Have the readout send what is missing, or go on without that: " + command(run, sure);
+    found.add(
+        acute(
+                "holdup " + run.run(),
+                run.ledger().filling(),
+                text + (culprit.isEmpty() ? "" : " (" + culprit + ")"),
+                first + advice)
+            .about(subdetectors));
+  }
+
+  /** It ends its advice, without a full stop, so that it can be copied. */
+  private String command(Summary.Run run, List<Gap> gaps) {
+    Map<List<String>, String> bySpan =
+        gaps.stream()
+            .collect(
+                groupingBy(
+                    gap -> List.of(gap.firstEvent(), gap.lastEvent()),
+                    LinkedHashMap::new,
+                    mapping(gap -> Integer.toString(gap.subdetector()), joining(","))));
+    return bySpan.keySet().stream()
+        .limit(MOST_COMMANDS)
+        .map(
+            span ->
+                facts.controller().isEmpty()
+                    ? "evbuf mark-incomplete %s %s %s"
+                        .formatted(run.run(), span.get(0), span.get(1))
+                    : "evbuf run leave-out %s %s --from %s --through %s"
+                        .formatted(run.run(), bySpan.get(span), span.get(0), span.get(1)))
+        .collect(joining(" && "));
+  }
+
+  /** A readout that another run holds up may never have been seen in this one. */
+  private String refusedElsewhere(Summary.Run run, List<Integer> subdetectors) {
+    List<String> silent = names(readouts(run, subdetectors, State.SILENT));
+    List<String> known = names(run.readouts());
+    for (Summary.Run other : facts.runs()) {
+      List<String> absent =
+          names(readouts(other, subdetectors, State.REFUSED)).stream()
+              .filter(name -> silent.isEmpty() ? !known.contains(name) : silent.contains(name))
+              .toList();
+      if (!absent.isEmpty()) {
+        return named("readout", absent)
+            + verb(absent.size(), " is", " are")
+            + " refused in run "
+            + other.run();
+      }
+    }
+    return "";
+  }
+
+  /** Which readouts of these subdetectors are silent or else late, or nothing if none is. */
+  static String culprit(Summary.Run run, List<Integer> subdetectors) {
+    List<Readout> silent =
+        readouts(run, subdetectors, State.SILENT).stream()
+            .sorted(Comparator.comparingLong(Readout::silentMs).reversed())
+            .toList();
+    if (!silent.isEmpty()) {
+      return named("readout", names(silent))
+          + verb(silent.size(), " fell silent", " fell silent, the first")
+          + " after event "
+          + silent.get(0).lastEvent();
+    }
+    List<Readout> late = readouts(run, subdetectors, State.LATE);
+    return late.isEmpty() ? "" : lateness(late, "");
+  }
+
+  void late(Summary.Run run) {
+    List<Readout> late =
+        run.readouts().stream()
+            .filter(each -> each.state() == State.LATE && each.fragmentsPerSecond() > 0)
+            .toList();
+    if (!late.isEmpty()) {
+      found.add(
+          standing(
+                  "late readout " + run.run(),
+                  late.size(),
+                  lateness(late, " of run " + run.run()),
+                  "Check the late readout and its network. evbuf readouts "
+                      + run.run()
+                      + " lists them all.")
+              .about(names(late)));
+    }
+  }
+
+  private static String lateness(List<Readout> late, String ofRun) {
+    List<Readout> worstFirst =
+        late.stream().sorted(Comparator.comparingInt(Readout::lagMs).reversed()).toList();
+    return named("readout", names(worstFirst))
+        + ofRun
+        + verb(late.size(), " is ", " are up to ")
+        + duration(worstFirst.get(0).lagMs())
+        + " late";
+  }
+
+  private static List<Readout> readouts(Summary.Run run, List<Integer> subdetectors, State state) {
+    return run.readouts().stream()
+        .filter(
+            each ->
+                each.state() == state && !Collections.disjoint(each.subdetectors(), subdetectors))
+        .toList();
+  }
+
+  private static List<String> names(List<Readout> readouts) {
+    return readouts.stream().map(Readout::name).toList();
+  }
+}

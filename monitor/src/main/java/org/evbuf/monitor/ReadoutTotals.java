@@ -1,0 +1,163 @@
+package org.evbuf.monitor;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.evbuf.monitor.Readout.State;
+import org.evbuf.protocol.ReadoutReport;
+import org.evbuf.protocol.ReadoutReport.Counts;
+
+/**
+ * Adds up what the nodes have seen of one run's readouts. Each is judged against the others, so a
+ * pause of the trigger or a slow cluster blames none.
+ */
+final class ReadoutTotals {
+  private static final long SILENT_AFTER_MS = 1_000;
+
+  /** A readout that sends seldom is silent only after so many of its usual pauses more. */
+  private static final int MISSED_TURNS = 3;
+
+  private static final int LATE_AFTER_MS = 500;
+  private static final long RECENT_MS = 1000L * ReadoutReport.RECENT_SECONDS;
+
+  private ReadoutTotals() {}
+
+  /** The worst first, and then by subdetector and name. */
+  static List<Readout> of(List<ReadoutReport> reports) {
+    List<ReadoutReport> all =
+        reports.stream().collect(groupingBy(ReadoutReport::name)).values().stream()
+            .map(ReadoutTotals::sum)
+            .toList();
+    // A late readout goes on for a while after the trigger has stopped.
+    long sinceTriggerMs =
+        all.stream().mapToLong(each -> each.silentMs() + each.lagMs()).min().orElse(0);
+    int usualLagMs =
+        median(
+            all.stream()
+                .filter(each -> !isSilent(each, sinceTriggerMs))
+                .mapToInt(ReadoutReport::lagMs));
+    Set<String> replaced =
+        replaced(all, all.stream().filter(each -> isSilent(each, sinceTriggerMs)).toList());
+    List<Readout> readouts = new ArrayList<>();
+    for (ReadoutReport each : all) {
+      State state;
+      if (isSilent(each, sinceTriggerMs)) {
+        state = replaced.contains(each.name()) ? State.REPLACED : State.SILENT;
+      } else if (each.recent().refused() > 0) {
+        state = State.REFUSED;
+      } else {
+        state = each.lagMs() - usualLagMs >= LATE_AFTER_MS ? State.LATE : State.OK;
+      }
+      readouts.add(describe(each, state));
+    }
+    return readouts.stream()
+        .sorted(
+            Comparator.comparing(Readout::state)
+                .thenComparingInt(
+                    each -> each.subdetectors().isEmpty() ? -1 : each.subdetectors().get(0))
+                .thenComparing(Readout::name))
+        .limit(ReadoutReport.MOST_KEPT)
+        .toList();
+  }
+
+  private static ReadoutReport sum(List<ReadoutReport> byNode) {
+    BitSet subdetectors = new BitSet();
+    long lastEvent = 0;
+    long knownMs = 0;
+    long silentMs = Long.MAX_VALUE;
+    Counts total = Counts.NONE;
+    Counts recent = Counts.NONE;
+    for (ReadoutReport each : byNode) {
+      subdetectors.or(BitSet.valueOf(each.subdetectors()));
+      lastEvent =
+          Long.compareUnsigned(each.lastEvent(), lastEvent) > 0 ? each.lastEvent() : lastEvent;
+      knownMs = Math.max(knownMs, each.knownMs());
+      silentMs = Math.min(silentMs, each.silentMs());
+      total = total.plus(each.total());
+      recent = recent.plus(each.recent());
+    }
+    long staleMs = silentMs + RECENT_MS;
+    int lagMs =
+        median(
+            byNode.stream()
+                .filter(each -> each.silentMs() < staleMs)
+                .mapToInt(ReadoutReport::lagMs));
+    ReadoutReport any = byNode.get(0);
+    return new ReadoutReport(
+        any.run(),
+        any.name(),
+        subdetectors.toByteArray(),
+        lastEvent,
+        knownMs,
+        silentMs,
+        lagMs,
+        total,
+        recent);
+  }
+
+  private static boolean isSilent(ReadoutReport readout, long sinceTriggerMs) {
+    long usualPauseMs = activeMs(readout) / Math.max(1, readout.total().messages() - 1);
+    return readout.silentMs() - sinceTriggerMs > SILENT_AFTER_MS + MISSED_TURNS * usualPauseMs;
+  }
+
+  private static long activeMs(ReadoutReport readout) {
+    return readout.knownMs() - readout.silentMs();
+  }
+
+  /**
+   * A default name changes with its process. So each newcomer that stayed takes the place of one
+   * readout of its subdetectors that fell silent before it came: the last, of its own host if any.
+   */
+  private static Set<String> replaced(List<ReadoutReport> all, List<ReadoutReport> silent) {
+    Set<String> replaced = new HashSet<>();
+    List<ReadoutReport> oldestFirst =
+        all.stream()
+            .filter(each -> activeMs(each) >= SILENT_AFTER_MS)
+            .sorted(Comparator.comparingLong(ReadoutReport::knownMs).reversed())
+            .toList();
+    for (ReadoutReport heir : oldestFirst) {
+      silent.stream()
+          .filter(each -> each.silentMs() > heir.knownMs() && !replaced.contains(each.name()))
+          .filter(
+              each ->
+                  BitSet.valueOf(each.subdetectors())
+                      .intersects(BitSet.valueOf(heir.subdetectors())))
+          .min(
+              Comparator.comparing((ReadoutReport each) -> !hostOf(each).equals(hostOf(heir)))
+                  .thenComparingLong(ReadoutReport::silentMs))
+          .ifPresent(each -> replaced.add(each.name()));
+    }
+    return replaced;
+  }
+
+  private static String hostOf(ReadoutReport readout) {
+    return readout.name().substring(0, readout.name().lastIndexOf(':') + 1);
+  }
+
+  private static int median(IntStream values) {
+    int[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  private static Readout describe(ReadoutReport sum, State state) {
+    double seconds = ReadoutReport.RECENT_SECONDS;
+    return new Readout(
+        sum.name(),
+        state,
+        BitSet.valueOf(sum.subdetectors()).stream().boxed().toList(),
+        sum.recent().saved() / seconds,
+        sum.recent().bytes() / seconds,
+        Long.toUnsignedString(sum.lastEvent()),
+        sum.silentMs(),
+        sum.lagMs(),
+        sum.total().saved(),
+        sum.total().refused(),
+        sum.recent().refused() / seconds);
+  }
+}

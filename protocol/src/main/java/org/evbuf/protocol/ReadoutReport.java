@@ -1,0 +1,43 @@
+package org.evbuf.protocol;
+
+/**
+ * What one node has seen of a readout in a run, since the node started.
+ *
+ * @param subdetectors the bytes of a {@link java.util.BitSet}
+ * @param lastEvent the highest that it has sent
+ * @param knownMs since its first message
+ * @param silentMs since its last
+ * @param lagMs how long after their events' first fragments its own have lately come
+ * @param recent the last {@link #RECENT_SECONDS} whole seconds' part of the total
+ */
+public record ReadoutReport(
+    long run,
+    String name,
+    byte[] subdetectors,
+    long lastEvent,
+    long knownMs,
+    long silentMs,
+    int lagMs,
+    Counts total,
+    Counts recent) {
+  public static final int RECENT_SECONDS = 4;
+
+  /** A node keeps no more, over all runs. */
+  public static final int MOST_KEPT = 4096;
+
+  /**
+   * @param saved fragments, and {@code bytes} their length
+   * @param refused fragments, each time that one got any other answer
+   */
+  public record Counts(long messages, long saved, long bytes, long refused) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0);
+
+    public Counts plus(Counts other) {
+      return new Counts(
+          messages + other.messages,
+          saved + other.saved,
+          bytes + other.bytes,
+          refused + other.refused);
+    }
+  }
+}

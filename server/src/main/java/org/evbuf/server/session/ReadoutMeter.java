@@ -1,0 +1,120 @@
+package org.evbuf.server.session;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClientName;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.ReadoutReport;
+import org.evbuf.protocol.ReadoutReport.Counts;
+import org.evbuf.protocol.Reply;
+
+/** One row of the {@link ReadoutTable}. */
+final class ReadoutMeter {
+  private static final class Second {
+    final long number;
+    Counts counts = Counts.NONE;
+    long lagSumMs;
+    int lagSamples;
+
+    Second(long number) {
+      this.number = number;
+    }
+  }
+
+  final long run;
+  private final String name;
+  private final long firstMs;
+  private final BitSet subdetectors = new BitSet();
+
+  /** The last few in which it was active, so that a pause leaves its lag as it was. */
+  private final ArrayDeque<Second> seconds = new ArrayDeque<>(ReadoutReport.RECENT_SECONDS + 1);
+
+  private Counts total = Counts.NONE;
+  private long lastMs;
+  private long lastEvent;
+
+  ReadoutMeter(long run, String name, long nowMs) {
+    this.run = run;
+    this.name = ClientName.of(name);
+    firstMs = nowMs;
+  }
+
+  void onArrival(FragmentTable rows, int first, int count, long lagMs, long nowMs) {
+    lastMs = nowMs;
+    for (int row = first; row < first + count; row++) {
+      if (rows.subdetector(row) < Limits.MAX_SUBDETECTORS) {
+        subdetectors.set(rows.subdetector(row));
+      }
+      if (Long.compareUnsigned(rows.event(row), lastEvent) > 0) {
+        lastEvent = rows.event(row);
+      }
+    }
+    if (lagMs >= 0) {
+      Second second = secondAt(nowMs);
+      second.lagSumMs += lagMs;
+      second.lagSamples++;
+    }
+  }
+
+  void onAnswer(FragmentTable rows, int first, int count, byte[] codes, long nowMs) {
+    long saved = 0;
+    long bytes = 0;
+    long refused = 0;
+    for (int row = first; row < first + count; row++) {
+      if (codes[row] == Answer.SAVED.code()) {
+        saved++;
+        bytes += rows.length(row);
+      } else if (codes[row] != Reply.Answers.AGAIN) {
+        refused++;
+      }
+    }
+    Counts counts = new Counts(1, saved, bytes, refused);
+    Second second = secondAt(nowMs);
+    second.counts = second.counts.plus(counts);
+    total = total.plus(counts);
+  }
+
+  private Second secondAt(long nowMs) {
+    long number = Math.floorDiv(nowMs, 1000);
+    if (seconds.isEmpty() || seconds.getLast().number != number) {
+      if (seconds.size() > ReadoutReport.RECENT_SECONDS) {
+        seconds.removeFirst();
+      }
+      seconds.add(new Second(number));
+    }
+    return seconds.getLast();
+  }
+
+  ReadoutReport report(long nowMs) {
+    long now = Math.floorDiv(nowMs, 1000);
+    Counts recent = Counts.NONE;
+    for (Second second : seconds) {
+      if (second.number < now && second.number >= now - ReadoutReport.RECENT_SECONDS) {
+        recent = recent.plus(second.counts);
+      }
+    }
+    return new ReadoutReport(
+        run,
+        name,
+        subdetectors.toByteArray(),
+        lastEvent,
+        nowMs - firstMs,
+        nowMs - lastMs,
+        lagMs(),
+        total,
+        recent);
+  }
+
+  /** The median of the seconds' means, which one stall doesn't move. */
+  private int lagMs() {
+    long[] means =
+        seconds.stream()
+            .filter(second -> second.lagSamples > 0)
+            .mapToLong(second -> second.lagSumMs / second.lagSamples)
+            .sorted()
+            .toArray();
+    return means.length == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, means[(means.length - 1) / 2]);
+  }
+}
