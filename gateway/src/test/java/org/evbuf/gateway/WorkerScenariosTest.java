@@ -250,7 +250,8 @@ class WorkerScenariosTest {
         worker.await("begin", 2);
         assertThat(site.operator.admin().oldestClaimed(run, 1).join())
             .singleElement()
-            .matches(event -> event.holder().orElseThrow().leaseLeftMs() > 2 * LEASE_MS);
+            .matches(event -> event.holder().orElseThrow().leaseLeftMs() > 2 * LEASE_MS)
+            .matches(event -> event.holder().orElseThrow().name().matches(".+:[0-9]+"));
       }
     }
   }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -70,7 +72,8 @@ class LiveClusterTest {
     for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
       boolean itsTurn = subdetector == 5 && event % READOUTS_TAKING_TURNS == 0;
       if (!(itsTurn && oneReadoutOfSubdetector5Stopped)) {
-        client.put(7, event, subdetector, new byte[100], result -> {});
+        String name = "crate-" + subdetector + "-" + event % READOUTS_TAKING_TURNS;
+        client.relay().put(name, 7, event, subdetector, new byte[100], result -> {});
       }
     }
   }
@@ -105,7 +108,7 @@ class LiveClusterTest {
     }
 
     oneReadoutOfSubdetector5Stopped = true;
-    await("subdetector 5 of run 7 is silent");
+    await("subdetector 5 of run 7 is silent (readout crate-5-0 fell silent after event");
     oneReadoutOfSubdetector5Stopped = false;
     await("stuck without subdetector 5");
 
@@ -233,6 +236,42 @@ class LiveClusterTest {
   }
 
   @Test
+  void namesAReadoutThatIsLate() throws Exception {
+    readout.close();
+    client.admin().openRun(8, RunSettings.of(2)).get();
+    Executor later = CompletableFuture.delayedExecutor(800, TimeUnit.MILLISECONDS);
+    readout =
+        new Poller(
+            "readout",
+            10,
+            () -> {
+              long event = nextEvent++;
+              client.relay().put("prompt", 8, event, 0, new byte[1], result -> {});
+              later.execute(
+                  () -> client.relay().put("tardy", 8, event, 1, new byte[1], result -> {}));
+            });
+    await("readout tardy of run 8 is ");
+  }
+
+  @Test
+  void aHoldersNameOutlastsItsOwner() throws Exception {
+    client.admin().openRun(8, RunSettings.of(1).withRangeWidth(1)).get();
+    int events = 24;
+    for (int event = 0; event < events; event++) {
+      client.put(8, event, 0, new byte[1]).get();
+      client
+          .claim(8, event, ClaimOptions.of(Queue.READY).withName("farm17:88"))
+          .get()
+          .orElseThrow();
+    }
+    cluster.stop(2);
+    assertThat(client.admin().oldestClaimed(8, events).get())
+        .map(event -> event.holder().orElseThrow().name())
+        .hasSize(events)
+        .containsOnly("farm17:88");
+  }
+
+  @Test
   void namesAWorkerThatSitsOnALongLease() throws Exception {
     client.admin().openRun(8, RunSettings.of(1)).get();
     client.put(8, 0, 0, new byte[1]).get();
@@ -240,10 +279,11 @@ class LiveClusterTest {
         ClaimOptions.of(Queue.READY)
             .withRun(8)
             .withWorker(4711)
+            .withName("farm17:88")
             .withLease(Duration.ofMinutes(10))
             .withWait(Duration.ofSeconds(30));
     client.claim(options).get().get(0).stopRenewing();
-    await("worker 4711");
+    await("worker farm17:88 has held");
   }
 
   private Claim claimOne(Queue queue) throws Exception {

@@ -11,10 +11,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -52,6 +54,7 @@ final class ModelCluster {
   IntFunction<String> zoneOf = node -> "zone-" + node;
   List<RunRecord.LeftOut> leftOut = List.of();
   RunRecord.State runState = RunRecord.State.OPEN;
+  List<Long> otherRuns = List.of();
   boolean controllerUp = true;
   int arriving = 200;
   int building = 200;
@@ -79,6 +82,7 @@ final class ModelCluster {
   SeenSpacing spacing = SeenSpacing.NONE;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
+  Optional<Holdup> holdup = Optional.empty();
   BusySignal.Cause busy = BusySignal.Cause.NONE;
 
   /** They reach too few others to be sure of the signal. */
@@ -236,7 +240,11 @@ final class ModelCluster {
             .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))
             .toList(),
         List.of(groupsOfRun.length > 0 ? groupsOfRun : IntStream.rangeClosed(1, nodes).toArray()),
-        List.of(run));
+        Stream.concat(
+                otherRuns.stream()
+                    .map(other -> new RunRecord(other, settings, 0, runState, 1, List.of())),
+                Stream.of(run))
+            .toList());
   }
 
   private static String address(int node) {
@@ -340,7 +348,7 @@ final class ModelCluster {
                 NodeReport.Filtering.NONE,
                 node == 1 ? overdue : List.of(),
                 quarantinedEvents,
-                Optional.empty())),
+                holdup)),
         changingOwner,
         recent(repairing > 0),
         new NodeReport.Costs(busy, busyTime, unservedPuts));

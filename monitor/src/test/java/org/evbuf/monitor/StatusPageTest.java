@@ -209,6 +209,36 @@ class StatusPageTest {
   }
 
   @Test
+  void listsEveryReadoutTheWorstFirstAndItsNameAsText() throws Exception {
+    ModelCluster cluster = new ModelCluster(5);
+    open(cluster);
+    ModelReadouts readouts = new ModelReadouts();
+    cluster.lacking[17] = 60;
+    readouts.all.get(173).name = "<img src=x onerror=alert(1)>";
+    readouts.all.get(173).silentMs = 9_000;
+    readouts.all.get(301).lagMs = 800;
+    summary = readouts.diagnose(cluster);
+    browser.await("#readout-tally", "1 silent · 1 late · 398 ok");
+    assertThat(browser.texts("#readout-rows tr:nth-child(2) td"))
+        .containsExactly(
+            "crate301:1",
+            "late",
+            "7",
+            "30",
+            "200",
+            "200 kB/s",
+            "600000",
+            "0 ms ago",
+            "800 ms",
+            "0");
+    assertThat(browser.texts("[data-readout=SILENT] td:first-child"))
+        .containsExactly("<img src=x onerror=alert(1)>");
+    assertThat(browser.texts("img")).isEmpty();
+    browser.screenshot("page-readouts");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
   void incompleteEventsAreCalledALoss() throws Exception {
     ModelCluster cluster = new ModelCluster(5);
     open(cluster);

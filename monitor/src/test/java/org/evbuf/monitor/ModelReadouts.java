@@ -1,0 +1,67 @@
+package org.evbuf.monitor;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.ReadoutReport;
+import org.evbuf.protocol.ReadoutReport.Counts;
+
+/**
+ * Ten readouts for each subdetector of a {@link ModelCluster}. Readout 173 is "crate173:1", of 17.
+ */
+final class ModelReadouts {
+  static final class Seen {
+    long run = 7;
+    String name;
+    final BitSet subdetectors = new BitSet();
+    long knownMs = 600_000;
+    long silentMs;
+    long messages = 60_000;
+    int lagMs = 5;
+    long refused;
+
+    Seen(String name, int subdetector) {
+      this.name = name;
+      subdetectors.set(subdetector);
+    }
+
+    ReadoutReport report() {
+      return new ReadoutReport(
+          run,
+          name,
+          subdetectors.toByteArray(),
+          600_000 - silentMs,
+          knownMs,
+          silentMs,
+          lagMs,
+          new Counts(messages, messages, 1000 * messages, refused),
+          silentMs > 5_000 ? Counts.NONE : new Counts(400, 400, 400_000, refused));
+    }
+  }
+
+  final List<Seen> all = new ArrayList<>();
+
+  ModelReadouts() {
+    for (int readout = 0; readout < 400; readout++) {
+      add("crate" + readout + ":1", readout / 10);
+    }
+  }
+
+  Seen add(String name, int subdetector) {
+    Seen seen = new Seen(name, subdetector);
+    all.add(seen);
+    return seen;
+  }
+
+  /** Two nodes have each seen that. */
+  Summary diagnose(ModelCluster cluster) {
+    cluster.tick();
+    List<ReadoutReport> reports = all.stream().map(Seen::report).toList();
+    return Diagnosis.of(
+        cluster.sample(),
+        ClusterReadouts.gather(
+                List.of("a", "b"), node -> CompletableFuture.completedFuture(reports))
+            .join());
+  }
+}

@@ -1,0 +1,157 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Holdup;
+import org.junit.jupiter.api.Test;
+
+/** Which of 400 readouts the status names, and what it advises. */
+class ReadoutsTest {
+  private final ModelCluster cluster = new ModelCluster(5);
+  private final ModelReadouts readouts = new ModelReadouts();
+
+  private String status() {
+    return SummaryText.of(readouts.diagnose(cluster));
+  }
+
+  private void stopForLackOf(Integer... unoffered) {
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.busy = BusySignal.Cause.FULL;
+    cluster.strand(17);
+    cluster.filling = 91_000;
+    cluster.sinceCompleteMs = 180_000;
+    List<Holdup.Suspect> suspects =
+        List.of(new Holdup.Suspect(17, 100, 900), new Holdup.Suspect(2, 800, 950));
+    cluster.holdup =
+        Optional.of(new Holdup(100, List.of(unoffered), 9_000_000, suspects, new long[0]));
+  }
+
+  @Test
+  void aDeadReadoutIsNamedAmongItsSubdetectorsTen() {
+    cluster.lacking[17] = 60;
+    readouts.all.get(173).silentMs = 2_000;
+    assertThat(status())
+        .contains(
+            "subdetector 17 of run 7 is silent (readout crate173:1 fell silent after event 598000;")
+        .contains("1 silent, 399 ok");
+  }
+
+  @Test
+  void aLateReadoutIsNamedThoughNoEventWaitsASecond() {
+    readouts.all.get(173).lagMs = 800;
+    assertThat(status()).contains(", but readout crate173:1 of run 7 is 800 ms late.");
+  }
+
+  @Test
+  void whatAllReadoutsShareBlamesNone() {
+    readouts.all.forEach(each -> each.lagMs = 900);
+    assertThat(status()).contains("400 ok");
+    readouts.all.forEach(each -> each.silentMs = 30_000);
+    assertThat(status()).contains("400 ok");
+  }
+
+  @Test
+  void aLateReadoutsLastFragmentsMakeNoOtherSilent() {
+    readouts.all.forEach(each -> each.silentMs = 3_000);
+    readouts.all.get(173).silentMs = 0;
+    readouts.all.get(173).lagMs = 3_000;
+    assertThat(status()).contains("1 late, 399 ok");
+  }
+
+  @Test
+  void aReadoutThatAwaitsItsTurnAtALowRateIsNotSilent() {
+    readouts.all.get(173).messages = 30;
+    readouts.all.get(173).silentMs = 15_000;
+    assertThat(status()).contains("400 ok");
+  }
+
+  @Test
+  void aRestartedReadoutsFormerNameIsNotBlamedForAnothersDeath() {
+    cluster.lacking[17] = 60;
+    readouts.all.get(171).silentMs = 90_000;
+    readouts.all.get(173).silentMs = 70_000;
+    readouts.add("crate171:2", 17).knownMs = 60_000;
+    assertThat(status())
+        .contains("(readout crate173:1 fell silent", "1 silent, 399 ok, 1 replaced");
+  }
+
+  @Test
+  void aStoppedBufferNamesTheEventTheReadoutAndTheCommand() {
+    stopForLackOf(17);
+    readouts.all.get(173).silentMs = 20_000;
+    readouts.all.get(175).silentMs = 30_000;
+    assertThat(status())
+        .contains(
+            "event 100 of run 7 lacks subdetector 17, which nobody offers (readouts crate175:1 and crate173:1 fell silent, the first after event 570000)")
+        .contains(": evbuf run leave-out 7 17 --from 100 --through 900\n")
+        .doesNotContain("--from EVENT", "mark-incomplete");
+    cluster.controllerUp = false;
+    assertThat(status())
+        .contains(": evbuf mark-incomplete 7 100 900\n")
+        .doesNotContain("leave-out");
+  }
+
+  @Test
+  void aReadoutThatAnotherRunHoldsUpIsNotCalledDead() {
+    stopForLackOf(17);
+    cluster.otherRuns = List.of(6L);
+    readouts.all.get(173).run = 6;
+    readouts.all.get(173).refused = 50;
+    assertThat(status())
+        .contains("(readout crate173:1 is refused in run 6)", "See to that other run first.");
+  }
+
+  @Test
+  void aSuspectIsLeftOutOnlyIfItsReadoutIsSilent() {
+    stopForLackOf();
+    assertThat(status())
+        .contains(
+            "event 100 of run 7 waits for 9 MB of room, and later ones lack subdetectors 17 and 2")
+        .doesNotContain("leave-out");
+    readouts.all.get(20).silentMs = 20_000;
+    assertThat(status()).contains(": evbuf run leave-out 7 2 --from 800 --through 950\n");
+  }
+
+  @Test
+  void noSpanIsAdvisedWhileTheFarmCanMakeRoomOrAGroupIsStopped() {
+    stopForLackOf(17);
+    cluster.filling = 1_000;
+    cluster.ready = 90_000;
+    assertThat(status()).doesNotContain("--through");
+    stopForLackOf(17);
+    cluster.ready = 0;
+    cluster.down.addAll(List.of(2, 3));
+    assertThat(status()).doesNotContain("--through");
+  }
+
+  @Test
+  void aSilentNodeCostsOnlyItsShare() {
+    ClusterReadouts some =
+        ClusterReadouts.gather(
+                List.of("up", "down"),
+                node ->
+                    node.equals("up")
+                        ? CompletableFuture.completedFuture(List.of(readouts.all.get(0).report()))
+                        : CompletableFuture.failedFuture(new IllegalStateException()))
+            .join();
+    assertThat(some.unanswered()).containsExactly("down");
+    assertThat(some.ofRun(7)).map(Readout::fragmentsPerSecond).containsExactly(100.0);
+  }
+
+  @Test
+  void metricsHaveEachReadoutOnceWhateverItsName() throws Exception {
+    readouts.all.get(0).name = "a\"} 1 \\";
+    String metrics =
+        new String(
+            new ReadoutMetrics(readouts.diagnose(cluster)).content().body(),
+            StandardCharsets.UTF_8);
+    assertThat(metrics)
+        .contains("evbuf_readout_fragments_per_second{readout=\"a\\\"} 1 \\\\\",run=\"7\"} 200.0");
+    Programs.promtool(metrics, "check", "metrics");
+  }
+}
