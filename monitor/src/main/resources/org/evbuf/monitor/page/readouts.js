@@ -25,7 +25,8 @@ export function showReadouts(runs) {
     .sort((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state));
   byId("readouts").hidden = readouts.length === 0;
   const tally = STATES.map((state) => [readouts.filter((each) => each.state === state).length, state.toLowerCase()]);
-  setText(byId("readout-tally"), tally.filter(([count]) => count > 0).map((pair) => pair.join(" ")).join(" · "));
+  const counts = tally.filter(([count]) => count > 0).map((pair) => pair.join(" "));
+  setText(byId("readout-tally"), counts.length ? `Readouts: ${counts.join(" · ")}` : "");
   const body = byId("readout-rows");
   while (body.rows.length > readouts.length) body.deleteRow(-1);
   readouts.forEach((readout, index) => {
