@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
@@ -86,6 +87,7 @@ public final class Nonsense {
       case "String" -> oneOf(TEXTS);
       case "byte[]" -> new byte[count()];
       case "int[]" -> IntStream.generate(() -> (int) number()).limit(count()).toArray();
+      case "long[]" -> LongStream.generate(this::number).limit(count()).toArray();
       case "ByteBuf" -> Unpooled.wrappedBuffer(new byte[count()]);
       default -> throw new IllegalArgumentException("no nonsense for " + plain);
     };
