@@ -125,8 +125,7 @@ final class RunCommand {
         paramLabel = "TIME",
         converter = Values.Time.class,
         description =
-            "How long a full buffer with nothing to drain waits before it marks its oldest events"
-                + " incomplete. Default: 30s.")
+            "Mark events incomplete that have been filling for this long, while the buffer is nearly full and has none of the run to claim. Default: never.")
     Duration fullAfter = Duration.ofMillis(DEFAULTS.fullAfterMs());
 
     @Option(
@@ -156,14 +155,15 @@ final class RunCommand {
     RunRecord change(EvbufClient client) {
       RunSettings settings =
           new RunSettings(
-              subdetectors,
-              rangeWidth,
-              (int) incompleteAfter.toMillis(),
-              (int) fullAfter.toMillis(),
-              DEFAULTS.retryWindowMs(),
-              quarantineAfter,
-              eventSpacing,
-              maxStoppedPercent);
+                  subdetectors,
+                  rangeWidth,
+                  (int) incompleteAfter.toMillis(),
+                  DEFAULTS.storedFullAfterMs(),
+                  DEFAULTS.retryWindowMs(),
+                  quarantineAfter,
+                  eventSpacing,
+                  maxStoppedPercent)
+              .withFullAfterMs((int) fullAfter.toMillis());
       if (retryWindow != null) {
         settings = settings.withRetryWindowMs((int) retryWindow.toMillis());
       }

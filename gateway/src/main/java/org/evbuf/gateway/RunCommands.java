@@ -39,14 +39,15 @@ final class RunCommands {
     }
     RunSettings settings =
         new RunSettings(
-            defaults.subdetectors(),
-            rangeWidth,
-            incompleteAfterMs,
-            fullAfterMs,
-            retryWindowMs,
-            quarantineAfter,
-            eventSpacing,
-            maxStoppedPercent);
+                defaults.subdetectors(),
+                rangeWidth,
+                incompleteAfterMs,
+                defaults.storedFullAfterMs(),
+                retryWindowMs,
+                quarantineAfter,
+                eventSpacing,
+                maxStoppedPercent)
+            .withFullAfterMs(fullAfterMs);
     return admin.openRun(run, settings).thenApply(opened -> Result.OK);
   }
 

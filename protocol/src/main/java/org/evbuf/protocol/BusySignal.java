@@ -9,6 +9,9 @@ public record BusySignal(Cause cause, int fillPermille) {
   /** The fill level at which the signal rises, at the latest. */
   public static final int RISE_PERMILLE = 900;
 
+  /** It stays up until the fill is below this. */
+  public static final int FALL_PERMILLE = 850;
+
   /**
    * Why the cluster is busy. Of several causes it is {@code FULL} first, and then {@code STOPPED}.
    */

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param event the lowest that is half built, or has yet to begin and has an offer
  * @param unoffered the subdetectors that it lacks and nobody offers. If there are none, it waits
  *     only for room
- * @param offeredBytes the length of the fragments that are offered for it
+ * @param offeredBytes what the fragments that are offered for it would take on disk
  * @param suspects what the half-built events lack and nobody offers, the lowest events first
  * @param lowestOffered by subdetector, the lowest event with its offer, or {@link #NO_OFFER}; may
  *     be empty

@@ -9,8 +9,8 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param rangeWidth how many consecutive event numbers go to one group, or {@link
  *     #AUTOMATIC_WIDTH}. An open run's record has the width that was chosen
  * @param incompleteAfterMs how long an event may fill before it is marked incomplete; 0 for ever
- * @param fullAfterMs how long a full buffer with nothing to claim waits before it marks its oldest
- *     filling events incomplete
+ * @param storedFullAfterMs {@link #fullAfterMs} as it is stored, where exactly 30 s means never.
+ *     {@link #withFullAfterMs} sets it
  * @param retryWindowMs how long after an event's deletion a retry is still compared. Exactly 5
  *     minutes is the default, which gives way when its room is needed; {@link #withRetryWindowMs}
  *     asks for one that doesn't
@@ -24,7 +24,7 @@ public record RunSettings(
     int subdetectors,
     long rangeWidth,
     int incompleteAfterMs,
-    int fullAfterMs,
+    int storedFullAfterMs,
     int retryWindowMs,
     int quarantineAfter,
     long eventSpacing,
@@ -33,6 +33,7 @@ public record RunSettings(
   /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
 
+  private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
   /** The range width that leaves the choice to the controller, when the run opens. */
@@ -45,7 +46,7 @@ public record RunSettings(
     check("subdetectors", subdetectors, 1, Limits.MAX_SUBDETECTORS);
     check("range width", rangeWidth, AUTOMATIC_WIDTH, Limits.MAX_RANGE_WIDTH);
     check("incomplete-after time in ms", incompleteAfterMs, 0, Integer.MAX_VALUE);
-    check("full-after time in ms", fullAfterMs, 1, Integer.MAX_VALUE);
+    check("full-after time in ms", storedFullAfterMs, 1, Integer.MAX_VALUE);
     check("retry window in ms", retryWindowMs, 1, Integer.MAX_VALUE);
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
     check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
@@ -58,14 +59,14 @@ public record RunSettings(
       int subdetectors,
       int rangeWidth,
       int incompleteAfterMs,
-      int fullAfterMs,
+      int storedFullAfterMs,
       int retryWindowMs,
       int quarantineAfter) {
     this(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        fullAfterMs,
+        storedFullAfterMs,
         retryWindowMs,
         quarantineAfter,
         UNKNOWN_SPACING,
@@ -74,7 +75,8 @@ public record RunSettings(
 
   /** The defaults. */
   public static RunSettings of(int subdetectors) {
-    return new RunSettings(subdetectors, AUTOMATIC_WIDTH, 0, 30_000, DEFAULT_RETRY_WINDOW_MS, 10);
+    return new RunSettings(
+        subdetectors, AUTOMATIC_WIDTH, 0, NO_FULL_AFTER, DEFAULT_RETRY_WINDOW_MS, 10);
   }
 
   /**
@@ -95,7 +97,7 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        fullAfterMs,
+        storedFullAfterMs,
         ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms,
         quarantineAfter,
         eventSpacing,
@@ -107,7 +109,7 @@ public record RunSettings(
         subdetectors,
         width,
         incompleteAfterMs,
-        fullAfterMs,
+        storedFullAfterMs,
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
@@ -119,7 +121,29 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         ms,
-        fullAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent);
+  }
+
+  /**
+   * How long an event may fill in a nearly full group that has none of the run ready, before it is
+   * marked incomplete; 0, the default, for ever.
+   */
+  public int fullAfterMs() {
+    return storedFullAfterMs == NO_FULL_AFTER ? 0 : storedFullAfterMs;
+  }
+
+  /** 30 s get 1 ms more, to tell them from never. */
+  public RunSettings withFullAfterMs(int ms) {
+    check("full-after time in ms", ms, 0, Integer.MAX_VALUE);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        ms == 0 ? NO_FULL_AFTER : ms == NO_FULL_AFTER ? ms + 1 : ms,
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
@@ -131,7 +155,7 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        fullAfterMs,
+        storedFullAfterMs,
         retryWindowMs,
         claims,
         eventSpacing,
@@ -143,7 +167,7 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        fullAfterMs,
+        storedFullAfterMs,
         retryWindowMs,
         quarantineAfter,
         spacing,
@@ -155,7 +179,7 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        fullAfterMs,
+        storedFullAfterMs,
         retryWindowMs,
         quarantineAfter,
         eventSpacing,

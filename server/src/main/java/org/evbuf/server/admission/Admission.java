@@ -42,6 +42,9 @@ public final class Admission {
   /** A new owner that takes longer over its first commit may never serve. */
   private static final int MAX_HOLD_MS = 1_000;
 
+  /** While a node takes new events, its no may only be for room that other puts hold briefly. */
+  private static final int MAX_ASKING_MS = 300;
+
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
@@ -270,19 +273,27 @@ public final class Admission {
   }
 
   /**
-   * True also when the group has nothing in the log: no commit would then make room, so the put
-   * goes on to be stored or refused.
+   * Whether the put goes on to be stored or refused. Otherwise it waits for a commit to make room,
+   * or for the replicas to set some aside.
    */
   private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
-    if (!queue.owner.lasts() || runsAhead(put)) {
+    if (!queue.owner.lasts() || runsAhead(put) || queue.bytesInLog() >= limits.groupPutWindow()) {
       return false;
-    } else if (queue.bytesInLog() == 0) {
-      return true;
     }
     NodeHealth health = queue.owner.health();
-    return queue.bytesInLog() < limits.groupPutWindow()
-        && (health.intake() != NodeHealth.Intake.ALL
-            || queue.owner.replicasHaveRoom(health, put.bytes));
+    PutRoom room = puts.roomFor(queue.owner, health, put.request);
+    if (room != null && room.mustAsk()) {
+      boolean patient =
+          health.intake() == NodeHealth.Intake.ALL
+              && clockMs.getAsLong() - put.arrivedMs < MAX_ASKING_MS;
+      if (room.ask() || patient) {
+        return false;
+      }
+    }
+    return room == null
+        || queue.bytesInLog() == 0
+        || !room.hasAny()
+        || queue.owner.replicasHaveRoom(room.writers(), put.bytes);
   }
 
   /**

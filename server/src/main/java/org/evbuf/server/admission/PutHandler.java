@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -18,7 +17,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Queries;
-import org.evbuf.server.events.Reserve;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.events.Stamped;
 import org.evbuf.server.metrics.Stats;
@@ -102,24 +100,29 @@ public final class PutHandler {
       return NO_ENTRY;
     }
     byte[] codes = new byte[rows.count()];
-    String problem = decide(queue, config, health, put.fragments(), ifNew, codes);
-    if (health.shortage().isPresent()) {
+    PutRoom room = roomFor(owner, health, config, put);
+    String problem = decide(queue, config, health, room, put.fragments(), ifNew, codes);
+    NodeHealth writers = room.writers();
+    if (writers.shortage().isPresent()) {
       // A client sends a batch again as it was, so one that is too large must go in parts.
-      putOffBeyond(health.entryBytes(), owner.queries(), put, codes);
+      putOffBeyond(writers.entryBytes(), owner.queries(), put, codes);
     }
     Fragments admitted = admitted(put.fragments(), codes);
-    Reply.Answers answers = new Reply.Answers(codes, health.fillPermille(), problem);
+    // Below 1,000 a refusal would pass for an overload.
+    int fillPermille = room.mustAsk() && ifNew == IfNew.STORE ? 1000 : health.fillPermille();
+    Reply.Answers answers = new Reply.Answers(codes, fillPermille, problem);
     int admittedBytes = admitted.values().readableBytes();
     int entryBytes = admitted.table().length + admittedBytes;
     if (entryBytes == 0
         || entryBytes > space.entryRoomBytes()
-        || !owner.replicasHaveRoom(health, entryBytes)) {
+        || !owner.replicasHaveRoom(writers, entryBytes)) {
       putOffBeyond(0, owner.queries(), put, codes);
       answerUnstored(owner, codes, answers, caller);
       return NO_ENTRY;
     }
     groupCommit.onPut(session, clockMs.getAsLong());
     append(owner, put.run(), admitted, answers, caller);
+    room.onAppended(admitted.rows());
     return admittedBytes;
   }
 
@@ -243,13 +246,13 @@ public final class PutHandler {
       PutQueue queue,
       RunConfig config,
       NodeHealth health,
+      PutRoom room,
       Fragments fragments,
       IfNew ifNew,
       byte[] codes) {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
     Placement placement = config.placement();
-    LongPredicate hasRoom = roomFor(queue.owner, config.run(), rows, health);
     String firstProblem = "";
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
@@ -262,36 +265,37 @@ public final class PutHandler {
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(config.run(), rows, row) : Answer.INVALID;
       long event = rows.event(row);
-      if (answer == null) {
-        codes[row] =
-            hasRoom.test(event) ? admit(queue, config, health, event, ifNew) : refuseAsFull();
+      if (answer == null && room.isGranted(row)) {
+        codes[row] = ifNew == IfNew.STORE ? STORE : admit(queue, config, health, event, ifNew);
+      } else if (answer == null && (room.has(row) || (room.mustAsk() && ifNew != IfNew.STORE))) {
+        codes[row] = admit(queue, config, health, event, ifNew);
+      } else if (answer == null) {
+        codes[row] = refuseAsFull();
+        queue.owner.grants.onRefused(config.run(), event, rows.subdetector(row), rows.length(row));
       } else {
         boolean mends = answer == Answer.SAVED && state.mends(config.run(), rows, row);
-        codes[row] = mends && ifNew == IfNew.STORE && hasRoom.test(event) ? STORE : answer.code();
+        codes[row] = mends && ifNew == IfNew.STORE && room.has(row) ? STORE : answer.code();
       }
       firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
     }
     return firstProblem;
   }
 
-  /** The events whose fragments in this put the replicas have room for. */
-  private static LongPredicate roomFor(
-      OwnerState owner, long run, FragmentTable rows, NodeHealth health) {
-    if (health.intake() == NodeHealth.Intake.ALL) {
-      return event -> true;
-    }
-    Reserve reserve = health.shortage().orElseThrow().reserve();
-    Queries state = owner.queries();
-    IntPredicate needsRoom =
+  /** Null if the group has yet to learn of the run. */
+  @Nullable PutRoom roomFor(OwnerState owner, NodeHealth health, Request.Put put) {
+    RunConfig config = owner.config(put.run());
+    return config == null ? null : roomFor(owner, health, config, put);
+  }
+
+  private PutRoom roomFor(OwnerState owner, NodeHealth health, RunConfig config, Request.Put put) {
+    FragmentTable rows = put.fragments().rows();
+    IntPredicate toStore =
         row -> {
-          Answer settled = settledAnswer(state, run, rows, row);
-          return settled == null || (settled == Answer.SAVED && state.mends(run, rows, row));
+          Queries state = owner.queries();
+          Answer settled = settledAnswer(state, put.run(), rows, row);
+          return settled == null || (settled == Answer.SAVED && state.mends(put.run(), rows, row));
         };
-    if (health.intake() == NodeHealth.Intake.NONE) {
-      owner.fronts.onAllRefused(run, rows, needsRoom, reserve);
-      return event -> false;
-    }
-    return owner.fronts.admit(run, rows, needsRoom, reserve)::contains;
+    return new PutRoom(owner, health, space, config, put.fragments(), toStore);
   }
 
   /** The code of a fragment that would be stored, and that there is room for. */
@@ -302,12 +306,8 @@ public final class PutHandler {
     } else if (ifNew == IfNew.RETRY) {
       return Reply.Answers.AGAIN;
     }
-    long creditBytes =
-        health.shortage().isPresent()
-            ? health.shortage().get().reserve().heapBytes()
-            : health.indexCreditBytes();
     return queue.owner.queries().begun(config.run(), event)
-            || queue.owner.indexCredit.admit(config, event, creditBytes)
+            || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
         ? STORE
         : Reply.Answers.AGAIN;
   }

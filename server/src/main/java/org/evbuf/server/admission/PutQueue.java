@@ -193,7 +193,8 @@ final class PutQueue {
   boolean isShed(long run, long event) {
     return !shedUntilMs.isEmpty()
         && shedUntilMs.containsKey(Key.of(run, event))
-        && !owner.queries().begun(run, event);
+        && !owner.queries().begun(run, event)
+        && !owner.grants.isGranted(run, event);
   }
 
   void forgetShedBefore(long nowMs) {

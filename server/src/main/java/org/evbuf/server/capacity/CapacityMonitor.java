@@ -1,24 +1,21 @@
 package org.evbuf.server.capacity;
 
-import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
-import org.evbuf.server.events.HalfBuilt;
-import org.evbuf.server.events.Queries;
-import org.evbuf.server.events.Reserve;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.RoomLedger;
 import org.evbuf.server.scheduler.SyncDelay;
+import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.RoomForRuns;
 
@@ -37,13 +34,6 @@ public final class CapacityMonitor {
   /** A node whose payloads have stayed the same for this long is at rest. */
   private static final int REST_MS = 3_000;
 
-  /** The fill of the disk or of the memory, without deleted events, which go by themselves. */
-  private record Held(long bytes, int permille) {
-    boolean holdsWarningUpWithout(long someBytes) {
-      return permille * (bytes - someBytes) >= FillWarning.FALL_PERMILLE * Math.max(1, bytes);
-    }
-  }
-
   private final NodeSettings settings;
   private final LongSupplier clockMs;
   private final Space space;
@@ -51,32 +41,23 @@ public final class CapacityMonitor {
   private final SyncDelay syncDelay;
   private final Replicas replicas;
   private final Supplier<NodeLoad> load;
-  private final BooleanSupplier cutOff;
-  private final StuckTimer stuck = new StuckTimer();
-  private final LoanLimit loans = new LoanLimit();
-  private final NextEvents next = new NextEvents();
+
   private final FillWarning warning = new FillWarning();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
   private long comingBytes;
-  private long lateBytes;
+
   private long indexRoomBytes;
   private long goneBytes;
-  private long goneSnapshotBytes;
 
-  /** The part of that which was there beside whole reserves. None, if the node started full. */
-  private long goneBeforeFullBytes;
-
-  private Queries.Kept kept = Queries.Kept.NONE;
+  private boolean repairAwaitsArchivers;
   private long lentBytes;
   private int fillPermille;
   private int shownPermille;
-  private long appliedFragments;
-  private boolean heldBack;
+
   private boolean outgrown;
   private long storedBeforeBytes;
   private long changedMs;
-  private List<Command.Key> furthest = List.of();
 
   public CapacityMonitor(
       NodeSettings settings,
@@ -85,8 +66,7 @@ public final class CapacityMonitor {
       MapMachine cachedMap,
       SyncDelay syncDelay,
       Replicas replicas,
-      Supplier<NodeLoad> load,
-      BooleanSupplier cutOff) {
+      Supplier<NodeLoad> load) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.space = space;
@@ -94,7 +74,6 @@ public final class CapacityMonitor {
     this.syncDelay = syncDelay;
     this.replicas = replicas;
     this.load = load;
-    this.cutOff = cutOff;
   }
 
   /** Whether the node is half full, or its disk or its index may have filled by a thousandth. */
@@ -130,16 +109,14 @@ public final class CapacityMonitor {
     space.reserve.add(ClusterMap.CONTROLLER, cachedMap.snapshotBytesWith(records));
     long cleanBytes = records.snapshot().cleanBytes();
     storedBytes = 0;
-    lateBytes = 0;
-    kept = Queries.Kept.NONE;
+    long keptBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
-    HalfBuilt halfBuilt = new HalfBuilt();
+
     for (EventReplica replica : replicas.ofEvents()) {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
-      halfBuilt.add(replica.events());
-      kept = kept.plus(replica.queries().kept());
+      keptBytes += replica.queries().keptBytes();
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -147,15 +124,16 @@ public final class CapacityMonitor {
       long damagedBytes = replica.payloads().damagedCopies().bytes();
       storedBytes += replica.payloads().storedBytes() + damagedBytes;
       lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
-      lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
-    surveyLoans(halfBuilt);
+    repairAwaitsArchivers =
+        lackingBytes > lateBytes()
+            && keptBytes > space.roomForCompletingBytes() - space.roomForNewBytes();
     outgrown = isOutgrown(records);
     space.survey(cleanBytes);
-    lateBytes = space.takenByCopiesBytes(lateBytes);
+
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
-    goneSnapshotBytes = index.goneSnapshotBytes();
+
     // Deleted events have a budget of their own. Those beyond it fill
     // the node as held ones do: on disk twice, as a checkpoint and as the reserve for one.
     long excessBytes = Math.max(0, goneBytes - goneBudgetBytes());
@@ -180,9 +158,10 @@ public final class CapacityMonitor {
         Math.max(
             memoryPermille,
             permille(onDisk + excessOnDisk, diskRoomBytes + space.openSegmentsRoomBytes()));
-    Held heldOnDisk = new Held(onDisk, permille(onDisk, steadyRoomBytes + excessOnDisk));
-    Held heldInMemory = new Held(inMemory, permille(inMemory, indexRoomBytes + excessBytes));
-    int heldPermille = Math.max(heldOnDisk.permille, heldInMemory.permille);
+    int heldPermille =
+        Math.max(
+            permille(onDisk, steadyRoomBytes + excessOnDisk),
+            permille(inMemory, indexRoomBytes + excessBytes));
     lentBytes =
         Math.min(
             lendable(inMemory, indexRoomBytes + excessBytes),
@@ -198,40 +177,27 @@ public final class CapacityMonitor {
         clockMs.getAsLong());
     if (warning.raised()) {
       // The level that keeps the warning up is the one to show.
-      shownPermille = Math.max(shownPermille, Math.min(steadyPermille, FillWarning.FALL_PERMILLE));
+      shownPermille = Math.max(shownPermille, Math.min(steadyPermille, BusySignal.FALL_PERMILLE));
     }
-    // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
-    // or half-built events would hold the space for ever.
-    heldBack = halfBuiltEventsHoldWarningUp(heldOnDisk, heldInMemory);
-    boolean full = heldBack || intake != NodeHealth.Intake.ALL;
-    stuck.survey(full, full && !cutOff.getAsBoolean(), clockMs.getAsLong());
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
-    narrowIntake(refusing);
-    if (intake == NodeHealth.Intake.ALL || goneSnapshotBytes < goneBeforeFullBytes) {
-      goneBeforeFullBytes = goneSnapshotBytes;
-    }
+    narrowIntake(refusing, lateBytes());
   }
 
-  private void surveyLoans(HalfBuilt halfBuilt) {
-    loans.survey(
-        intake != NodeHealth.Intake.ALL,
-        halfBuilt.events(),
-        halfBuilt.completed(),
-        halfBuilt.shortestFullAfterMs(),
-        clockMs.getAsLong());
-    next.survey(
-        intake == NodeHealth.Intake.ALL ? List.of() : halfBuilt.lowest(),
-        halfBuilt.shortestFullAfterMs(),
-        clockMs.getAsLong());
-    furthest = loans.reached() ? List.of() : halfBuilt.furthest();
+  /** The payloads of which the late copy has yet to come. */
+  private long lateBytes() {
+    long bytes = 0;
+    for (EventReplica replica : replicas.ofEvents()) {
+      bytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
+    }
+    return bytes;
   }
 
   /** Events that wait for credit are in no figure yet, so a warning lasts until they are in. */
   private int permilleToFallBy(int permille) {
     boolean waiting =
         replicas.ownerStates().stream().anyMatch(owner -> owner.indexCredit.holdsBack());
-    return waiting ? Math.max(permille, FillWarning.FALL_PERMILLE) : permille;
+    return waiting ? Math.max(permille, BusySignal.FALL_PERMILLE) : permille;
   }
 
   /** What is left on disk for new events. */
@@ -239,12 +205,13 @@ public final class CapacityMonitor {
     return space.roomForNewBytes() - comingBytes;
   }
 
-  private void narrowIntake(boolean refusing) {
-    if (space.roomForCompletingBytes() <= lateBytes) {
+  private void narrowIntake(boolean refusing, long lateBytes) {
+    long copiesBytes = space.takenByCopiesBytes(lateBytes);
+    if (space.roomForCompletingBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.NONE;
-    } else if (space.roomForBegunBytes() <= lateBytes) {
+    } else if (space.roomForBegunBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.COMPLETING;
-    } else if (refusing || space.roomForNewBytes() <= lateBytes) {
+    } else if (refusing || space.roomForNewBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.BEGUN_EVENTS;
     }
   }
@@ -262,38 +229,30 @@ public final class CapacityMonitor {
     return roomBytes <= 0 ? 1000 : (int) (1000 * usedBytes / (usedBytes + roomBytes));
   }
 
-  /** Whether none got a fragment since the last survey, and the warning would fall without them. */
-  private boolean halfBuiltEventsHoldWarningUp(Held onDisk, Held inMemory) {
-    long fragmentsBefore = appliedFragments;
-    appliedFragments = 0;
-    long payloadBytes = 0;
-    long indexBytes = 0;
-    for (EventReplica replica : replicas.ofEvents()) {
-      appliedFragments += replica.queries().appliedFragments();
-      Queries.HalfBuilt halfBuilt = replica.queries().halfBuilt();
-      payloadBytes += halfBuilt.payloadBytes();
-      indexBytes += halfBuilt.indexBytes();
-    }
-    return warning.raised()
-        && appliedFragments == fragmentsBefore
-        && Math.max(onDisk.permille, inMemory.permille) >= FillWarning.FALL_PERMILLE
-        && !onDisk.holdsWarningUpWithout(payloadBytes + indexBytes)
-        && !inMemory.holdsWarningUpWithout(indexBytes);
-  }
-
+  /** It also tells the node's ledger what is free. */
   public NodeHealth health() {
+    long lateBytes = lateBytes();
     // Between two surveys, a burst could use up the room that is kept for events that have begun.
-    narrowIntake(diskRoomBytes() <= 0);
+    narrowIntake(diskRoomBytes() <= 0, lateBytes);
+    RoomLedger ledger = replicas.ledger;
+    tellWhatIsFree(ledger, lateBytes);
+    Room ordinary = ledger.ordinaryRoom();
+    Room grantable = ledger.grantableRoom();
     long headroomBytes = space.headroomBytes();
     int groups = Math.max(1, replicas.ofEvents().size());
     // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
-    long newIndexBytes = Math.min(indexRoomBytes, Math.min(headroomBytes, diskRoomBytes()) / 2);
+    long newIndexBytes =
+        Math.min(ordinary.heapBytes(), Math.min(headroomBytes, diskRoomBytes()) / 2);
     long goneLimitBytes = goneBudgetBytes() + lentBytes;
     return new NodeHealth(
         cachedMap.map().version(),
         intake == NodeHealth.Intake.ALL
             ? Optional.empty()
-            : Optional.of(new NodeHealth.Shortage(intake, space.entryRoomBytes(), reserve(groups))),
+            : Optional.of(
+                new NodeHealth.Shortage(
+                    intake,
+                    space.entryRoomBytes(),
+                    new NodeHealth.Grantable(grantable, grantable.dividedBy(2 * groups)))),
         // To everyone else, a node that refuses is full until it stops refusing.
         intake == NodeHealth.Intake.ALL ? shownPermille : 1000,
         headroomBytes / groups,
@@ -301,47 +260,28 @@ public final class CapacityMonitor {
         newIndexBytes / 2 / groups,
         // While the node as a whole is within its limit, a group may use what the others don't.
         goneBytes > goneLimitBytes ? goneLimitBytes / groups : goneLimitBytes,
-        intake == NodeHealth.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
+        // The other half is for the puts that ask.
+        ordinary.diskBytes() / 2 / groups,
         syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
             || settings.warming().getAsBoolean(),
         load.get());
   }
 
-  /** Most groups have no use for the first reserve at one time, and it isn't the last. */
-  private Reserve reserve(int groups) {
-    boolean last = intake != NodeHealth.Intake.BEGUN_EVENTS;
-    long bytes = Math.max(0, space.roomForCompletingBytes() - lateBytes);
-    return new Reserve(
-        last,
-        bytes / (last ? groups : Math.min(groups, 8)),
-        lendableHeapBytes(groups),
-        furthest,
-        next.events());
+  private void tellWhatIsFree(RoomLedger ledger, long lateBytes) {
+    long heapBytes = indexRoomBytes - space.index.grownSinceSurveyBytes();
+    // Saved data gets what archivers free before new events do, and none begins without heap.
+    long grantableHeapBytes = repairAwaitsArchivers ? 0 : heapBytes + space.index.overdraftBytes();
+    ledger.setFree(
+        new Room(space.roomAboveReserveBytes(lateBytes), heapBytes),
+        new Room(space.roomWithReserveBytes(lateBytes), grantableHeapBytes));
   }
 
-  /** Whether the heap or the disk has nothing to lend until deleted events are forgotten. */
-  private boolean isOverdrawn() {
-    return (indexRoomBytes <= 0 && goneBytes > goneBudgetBytes())
-        || space.reservesUsedUpBy(goneSnapshotBytes - goneBeforeFullBytes, lateBytes);
-  }
-
-  /** Likewise, until kept ones are archived. A few that would free next to nothing don't count. */
-  private boolean waitsForArchivers() {
-    return (isHeapExhausted()
-            && indexRoomBytes + kept.indexBytes() > -space.index.overdraftBytes() / 2)
-        || space.reservesHeldBy(kept.payloadBytes() + kept.indexBytes(), lateBytes);
-  }
-
-  private boolean isHeapExhausted() {
-    return indexRoomBytes <= -space.index.overdraftBytes();
-  }
-
-  /** See {@link Reserve#heapBytes}. */
-  private long lendableHeapBytes(int groups) {
-    if (isOverdrawn() || waitsForArchivers()) {
-      return Reserve.OVERDRAWN;
+  /** Call it once, as the node starts. Only one that is nearly full can have had grants. */
+  public void start() {
+    survey();
+    if (health().nearlyFull()) {
+      replicas.ofEvents().forEach(replica -> replicas.ledger.onRestartWith(replica.group));
     }
-    return isHeapExhausted() ? Reserve.EXHAUSTED : Math.max(0, indexRoomBytes) / 2 / groups;
   }
 
   /** Whether the trigger should pause for lack of space here. */

@@ -5,7 +5,6 @@ import org.evbuf.server.metrics.Trend;
 
 /** Whether this node is so close to refusing new events that the trigger should pause. */
 final class FillWarning {
-  static final int FALL_PERMILLE = 850;
 
   /**
    * A buffer that fills in seconds must warn earlier: when at its present growth it would be full
@@ -40,7 +39,7 @@ final class FillWarning {
     }
     double growth = (slope > 0 ? Math.max(slope, steepest) : slope) * (LOOK_AHEAD_MS + putDelayMs);
     raised =
-        permille >= (raised ? FALL_PERMILLE : BusySignal.RISE_PERMILLE)
+        permille >= (raised ? BusySignal.FALL_PERMILLE : BusySignal.RISE_PERMILLE)
             || permille + growth >= 1000;
   }
 

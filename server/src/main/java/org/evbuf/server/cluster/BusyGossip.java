@@ -112,15 +112,6 @@ public final class BusyGossip {
     believedUntilMs = clockMs.getAsLong() + FORGET_MS;
   }
 
-  /** Whether it holds events of a group that may be going on without it. */
-  public boolean cutOffFromAGroup() {
-    return replicas.ofEvents().stream()
-        .filter(replica -> !replica.outdated())
-        .filter(replica -> replica.leader() == 0 && replica.queries().heldEvents() > 0)
-        .anyMatch(
-            replica -> !stopped.reachesMostNodes() || !stoppedGroups().contains(replica.group));
-  }
-
   List<Integer> stoppedGroups() {
     byte[] distances = stopped.distances().groups();
     return IntStream.range(0, distances.length)

@@ -25,7 +25,6 @@ import org.evbuf.server.capacity.CapacityMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Payloads;
-import org.evbuf.server.events.RunSurvey;
 import org.evbuf.server.metrics.CountHistory;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
@@ -296,25 +295,25 @@ public final class Reporter {
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {
     long quietMs = tickedMs - lastFragmentMs;
-    NavigableMap<Long, List<RunSurvey>> surveys = new TreeMap<>();
+    NavigableMap<Long, List<OwnerState>> surveys = new TreeMap<>();
     for (OwnerState owner : owned) {
-      for (long run : owner.survey.begunRuns()) {
-        surveys.computeIfAbsent(run, first -> new ArrayList<>()).add(owner.survey);
+      for (long run : owner.survey.usedRuns(owner.grants.refusedRuns())) {
+        surveys.computeIfAbsent(run, first -> new ArrayList<>()).add(owner);
       }
     }
     // The controller sends every node's report in one reply, so the newest runs' counts must do.
     int countsLeft = Limits.MAX_SUBDETECTORS;
     Deque<NodeReport.Run> runs = new ArrayDeque<>();
-    for (Map.Entry<Long, List<RunSurvey>> each : surveys.descendingMap().entrySet()) {
+    for (Map.Entry<Long, List<OwnerState>> each : surveys.descendingMap().entrySet()) {
       int maxCounts = countsLeft;
       NodeReport.Run run =
           each.getValue().stream()
-              .map(survey -> survey.describe(each.getKey(), quietMs, maxCounts))
+              .map(owner -> owner.describe(each.getKey(), quietMs, maxCounts))
               .reduce(NodeReport.Run::plus)
               .orElseThrow();
-      countsLeft -=
-          Math.max(
-              run.lacking().length, run.stuck().map(stuck -> stuck.lacking().length).orElse(0));
+      int stuckCounts = run.stuck().map(stuck -> stuck.lacking().length).orElse(0);
+      int offerCounts = run.holdup().map(holdup -> holdup.lowestOffered().length).orElse(0);
+      countsLeft -= Math.max(run.lacking().length, Math.max(stuckCounts, offerCounts));
       runs.addFirst(run);
     }
     return List.copyOf(runs);

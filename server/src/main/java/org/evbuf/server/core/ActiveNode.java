@@ -13,8 +13,6 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.server.admission.Admission;
 import org.evbuf.server.admission.PutHandler;
 import org.evbuf.server.capacity.CapacityMonitor;
-import org.evbuf.server.capacity.FilterSupply;
-import org.evbuf.server.capacity.LateReadouts;
 import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
@@ -98,8 +96,6 @@ final class ActiveNode implements NodeState {
   private final HandoverPolicy handovers;
   private final UplinkMonitor uplink;
   private final CapacityMonitor capacity;
-  private final FilterSupply supply;
-  private final LateReadouts lateReadouts;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
   private final Scrubber scrubber;
@@ -176,18 +172,9 @@ final class ActiveNode implements NodeState {
             announcer::readouts,
             replicas);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
-    supply = new FilterSupply(clockMs, peers, replicas);
-    lateReadouts = new LateReadouts(clockMs, cachedMap, peers, replicas, supply);
     capacity =
         new CapacityMonitor(
-            settings,
-            clockMs,
-            space,
-            cachedMap,
-            syncDelay,
-            replicas,
-            handovers::ownLoad,
-            gossip::cutOffFromAGroup);
+            settings, clockMs, space, cachedMap, syncDelay, replicas, handovers::ownLoad);
     checkpointer =
         new Checkpointer(
             clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
@@ -243,13 +230,11 @@ final class ActiveNode implements NodeState {
             seedAddresses,
             census,
             gossip,
-            supply,
-            lateReadouts,
             requests);
     packets =
         new PacketFilter(
             sender, cachedMap, peers, rollbackDetector, restart, controllerClient, messages);
-    capacity.survey();
+    capacity.start();
     checkpointer.request(
         () -> {
           marker.onStarted();
@@ -288,7 +273,7 @@ final class ActiveNode implements NodeState {
     ActionHandler actions = new ActionHandler(space, peers, stats);
     ClaimHandler claims =
         new ClaimHandler(
-            clockMs, store, cachedMap, peers, load, stats, replicas, admission.workers, supply);
+            clockMs, store, cachedMap, peers, load, stats, replicas, admission.workers);
     ReadHandler reads = new ReadHandler(store, cachedMap, stats, admission.workers);
     return new RequestDispatcher(
         settings.limits(),
@@ -366,11 +351,10 @@ final class ActiveNode implements NodeState {
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
       requests.spreadFilterFailures(gossip.targets());
-      supply.tick(gossip.targets(), gossip.signal().busy());
-      lateReadouts.tick(gossip.targets());
     }
     tickGroups(number);
     controller.tick();
+    replicas.ledger.tick();
     transfers.tick();
     repair.tick();
     salvages.tick();
@@ -421,7 +405,7 @@ final class ActiveNode implements NodeState {
       long unreadMs = Math.max(environment.scheduler().unreadMs(), load.putWaitMs());
       for (OwnerState owner : replicas.ownerStates()) {
         owner.followMap();
-        owner.runTimers(unreadMs, lateReadouts, lateReadouts);
+        owner.runTimers(unreadMs);
       }
     }
     if (ticks % 4 == 0) {
@@ -443,6 +427,7 @@ final class ActiveNode implements NodeState {
       advance();
       replicas.observeElections();
       requests.admitWaitingPuts();
+      replicas.flushReservations();
     }
     checkpointer.runIfDue();
     peers.setOwnHealth(capacity.health());

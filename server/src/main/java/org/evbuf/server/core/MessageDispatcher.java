@@ -1,8 +1,6 @@
 package org.evbuf.server.core;
 
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.server.capacity.FilterSupply;
-import org.evbuf.server.capacity.LateReadouts;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.GroupCensus;
@@ -28,8 +26,6 @@ final class MessageDispatcher {
   private final SeedAddresses seedAddresses;
   private final GroupCensus census;
   private final BusyGossip gossip;
-  private final FilterSupply supply;
-  private final LateReadouts lateReadouts;
   private final RequestDispatcher requests;
 
   MessageDispatcher(
@@ -42,8 +38,6 @@ final class MessageDispatcher {
       SeedAddresses seedAddresses,
       GroupCensus census,
       BusyGossip gossip,
-      FilterSupply supply,
-      LateReadouts lateReadouts,
       RequestDispatcher requests) {
     this.cachedMap = cachedMap;
     this.replicas = replicas;
@@ -54,8 +48,6 @@ final class MessageDispatcher {
     this.seedAddresses = seedAddresses;
     this.census = census;
     this.gossip = gossip;
-    this.supply = supply;
-    this.lateReadouts = lateReadouts;
     this.requests = requests;
   }
 
@@ -106,10 +98,8 @@ final class MessageDispatcher {
       census.onCount(count);
     } else if (message instanceof PeerMessage.Pressure pressure) {
       gossip.hear(from, pressure);
-    } else if (message instanceof PeerMessage.Supplied supplied) {
-      supply.onSupplied(supplied.sightings());
-    } else if (message instanceof PeerMessage.HeldUp heldUp) {
-      lateReadouts.onHeldUp(heldUp.sightings());
+    } else if (message instanceof PeerMessage.OfRoom ofRoom) {
+      replicas.onRoomMessage(from, ofRoom);
     } else if (message instanceof PeerMessage.FilterFailed failed) {
       requests.onFilterFailed(failed);
     } else if (message instanceof PeerMessage.Backlog backlog) {

@@ -61,8 +61,6 @@ final class ActiveRuns {
   }
 
   private static boolean isIdle(Run run) {
-    return run.events.isEmpty()
-        && run.suppliedBegunMs == Run.NOT_SUPPLIED
-        && !RetryWindow.mayMerge(run);
+    return run.events.isEmpty() && !RetryWindow.mayMerge(run);
   }
 }

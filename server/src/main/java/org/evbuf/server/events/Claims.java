@@ -67,7 +67,6 @@ final class Claims {
 
   private void grant(Event event, Command.Claim claim, Evidence evidence) {
     if (claim.queue() == Queue.READY) {
-      event.run.onOffered(event, index.counters.timeMs);
       event.run.claimedMs = index.counters.timeMs;
     }
     index.snapshot.touch(event);
@@ -124,9 +123,6 @@ final class Claims {
     }
     if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
       return Answer.INVALID;
-    }
-    if (action.kind() != Action.Kind.RENEW && event.stage == Stage.CLAIMED) {
-      event.run.onOffered(event, index.counters.timeMs);
     }
     index.snapshot.touch(event);
     switch (action.kind()) {

@@ -109,12 +109,6 @@ final class Event extends Item {
   /** When an owner proposes the lease's expiry: {@link #dueMs}, or somewhat later. */
   long deadlineMs;
 
-  /**
-   * When its first fragment came, in log time; 0 if that came in a checkpoint. The owner dates one
-   * back that a {@link Front} may have lent room to.
-   */
-  long begunMs;
-
   /** When its current claim was granted, in log time; 0 if that came in a checkpoint. */
   long claimedMs;
 
@@ -185,11 +179,9 @@ final class Event extends Item {
     LONG.set(cells, subdetector * ROW_BYTES + Integer.BYTES, hash);
     setPosition(subdetector, position);
     fragments++;
-    run.fillingBytes += stage == Stage.FILLING ? length : 0;
   }
 
   void drop(int subdetector) {
-    run.fillingBytes -= stage == Stage.FILLING ? length(subdetector) : 0;
     run.keptBytes -= stage.isKept() ? length(subdetector) : 0;
     setLength(subdetector, ABSENT);
     fragments--;

@@ -38,12 +38,6 @@ final class EventIndex {
   /** By {@link RecentCounts.Count}, until an owner's {@link RunSurvey} takes them. */
   final long[] counts = new long[RecentCounts.Count.KINDS];
 
-  /** The fragments applied since this index was created or read. */
-  long appliedFragments;
-
-  /** The events that have got all their fragments since then. */
-  long completedEvents;
-
   /** The heap of the events that have begun since it was last taken. */
   long begunBytes;
 
@@ -110,7 +104,6 @@ final class EventIndex {
     run.events.put(number, event);
     run.held.put(number, event);
     run.begun++;
-    event.begunMs = counters.timeMs;
     run.spacing.onBegun(number);
     begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);
@@ -179,9 +172,6 @@ final class EventIndex {
     advance(event, Stage.GONE);
     event.dropPositions();
     event.run.held.remove(event.number);
-    if (event.run.held.isEmpty()) {
-      event.run.reach.clear();
-    }
   }
 
   void forget(Event event) {
@@ -293,7 +283,6 @@ final class EventIndex {
       }
       if (event.stage != Stage.GONE) {
         event.run.held.put(event.number, event);
-        event.run.reach.onRestored(event);
         event.run.decisionBytes += event.decisionBytes();
       }
     }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -113,23 +112,6 @@ public final class EventMachine implements StateMachine {
     long bytes = index.begunBytes;
     index.begunBytes = 0;
     return bytes;
-  }
-
-  /**
-   * Gives the runs that have had something for workers since the last call, each with how long ago
-   * the oldest of those events began. Only an owner knows that what is waiting can be claimed.
-   */
-  public void takeSuppliedRuns(boolean owner, BiConsumer<Long, Long> runAndAgeMs) {
-    long nowMs = index.clockMs.getAsLong();
-    for (Run run : index.active.inUse()) {
-      if (owner) {
-        run.noteWaiting(nowMs);
-      }
-      if (run.suppliedBegunMs != Run.NOT_SUPPLIED) {
-        runAndAgeMs.accept(run.number, nowMs - run.suppliedBegunMs);
-        run.suppliedBegunMs = Run.NOT_SUPPLIED;
-      }
-    }
   }
 
   /** Gives up the payloads of the events that a later committed state of the group has deleted. */
@@ -294,8 +276,6 @@ public final class EventMachine implements StateMachine {
   private void save(Event event, FragmentTable rows, int row, long position) {
     index.snapshot.touch(event);
     event.add(rows.subdetector(row), rows.length(row), rows.hash(row), position);
-    event.run.reach.onSaved(event, rows.subdetector(row));
-    index.appliedFragments++;
     readyIfComplete(event);
     if (event.stage == Stage.FILLING && event.run.config().leftOutInMap()) {
       event.run.leftOutWait.startIfComplete(event, index.clockMs.getAsLong());
@@ -314,11 +294,9 @@ public final class EventMachine implements StateMachine {
     index.advance(event, Stage.READY);
     event.incomplete = reason;
     event.run.leftOutWait.onBuilt(event);
-    event.run.onOffered(event, index.counters.timeMs);
     index.count(RecentCounts.Count.BUILT, 1);
     if (event.lacksNothingExpected()) {
       event.run.completedMs = event.sinceMs;
-      index.completedEvents++;
     }
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
     event.run.replayed += reason == Incomplete.REPLAYED ? 1 : 0;

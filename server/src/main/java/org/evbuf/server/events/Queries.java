@@ -1,5 +1,7 @@
 package org.evbuf.server.events;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
@@ -104,12 +106,18 @@ public final class Queries {
     return index.find(run, event) != null;
   }
 
-  /** Raises each subdetector's number to the highest event that has its fragment here. */
-  public void extendReach(long run, long[] reach) {
-    Run found = index.runs.active(run);
-    if (found != null) {
-      found.reach.extend(reach);
+  /** Whether the event has begun, and waits for no fragments but these. */
+  public boolean waitsOnlyFor(long run, long event, int[] subdetectors) {
+    Event found = index.find(run, event);
+    if (found == null || found.stage != Stage.FILLING) {
+      return found != null;
+    } else if (found.fragments + subdetectors.length + found.run.leftOut().of(event).cardinality()
+        < found.subdetectors) {
+      return false;
     }
+    BitSet awaited = found.run.awaitedBy(event);
+    Arrays.stream(subdetectors).forEach(awaited::clear);
+    return awaited.isEmpty();
   }
 
   public boolean holds(long run, long event, long token) {
@@ -250,14 +258,6 @@ public final class Queries {
     return index.active.all().stream().map(run -> run.number).toList();
   }
 
-  /** The longest {@code --full-after} of the runs that have events here. */
-  public int longestFullAfterMs() {
-    return index.active.inUse().stream()
-        .mapToInt(run -> run.config().settings().fullAfterMs())
-        .max()
-        .orElse(0);
-  }
-
   public long heldEvents() {
     long events = 0;
     for (Run run : index.active.inUse()) {
@@ -266,48 +266,13 @@ public final class Queries {
     return events;
   }
 
-  /** What the events that are still filling take, or will once their late copies have come. */
-  public record HalfBuilt(long events, long payloadBytes, long indexBytes) {}
-
-  public HalfBuilt halfBuilt() {
-    long events = 0;
-    long payloadBytes = 0;
-    long indexBytes = 0;
-    for (Run run : index.active.inUse()) {
-      events += run.filling.size;
-      payloadBytes += run.fillingBytes;
-      indexBytes += run.filling.size * Footprint.ofEvent(run.subdetectors());
-    }
-    return new HalfBuilt(events, payloadBytes, indexBytes);
+  public long fillingEvents() {
+    return index.active.inUse().stream().mapToLong(run -> run.filling.size).sum();
   }
 
-  /** What archivers will free. */
-  public record Kept(long payloadBytes, long indexBytes) {
-    public static final Kept NONE = new Kept(0, 0);
-
-    public Kept plus(Kept other) {
-      return new Kept(payloadBytes + other.payloadBytes, indexBytes + other.indexBytes);
-    }
-  }
-
-  public Kept kept() {
-    Kept kept = Kept.NONE;
-    for (Run run : index.active.inUse()) {
-      Ledger ledger = run.ledger();
-      long events = ledger.kept() + ledger.quarantined();
-      kept = kept.plus(new Kept(run.keptBytes, events * Footprint.ofEvent(run.subdetectors())));
-    }
-    return kept;
-  }
-
-  public long halfBuiltBytes(long run) {
-    Run found = index.runs.active(run);
-    return found == null ? 0 : found.halfBuiltBytes();
-  }
-
-  /** Changes with each new fragment, even one that is empty or whose event is soon deleted. */
-  public long appliedFragments() {
-    return index.appliedFragments;
+  /** The payloads that archivers will free. */
+  public long keptBytes() {
+    return index.active.inUse().stream().mapToLong(run -> run.keptBytes).sum();
   }
 
   public Footprint footprint() {

@@ -2,13 +2,13 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Placement;
@@ -27,13 +27,7 @@ final class Run extends Item {
 
   static final int SNAPSHOT_BYTES = 136;
 
-  static final long NOT_SUPPLIED = Long.MAX_VALUE;
-  static final long LONG_AGO = Long.MIN_VALUE / 4;
-
   private static final int NARROW_SUBDETECTORS = 256;
-
-  /** An event that has failed so often may come round for an hour, and free no space. */
-  private static final int KEEPS_FAILING = 2;
 
   enum Trace {
     /** The event has never begun. */
@@ -112,12 +106,8 @@ final class Run extends Item {
   final EventList kept = new EventList();
   final EventList gone = new EventList();
   final SpacingGauge spacing = new SpacingGauge();
-  final Reach reach = new Reach();
 
-  /** The payloads of the events that are filling, whether this replica has them or not. */
-  long fillingBytes;
-
-  /** Likewise, of the events that an archiver has yet to delete. */
+  /** The payloads of the events that an archiver has yet to delete, held here or not. */
   long keptBytes;
 
   private final StageCounts counts = new StageCounts();
@@ -171,15 +161,6 @@ final class Run extends Item {
   /** Whether an archiver has released an event, or lost one again, since one was archived. */
   boolean archivingFailed;
 
-  /** When workers last had an event of it to take or finish, in log time. */
-  long offeredMs;
-
-  /**
-   * The least {@link Event#begunMs} of those that they have had since this was cleared, other than
-   * the ones given up for space.
-   */
-  long suppliedBegunMs = NOT_SUPPLIED;
-
   /** The events that were quarantined last, which may have gone since. */
   List<Event> lastQuarantined = List.of();
 
@@ -231,27 +212,20 @@ final class Run extends Item {
     return Math.min(events, Math.max(2, events * NARROW_SUBDETECTORS / subdetectors()));
   }
 
-  /** Call when one of its events waits for a filter, or a worker gets or finishes it. */
-  void onOffered(Event event, long nowMs) {
-    if (event.failures.count() < KEEPS_FAILING) {
-      offeredMs = nowMs;
-      if (event.incomplete != Incomplete.SPACE) {
-        suppliedBegunMs = Math.min(suppliedBegunMs, event.begunMs);
-      }
+  /** The subdetectors that an event, which may not have begun, has yet to get and waits for. */
+  BitSet awaitedBy(long number) {
+    Event event = events.get(number);
+    BitSet awaited = new BitSet(subdetectors());
+    for (int subdetector = 0; subdetector < subdetectors(); subdetector++) {
+      awaited.set(subdetector, event == null || !event.has(subdetector));
     }
+    awaited.andNot(leftOut().of(number));
+    return awaited;
   }
 
   /** Call when a filter deletes or keeps one of its events. */
   void onFiltered(Event event, long nowMs) {
     lastHeldMs = event.claimedMs == 0 ? lastHeldMs : nowMs - event.claimedMs;
-  }
-
-  /** For the owner: notes the events that wait for a filter, going by both ends of their list. */
-  void noteWaiting(long nowMs) {
-    if (ready.first != null && ready.last != null && offers(Queue.READY)) {
-      onOffered(ready.first, nowMs);
-      onOffered(ready.last, nowMs);
-    }
   }
 
   int subdetectors() {
@@ -286,7 +260,6 @@ final class Run extends Item {
 
   void count(Event event, int change) {
     counts.add(event, change);
-    fillingBytes += event.stage == Stage.FILLING ? change * event.payloadBytes() : 0;
     keptBytes += event.stage.isKept() ? change * event.payloadBytes() : 0;
     if (event.quarantined && event.stage != Stage.GONE && !lastQuarantined.contains(event)) {
       lastQuarantined =
@@ -351,10 +324,5 @@ final class Run extends Item {
     discarding = saved.discarding;
     discarded = saved.discarded;
     replayed = saved.replayed;
-  }
-
-  /** The payloads and the index of the events that are still filling. */
-  long halfBuiltBytes() {
-    return fillingBytes + filling.size * Footprint.ofEvent(subdetectors());
   }
 }

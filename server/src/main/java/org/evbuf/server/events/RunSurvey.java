@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
@@ -54,9 +56,12 @@ public final class RunSurvey {
     }
   }
 
-  /** The runs that have had events in this group, and are not yet retired. */
-  public List<Long> begunRuns() {
-    return index.active.all().stream().filter(run -> run.begun > 0).map(run -> run.number).toList();
+  /** The runs that have had events or refusals in this group, and are not yet retired. */
+  public List<Long> usedRuns(Set<Long> refused) {
+    return index.active.all().stream()
+        .filter(run -> run.begun > 0 || refused.contains(run.number))
+        .map(run -> run.number)
+        .toList();
   }
 
   /**
@@ -66,7 +71,8 @@ public final class RunSurvey {
    *     late, as the others sent nothing either
    * @param maxCounts nothing is counted by subdetector if the run has more
    */
-  public NodeReport.Run describe(long runNumber, long quietMs, int maxCounts) {
+  public NodeReport.Run describe(
+      long runNumber, long quietMs, int maxCounts, Optional<Holdup> holdup) {
     Run run = Objects.requireNonNull(index.runs.get(runNumber));
     long nowMs = index.clockMs.getAsLong();
     Ledger ledger = run.ledger();
@@ -94,7 +100,7 @@ public final class RunSurvey {
             .filter(event -> event.stage != Stage.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
             .map(event -> event.number)
             .toList(),
-        Optional.empty());
+        holdup);
   }
 
   /** The oldest claims are at the end of the list. */

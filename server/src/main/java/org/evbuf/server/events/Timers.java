@@ -6,8 +6,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,6 @@ public final class Timers {
   private final EventIndex index;
   private final Deadlines deadlines;
   private final RetryWindow retryWindow;
-  private final LastResort lastResort = new LastResort();
   private final long startMs;
 
   /** When this owner last proposed anything but a tick. */
@@ -79,17 +80,15 @@ public final class Timers {
    *
    * @param goneBudgetBytes the heap that deleted events may take; past it the retry window shrinks
    * @param fillPermille of the fullest replica
-   * @param stuckMs for how long the node of some replica has been full
    */
-  public List<Command> due(
-      long goneBudgetBytes, int fillPermille, long stuckMs, LastResort.Filters filters) {
+  public List<Command> due(long goneBudgetBytes, int fillPermille) {
     long nowMs = index.clockMs.getAsLong();
     List<Command> commands = new ArrayList<>();
     index.endDelays(nowMs);
     if (index.earliestDeadlineMs < nowMs) {
       expire(commands);
     }
-    addSteps(nowMs, stuckMs, filters, commands);
+    addSteps(nowMs, fillPermille, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
     retryWindow.addMerges(fillPermille, commands);
     boolean awaitsCommit = deadlines.takeAwaitsCommit();
@@ -100,8 +99,7 @@ public final class Timers {
   }
 
   /** The runs take turns, and together change a few steps' worth of events. */
-  private void addSteps(
-      long nowMs, long stuckMs, LastResort.Filters filters, List<Command> commands) {
+  private void addSteps(long nowMs, int fillPermille, List<Command> commands) {
     double steps = 0;
     List<Run> runs = index.active.inUse();
     for (int visited = 0; visited < runs.size() && steps < MAX_STEPS; visited++) {
@@ -113,9 +111,7 @@ public final class Timers {
         if (!awaitsMap(run)) {
           events += endLeftOutWait(run, nowMs, step, commands);
           events += timeOut(run, nowMs, step, commands);
-          if (nowMs >= startMs + Math.min(10_000, run.config().settings().fullAfterMs())) {
-            events += lastResort.addDue(run, nowMs, stuckMs, filters, step, commands);
-          }
+          events += markForSpace(run, fillPermille, step, commands);
         }
         steps += (double) events / step;
       }
@@ -145,7 +141,7 @@ public final class Timers {
   private boolean workersMakeRoom(Run run) {
     Queries group = new Queries(index);
     return run.ledger().ready() + run.ledger().claimed() > 0
-        || group.heldEvents() > 2 * group.halfBuilt().events();
+        || group.heldEvents() > 2 * group.fillingEvents();
   }
 
   private static int markLeftOut(Run run, List<Long> events, List<Command> commands) {
@@ -228,20 +224,43 @@ public final class Timers {
   /** Returns how many events it marks. */
   private int timeOut(Run run, long nowMs, int step, List<Command> commands) {
     int afterMs = run.config().settings().incompleteAfterMs();
-    if (afterMs == 0) {
-      return 0;
-    }
-    List<Event> overdue =
-        run.filling.leading(step, event -> deadlines.passed(event.sinceMs + afterMs, afterMs));
+    List<Event> overdue = olderThan(afterMs, run, step);
     if (!overdue.isEmpty()) {
-      List<Long> leftOut =
-          overdue.stream().filter(run.leftOutWait::includes).map(event -> event.number).toList();
-      markLeftOut(run, leftOut, commands);
-      commands.add(new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
-      index.count(RecentCounts.Count.TIMED_OUT, overdue.size() - leftOut.size());
+      index.count(
+          RecentCounts.Count.TIMED_OUT, giveUp(run, overdue, Incomplete.TIMED_OUT, commands));
       RunSurvey.onTimingOut(run, overdue, nowMs);
     }
     return overdue.size();
+  }
+
+  /** Likewise. While the filters have events to take, they can make room. */
+  private int markForSpace(Run run, int fillPermille, int step, List<Command> commands) {
+    if (fillPermille < BusySignal.FALL_PERMILLE || run.ready.size > 0) {
+      return 0;
+    }
+    List<Event> overdue = olderThan(run.config().settings().fullAfterMs(), run, step);
+    if (!overdue.isEmpty()) {
+      CoverageMark.MARKED_FOR_SPACE.reached();
+      giveUp(run, overdue, Incomplete.SPACE, commands);
+    }
+    return overdue.size();
+  }
+
+  /** Returns how many are marked for this reason, and not as lacking only what was left out. */
+  private static int giveUp(
+      Run run, List<Event> oldest, Incomplete reason, List<Command> commands) {
+    List<Long> leftOut =
+        oldest.stream().filter(run.leftOutWait::includes).map(event -> event.number).toList();
+    markLeftOut(run, leftOut, commands);
+    commands.add(new Command.MarkOldest(run.number, lastOf(oldest).order, reason));
+    return oldest.size() - leftOut.size();
+  }
+
+  /** The first events that have been filling for longer than a timeout, which is off at 0. */
+  private List<Event> olderThan(int afterMs, Run run, int max) {
+    return afterMs == 0
+        ? List.of()
+        : run.filling.leading(max, event -> deadlines.passed(event.sinceMs + afterMs, afterMs));
   }
 
   private static Event lastOf(List<Event> events) {

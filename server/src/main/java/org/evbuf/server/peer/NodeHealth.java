@@ -2,7 +2,7 @@ package org.evbuf.server.peer;
 
 import java.util.Optional;
 import org.evbuf.protocol.BusySignal;
-import org.evbuf.server.events.Reserve;
+import org.evbuf.server.store.Room;
 
 /**
  * A node's condition, sent with each of its packets.
@@ -12,7 +12,8 @@ import org.evbuf.server.events.Reserve;
  * @param headroomBytes how much its owners may admit in all
  * @param indexCreditBytes how much index one of its groups may add before hearing from it again
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
- * @param stuckMs for how long it has been full, or half-built events have held the trigger back
+ * @param ordinaryBytes how much one of its groups may put above its last reserve before hearing
+ *     from it again
  * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner, or
  *     most of the data links from or to it have stalled
  */
@@ -24,7 +25,7 @@ public record NodeHealth(
     long headroomBytes,
     long indexCreditBytes,
     long goneShareBytes,
-    long stuckMs,
+    long ordinaryBytes,
     boolean slow,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
@@ -36,21 +37,33 @@ public record NodeHealth(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
-          0,
+          Long.MAX_VALUE,
           false,
           NodeLoad.UNKNOWN);
 
-  /** Which fragments it has room for. */
+  /** Which fragments it has room for, besides those that are granted. */
   public enum Intake {
     ALL,
-    /** Those of events that have begun, and of the lowest that are waiting to. */
+    /** Those of events that have begun. */
     BEGUN_EVENTS,
-    /** Those that complete an event, or belong to the lowest that readouts are sending. */
+    /** Those that complete an event. */
     COMPLETING,
     NONE
   }
 
-  public record Shortage(Intake intake, long entryBytes, Reserve reserve) {}
+  public record Shortage(Intake intake, long entryBytes, Grantable grantable) {}
+
+  /** What it has left for grants, and how much of that one group may have for several events. */
+  public record Grantable(Room room, Room share) {
+    public Grantable least(Grantable other) {
+      return new Grantable(room.least(other.room), share.least(other.share));
+    }
+  }
+
+  /** Whether it is so full that the busy signal, once it is up, stays up. */
+  public boolean nearlyFull() {
+    return fillPermille >= BusySignal.FALL_PERMILLE;
+  }
 
   public Intake intake() {
     return shortage.isEmpty() ? Intake.ALL : shortage.get().intake;
@@ -71,7 +84,7 @@ public record NodeHealth(
         new Shortage(
             own.intake.compareTo(others.intake) > 0 ? own.intake : others.intake,
             Math.min(entryBytes(), other.entryBytes()),
-            own.reserve.worst(others.reserve)));
+            own.grantable.least(others.grantable)));
   }
 
   /**
@@ -88,7 +101,16 @@ public record NodeHealth(
   public NodeHealth withoutCredits() {
     long any = Long.MAX_VALUE;
     return new NodeHealth(
-        mapVersion, shortage, fillPermille, any, any, any, goneShareBytes, stuckMs, slow, load);
+        mapVersion,
+        shortage,
+        fillPermille,
+        any,
+        any,
+        any,
+        goneShareBytes,
+        ordinaryBytes,
+        slow,
+        load);
   }
 
   NodeHealth asSlow() {
@@ -100,7 +122,7 @@ public record NodeHealth(
         headroomBytes,
         indexCreditBytes,
         goneShareBytes,
-        stuckMs,
+        ordinaryBytes,
         true,
         load);
   }
@@ -115,7 +137,7 @@ public record NodeHealth(
         Math.min(headroomBytes, other.headroomBytes),
         Math.min(indexCreditBytes, other.indexCreditBytes),
         Math.min(goneShareBytes, other.goneShareBytes),
-        Math.max(stuckMs, other.stuckMs),
+        Math.min(ordinaryBytes, other.ordinaryBytes),
         slow || other.slow,
         load);
   }

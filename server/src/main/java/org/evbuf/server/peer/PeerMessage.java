@@ -12,6 +12,7 @@ import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.store.Room;
 
 /** What a {@link Packet} carries. */
 public sealed interface PeerMessage {
@@ -91,6 +92,31 @@ public sealed interface PeerMessage {
   /** The answer, for each payload in turn. */
   @Tag(47)
   record Held(int group, long request, List<Holding> holdings) implements PeerMessage {}
+
+  /** Between a group's owner and a node that sets room aside for it. */
+  sealed interface OfRoom extends PeerMessage {
+    int group();
+  }
+
+  /**
+   * All the room that an owner needs on the receiver. It outdates those of lower versions.
+   *
+   * @param kept how much it still needs of what the receiver has agreed to
+   * @param lastIndex no later entry uses the rest
+   * @param more what it asks for beyond that, if anything
+   * @param granted whether that may come out of the last reserve
+   */
+  @Tag(55)
+  record HoldRoom(
+      int group, long term, long version, Room kept, long lastIndex, Room more, boolean granted)
+      implements OfRoom {}
+
+  @Tag(57)
+  record RoomHeld(int group, long term, long version, boolean agreed) implements OfRoom {}
+
+  /** Asks the owner for a {@link HoldRoom}. */
+  @Tag(58)
+  record AskRoomKept(int group) implements OfRoom {}
 
   /** The receiver began this boot with less on its disk than it had once promised. */
   @Tag(6)
@@ -181,25 +207,12 @@ public sealed interface PeerMessage {
    * Something happened {@code agoMs} ago, on a node {@code hops} away.
    *
    * @param subject the run or the group in which it happened
-   * @param ageMs how old its oldest event was then, where that matters
    */
-  record Sighting(long subject, long ageMs, long agoMs, int hops) {
-    public static Sighting hereAndNow(long subject, long ageMs) {
-      return new Sighting(subject, ageMs, 0, 0);
-    }
-
+  record Sighting(long subject, long agoMs, int hops) {
     public Sighting passedOn(long afterMs) {
-      return new Sighting(subject, ageMs, agoMs + afterMs, hops + 1);
+      return new Sighting(subject, agoMs + afterMs, hops + 1);
     }
   }
-
-  /** Runs have had something for workers. */
-  @Tag(55)
-  record Supplied(List<Sighting> sightings) implements PeerMessage {}
-
-  /** Readouts have been held up in a full buffer. */
-  @Tag(57)
-  record HeldUp(List<Sighting> sightings) implements PeerMessage {}
 
   /** Filters have failed on events of these groups. */
   @Tag(56)

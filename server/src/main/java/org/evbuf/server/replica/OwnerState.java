@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunTable;
@@ -18,8 +20,6 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
-import org.evbuf.server.events.Fronts;
-import org.evbuf.server.events.LastResort;
 import org.evbuf.server.events.LossMark;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
@@ -33,6 +33,7 @@ import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.ByteLimits;
@@ -55,7 +56,9 @@ public final class OwnerState {
   public final EventReplica replica;
   public final ClaimSelector selector;
   public final Timers timers;
-  public final Fronts fronts;
+  public final RoomGrants grants;
+  public final OrdinaryRoom ordinaryRoom;
+  final Reservations reservations;
   public final RunSurvey survey;
   public final IndexCredit indexCredit = new IndexCredit();
 
@@ -87,7 +90,7 @@ public final class OwnerState {
   private boolean stepping;
   private boolean closedARun;
 
-  OwnerState(ReplicaEnvironment node, Stats stats, EventReplica replica) {
+  OwnerState(ReplicaEnvironment node, Stats stats, RoomLedger ledger, EventReplica replica) {
     limits = node.limits();
     store = node.store();
     space = node.space();
@@ -98,7 +101,9 @@ public final class OwnerState {
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
-    fronts = new Fronts(replica.events(), store.sizes().stepEvents());
+    reservations = new Reservations(node, ledger, replica, this::answeringMembers);
+    grants = new RoomGrants(node, replica.events(), reservations, () -> grantable(ledger));
+    ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);
     survey = new RunSurvey(replica.events(), replica.group);
     replica.events().followMap(cachedMap.map());
   }
@@ -176,6 +181,13 @@ public final class OwnerState {
     return new Reply.Receipt(Math.max(kept.events(), ownEvents), kept.forgotten());
   }
 
+  /** See {@link RunSurvey#describe}. */
+  public NodeReport.Run describe(long run, long quietMs, int maxCounts) {
+    boolean full = health().nearlyFull() || grants.hasOffers(run);
+    return survey.describe(
+        run, quietMs, maxCounts, full ? grants.holdup(run, maxCounts) : Optional.empty());
+  }
+
   public boolean lasts() {
     return replica.serving() && replica.term() == term;
   }
@@ -194,21 +206,40 @@ public final class OwnerState {
   }
 
   /**
-   * The least headroom among the members that take entries. One that has stopped doing so needs the
-   * group's state, which fits it only once the group has drained. So it must not hold that up,
-   * unless a majority needs it.
+   * The members that take entries. One that has stopped doing so needs the group's state, which
+   * fits it only once the group has drained. So it must not hold that up, unless a majority needs
+   * it.
    */
-  public long headroomOfFollowingBytes() {
-    Leadership<StoredEntry> leadership = Objects.requireNonNull(replica.leadership());
+  private Stream<Long> followingMembers() {
+    Leadership<StoredEntry> leadership = replica.leadership();
     Membership members = replica.members();
-    if (!members.isQuorum(voter -> !leadership.stuck(voter))) {
-      return health().headroomBytes();
-    }
-    return Stream.concat(members.voters().stream(), members.learners().stream())
-        .filter(member -> !leadership.stuck(member))
-        .mapToLong(member -> healthOf(member).headroomBytes())
-        .min()
-        .orElseThrow();
+    Stream<Long> all = Stream.concat(members.voters().stream(), members.learners().stream());
+    return leadership != null && members.isQuorum(voter -> !leadership.stuck(voter))
+        ? all.filter(member -> !leadership.stuck(member))
+        : all;
+  }
+
+  /** As {@link #health}, of the members that take entries. */
+  public NodeHealth healthOfFollowing() {
+    return followingMembers().map(this::healthOf).reduce(NodeHealth.UNKNOWN, NodeHealth::worst);
+  }
+
+  public long headroomOfFollowingBytes() {
+    return healthOfFollowing().headroomBytes();
+  }
+
+  private List<Long> answeringMembers() {
+    return followingMembers()
+        .filter(member -> member == peers.selfId() || (peers.live(member) && !peers.sick(member)))
+        .toList();
+  }
+
+  /** Only a node that refuses new events tells what it has left. */
+  private NodeHealth.Grantable grantable(RoomLedger ledger) {
+    return healthOfFollowing()
+        .shortage()
+        .map(NodeHealth.Shortage::grantable)
+        .orElseGet(() -> new NodeHealth.Grantable(ledger.grantableRoom(), Room.NONE));
   }
 
   private NodeHealth healthOf(long member) {
@@ -433,17 +464,17 @@ public final class OwnerState {
   }
 
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
-  public void runTimers(long unreadMs, LastResort.Filters filters, Fronts.Readouts readouts) {
+  public void runTimers(long unreadMs) {
+    NodeHealth health = health();
     indexCredit.age(replica.log());
+    ordinaryRoom.age(replica.log());
+    grants.tick(health.nearlyFull());
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }
     markLostPayloads();
-    NodeHealth health = health();
     timers.onServing(unreadMs, health.intake() != NodeHealth.Intake.ALL);
-    List<Command> due =
-        timers.due(health.goneShareBytes(), health.fillPermille(), health.stuckMs(), filters);
-    fronts.addDue(health.stuckMs(), readouts, due);
+    List<Command> due = timers.due(health.goneShareBytes(), health.fillPermille());
     for (Command command : due) {
       timersUnderWay++;
       propose(

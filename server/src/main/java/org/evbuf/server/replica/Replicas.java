@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
+  public final RoomLedger ledger;
   private final LongSupplier clockMs;
   private final ReplicaEnvironment node;
   private final MapMachine cachedMap;
@@ -67,6 +68,7 @@ public final class Replicas {
     clockMs = node.clockMs();
     cachedMap = node.cachedMap();
     peers = node.peers();
+    ledger = new RoomLedger(clockMs, peers, byGroup::get);
     recovered
         .controller()
         .ifPresent(
@@ -179,7 +181,7 @@ public final class Replicas {
     }
     OwnerState owner = owned.get(replica.group);
     if (owner == null || owner.term != replica.term()) {
-      owner = new OwnerState(node, stats, events);
+      owner = new OwnerState(node, stats, ledger, events);
       owned.put(replica.group, owner);
       stats.electionsWon++;
     }
@@ -195,6 +197,23 @@ public final class Replicas {
       }
     }
     return serving;
+  }
+
+  public void onRoomMessage(long from, PeerMessage.OfRoom message) {
+    OwnerState owner = owned.get(message.group());
+    if (message instanceof PeerMessage.HoldRoom hold) {
+      ledger.onMessage(from, hold);
+    } else if (owner != null) {
+      owner.reservations.onMessage(from, message);
+    }
+  }
+
+  /** Call in every turn, once its puts are in the log. */
+  public void flushReservations() {
+    for (OwnerState owner : owned.values()) {
+      owner.grants.flush();
+      owner.reservations.flush();
+    }
   }
 
   /** How many groups of events this node leads, served yet or not. */

@@ -16,7 +16,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
 import org.evbuf.server.admission.WorkerQueue;
-import org.evbuf.server.capacity.FilterSupply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
@@ -59,7 +58,6 @@ public final class ClaimHandler {
   private final Stats stats;
   private final Replicas replicas;
   private final WorkerQueue workers;
-  private final FilterSupply supply;
 
   /** Workers that want the same events wait together. */
   private final Map<Wanted, Watchers> watchers = new LinkedHashMap<>();
@@ -72,8 +70,7 @@ public final class ClaimHandler {
       Load load,
       Stats stats,
       Replicas replicas,
-      WorkerQueue workers,
-      FilterSupply supply) {
+      WorkerQueue workers) {
     this.clockMs = clockMs;
     this.store = store;
     this.cachedMap = cachedMap;
@@ -81,7 +78,6 @@ public final class ClaimHandler {
     this.stats = stats;
     this.replicas = replicas;
     this.workers = workers;
-    this.supply = supply;
     referrals = new Referrals(peers, clockMs);
     soleFailures = new SoleFailures(clockMs, peers, replicas);
   }
@@ -90,15 +86,8 @@ public final class ClaimHandler {
     return watchers.computeIfAbsent(wanted, first -> new Watchers());
   }
 
-  private Wanted asked(Queue queue, Optional<Runs> runs) {
-    if (queue == Queue.READY) {
-      supply.onAsked(runs.orElse(Runs.ALL));
-    }
-    return new Wanted(queue, runs);
-  }
-
   void watch(ClientSession session, Request.Watch watch, Consumer<Reply> caller) {
-    Wanted wanted = asked(watch.queue(), watch.runs());
+    Wanted wanted = new Wanted(watch.queue(), watch.runs());
     Watchers waiting = watchersOf(wanted);
     waiting.visit(session, clockMs.getAsLong());
     if (watch.waitMs() <= 0) {
@@ -111,7 +100,7 @@ public final class ClaimHandler {
 
   void claim(ClientSession session, Request.Claim request, Consumer<Reply> caller) {
     stats.claimRequests++;
-    Wanted wanted = asked(request.queue(), request.runs());
+    Wanted wanted = new Wanted(request.queue(), request.runs());
     OwnerState oldest = oldest(wanted, request.takesSuspect());
     watchersOf(wanted).onClaim(session, oldest == null, clockMs.getAsLong());
     OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest;

@@ -54,7 +54,7 @@ final class SoleFailures {
       if (atMs > notedMs.getOrDefault(group, NEVER)) {
         notedMs.put(group, atMs);
         noteIfSole(owner.replica);
-        hear(new Sighting(group, 0, clockMs.getAsLong() - atMs, 0));
+        hear(new Sighting(group, clockMs.getAsLong() - atMs, 0));
       }
     }
     relay.tell(toTell);

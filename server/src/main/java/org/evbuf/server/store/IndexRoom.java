@@ -67,7 +67,7 @@ public final class IndexRoom {
     return (long) (limitBytes * total / (total + Math.max(largestBytes, awaited.largestBytes)));
   }
 
-  /** How far loans may go beyond the room for new events: half as far as voters can follow. */
+  /** How far grants may go beyond the room for new events: half as far as voters can follow. */
   public long overdraftBytes() {
     return (votersLimitBytes() - limitBytes) / 2;
   }

@@ -99,6 +99,11 @@ public final class LogWriter {
     return segmentBytes - offset;
   }
 
+  /** What is no longer needed in the open segment. */
+  int garbageBytes() {
+    return Math.max(0, offset - segment.liveBytes);
+  }
+
   int openBytes() {
     return offset - batchStart - BatchHeader.BYTES;
   }

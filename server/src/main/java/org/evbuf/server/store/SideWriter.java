@@ -78,6 +78,11 @@ final class SideWriter {
     return segment == null ? 0 : segmentBytes - offset;
   }
 
+  /** What is no longer needed in the open segment. */
+  int garbageBytes() {
+    return segment == null ? 0 : Math.max(0, offset - segment.liveBytes);
+  }
+
   long writtenBytes() {
     return writtenBytes;
   }

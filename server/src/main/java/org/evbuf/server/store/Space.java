@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * Who may use the free space. From the last byte upward it is reserved for checkpoints; for claims,
  * deletes and copying forward; for appends already admitted by an owner; for fragments that
- * complete events; and for those of events that have begun. New events get the rest.
+ * complete events or are granted; and for those of events that have begun. New events get the rest.
  *
  * <p>Any claim, mark or copy may change all of the index, so room for a checkpoint of everything is
  * always free. That checkpoint frees the segments of all earlier ones, which hold nothing else. So
@@ -24,7 +24,7 @@ public final class Space {
   private static final double WORTHWHILE = 0.3;
 
   /** The share for a node whose lack of room keeps the trigger paused, or begun events waiting. */
-  private static final double LAST_RESORT = 0.05;
+  private static final double THIN = 0.05;
 
   /** With space to spare, it must be nearly all garbage. */
   private static final double CHEAP = 0.85;
@@ -228,7 +228,7 @@ public final class Space {
   }
 
   private long spareAfter(long indexBytes) {
-    return spareBytes() - 2 * withWaste(indexBytes);
+    return spareBytes() - takenByIndexBytes(indexBytes);
   }
 
   /** Whether entries may be written that have no payload, and add nothing to the index. */
@@ -298,14 +298,22 @@ public final class Space {
   }
 
   /**
-   * How large one entry may be. The headroom falls by a whole segment as one is opened, so the last
-   * of it may be far less than what is left of that segment.
+   * How large one entry may be. The headroom falls by a whole segment as one is opened, and to fill
+   * that segment takes no more.
    */
   public long entryRoomBytes() {
-    long bytes = headroomBytes();
-    return bytes > 0
-        ? Math.min(Math.max(bytes, store.log().roomBytes()), segmentBytes - ENTRY_OVERHEAD_BYTES)
-        : bytes;
+    long bytes = headroomBytes() > 0 ? segmentBytes : fitsAppend(0) ? store.log().roomBytes() : 0;
+    return bytes - ENTRY_OVERHEAD_BYTES;
+  }
+
+  /** What an entry of this length takes, with its part of the end that a segment of such leaves. */
+  public long takenByEntryBytes(int length) {
+    return segmentBytes / Math.max(1, segmentBytes / (length + ENTRY_OVERHEAD_BYTES));
+  }
+
+  /** What so much index takes: its checkpoint, and the reserve for the next. */
+  public static long takenByIndexBytes(long snapshotBytes) {
+    return 2 * withWaste(snapshotBytes);
   }
 
   /** The headroom once a checkpoint has freed what it can. */
@@ -319,23 +327,29 @@ public final class Space {
   }
 
   /**
-   * Whether a large fragment may not fit beside the late copies, and this part of the index takes
-   * more than is left, or than is lacking.
+   * How many bytes of fragments are sure to fit, with their late copies, beside the {@code
+   * lateBytes} that are due already. Of the two open segments, one may stay unused.
    */
-  public boolean reservesUsedUpBy(long snapshotBytes, long lateBytes) {
-    long leftBytes = roomForCompletingBytes() - lateBytes;
-    return leftBytes < largeFragmentBytes() && 2 * withWaste(snapshotBytes) > Math.abs(leftBytes);
+  public long roomWithReserveBytes(long lateBytes) {
+    return roomForCompletingBytes() + inOpenSegmentsBytes() - lateBytes - segmentBytes;
   }
 
-  /** Whether such a fragment may not fit, and to delete events of this size would make it room. */
-  public boolean reservesHeldBy(long eventBytes, long lateBytes) {
-    long leftBytes = roomForCompletingBytes() - lateBytes;
-    return leftBytes < largeFragmentBytes()
-        && eventBytes + Math.min(0, leftBytes) >= largeFragmentBytes();
+  /** How many of them leave the last reserve whole. */
+  public long roomAboveReserveBytes(long lateBytes) {
+    return roomForBegunBytes() + inOpenSegmentsBytes() - lateBytes;
   }
 
-  private long largeFragmentBytes() {
-    return segmentBytes / 4;
+  /** Their garbage counts if it will be collected, which takes a segment to go on in. */
+  private long inOpenSegmentsBytes() {
+    long bytes = openSegmentsRoomBytes();
+    if (roomForCompletingBytes() > 0) {
+      bytes += ifWorthwhile(store.log().garbageBytes()) + ifWorthwhile(store.copyGarbageBytes());
+    }
+    return bytes;
+  }
+
+  private long ifWorthwhile(long openGarbageBytes) {
+    return openGarbageBytes >= WORTHWHILE * segmentBytes ? openGarbageBytes : 0;
   }
 
   /** How much is left for any fragment of an event that has begun. */
@@ -399,7 +413,7 @@ public final class Space {
     LongSummaryStatistics liveBytes =
         segments
             .closed()
-            .filter(each -> !each.holdsIndex && each.liveBytes > 0 && garbage(each) >= LAST_RESORT)
+            .filter(each -> !each.holdsIndex && each.liveBytes > 0 && garbage(each) >= THIN)
             .mapToLong(each -> each.liveBytes)
             .summaryStatistics();
     return liveBytes.getCount() * segmentBytes > takenByCopiesBytes(liveBytes.getSum());
@@ -433,8 +447,7 @@ public final class Space {
             .filter(
                 segment ->
                     pressed
-                        ? garbage(segment)
-                            >= (starved && !segment.holdsIndex ? LAST_RESORT : WORTHWHILE)
+                        ? garbage(segment) >= (starved && !segment.holdsIndex ? THIN : WORTHWHILE)
                         : garbage(segment) >= CHEAP && segment.memory == null)
             .sorted(Comparator.comparingInt(segment -> segment.liveBytes))
             .toList();
@@ -460,7 +473,7 @@ public final class Space {
   private boolean worthUnpinning(Segment segment) {
     return segment.state == Segment.State.CLOSED
         && segment.pinnedBytes > 0
-        && gainBytes(segment) >= LAST_RESORT * segmentBytes;
+        && gainBytes(segment) >= THIN * segmentBytes;
   }
 
   public int pinnedBytes(int slot) {

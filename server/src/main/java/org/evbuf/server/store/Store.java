@@ -125,6 +125,10 @@ public final class Store {
     return checkpoints.writtenBytes();
   }
 
+  int copyGarbageBytes() {
+    return copies.garbageBytes();
+  }
+
   int copyRoomBytes() {
     return copies.roomBytes();
   }

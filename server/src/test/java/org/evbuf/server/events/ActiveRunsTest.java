@@ -34,7 +34,6 @@ class ActiveRunsTest extends GroupFixture {
     assertThat(machine.queries().heldEvents()).isOne();
 
     act(grant(Queue.READY), Action.Kind.DELETE);
-    machine.takeSuppliedRuns(true, (run, ageMs) -> {});
     pass(2 * SETTINGS.retryWindowMs());
     assertThat(machine.queries().footprint().goneBytes()).isZero();
     assertThat(heldBytes()).isGreaterThan(withLeaveOut);
@@ -51,7 +50,7 @@ class ActiveRunsTest extends GroupFixture {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNs = threads.getCurrentThreadCpuTime();
     for (int tick = 0; tick < 50_000; tick++) {
-      timers.due(Long.MAX_VALUE, 1000, 0, (run, forMs, ageMs) -> true);
+      timers.due(Long.MAX_VALUE, 1000);
       machine.queries().heldEvents();
       machine.queries().decisionBytes();
     }

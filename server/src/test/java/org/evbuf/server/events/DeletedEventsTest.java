@@ -57,11 +57,11 @@ class DeletedEventsTest extends GroupFixture {
   void lackOfMemoryShrinksTheWindowButNotBelowItsFloor() {
     delete(0);
     pass(RunSettings.SHRUNKEN_RETRY_WINDOW_MS);
-    timers.due(0, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
+    timers.due(0, 0).forEach(this::propose);
     assertThat(put(0, 0)).isEqualTo(Answer.SAVED);
     delete(1);
     pass(1_000);
-    timers.due(0, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
+    timers.due(0, 0).forEach(this::propose);
     assertThat(put(0, 0)).isEqualTo(Answer.FINISHED);
     assertThat(put(1, 0)).isEqualTo(Answer.SAVED);
   }

@@ -84,7 +84,7 @@ abstract class GroupFixture {
   }
 
   List<Command> due() {
-    return timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true);
+    return timers.due(Long.MAX_VALUE, 0);
   }
 
   void fill(long... numbers) {

@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.NodeReport;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class OverdueClaimsTest extends GroupFixture {
       pass(500);
       act(3, Action.Kind.RENEW);
     }
-    return survey.describe(RUN, 0, 2).overdue();
+    return survey.describe(RUN, 0, 2, Optional.empty()).overdue();
   }
 
   @Test
@@ -48,15 +49,15 @@ class OverdueClaimsTest extends GroupFixture {
     pass(1_000);
     claim(4711, 1);
     pass(21_000);
-    assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue())
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).unusuallyOverdue())
         .containsExactly(new NodeReport.Overdue(4711, "", 3, 21_000, false));
     act(3, Action.Kind.DELETE);
     fill(4);
     claim(4711, 1);
     pass(41_000);
-    assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue()).isEmpty();
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).unusuallyOverdue()).isEmpty();
     pass(2_000);
-    assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue()).hasSize(1);
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).unusuallyOverdue()).hasSize(1);
   }
 
   @Test

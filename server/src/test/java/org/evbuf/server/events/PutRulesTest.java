@@ -10,6 +10,7 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.Test;
 
 /** What a put is answered, and when its event is ready. */
@@ -84,29 +85,40 @@ class PutRulesTest extends GroupFixture {
   }
 
   @Test
-  void stuckFullBufferLetsItsOldestQuarterGoOn() {
-    for (long number = 7; number > 0; number--) {
-      put(number, 0);
-    }
-    pass(SETTINGS.fullAfterMs());
-    timers
-        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs() - 1, (run, forMs, ageMs) -> true)
-        .forEach(this::propose);
-    assertThat(claim(1, 8)).isEmpty();
-    timers
-        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs, ageMs) -> true)
-        .forEach(this::propose);
-    assertGrant(7, Incomplete.SPACE, List.of(1), List.of());
-    assertThat(claim(1, 8)).containsExactly(6L);
+  void fullBufferGivesNothingUpByDefault() {
+    setSettings(RunSettings.of(2));
+    put(0, 0);
+    assertThat(marksAfter(3_600_000, 1000)).isEmpty();
   }
 
   @Test
-  void stuckFullBufferSparesYoungEvents() {
-    put(0, 0);
-    timers
-        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs, ageMs) -> true)
-        .forEach(this::propose);
-    assertThat(event(0).stage).isEqualTo(Stage.FILLING);
+  void fullAfterMarksOldEventsOfANearlyFullGroupThatHasNoneReady() {
+    setSettings(RunSettings.of(2).withFullAfterMs(30_000));
+    put(7, 0);
+    assertThat(marksAfter(29_000, 1000)).isEmpty();
+    put(6, 0);
+    assertThat(marksAfter(2_000, 849)).isEmpty();
+    marksAfter(0, 850).forEach(this::propose);
+    assertThat(event(6).stage).isEqualTo(Stage.FILLING);
+
+    assertThat(marksAfter(60_000, 1000)).isEmpty();
+    assertGrant(7, Incomplete.SPACE, List.of(1), List.of());
+    marksAfter(0, 1000).forEach(this::propose);
+    assertGrant(6, Incomplete.SPACE, List.of(1), List.of());
+  }
+
+  private void setSettings(RunSettings settings) {
+    propose(
+        new Command.Configure(
+            new RunConfig(RUN, settings.withRangeWidth(64), 1, 0, 2, false, List.of())));
+  }
+
+  private List<Command> marksAfter(int ms, int fillPermille) {
+    localMs += ms;
+    propose(new Command.Tick());
+    return timers.due(Long.MAX_VALUE, fillPermille).stream()
+        .filter(Command.MarkOldest.class::isInstance)
+        .toList();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
@@ -40,13 +41,13 @@ class RunSurveyTest {
     for (int event = 0; event < 200; event++) {
       put(event, 0);
       localMs += 100;
-      NodeReport.Run run = survey.describe(RUN, 0, 2);
+      NodeReport.Run run = survey.describe(RUN, 0, 2, Optional.empty());
       assertThat(run.stuck().map(NodeReport.Stuck::events).orElse(0L))
           .isEqualTo(Math.max(0, event - 38));
       assertThat(run.lacking().length > 0 && run.lacking()[1] > 0).isEqualTo(event >= 9);
     }
     localMs += 600_000;
-    NodeReport.Run run = survey.describe(RUN, 0, 2);
+    NodeReport.Run run = survey.describe(RUN, 0, 2, Optional.empty());
     assertThat(run.lacking()).isEmpty();
     assertThat(run.stuck().orElseThrow().events()).isEqualTo(200);
     assertThat(run.stuck().orElseThrow().oldestMs()).isEqualTo(620_000);
@@ -58,8 +59,8 @@ class RunSurveyTest {
     open(0);
     put(0, 0);
     localMs += 2_000;
-    assertThat(survey.describe(RUN, 2_000, 2).lacking()).isEmpty();
-    assertThat(survey.describe(RUN, 500, 2).lacking()).containsExactly(0, 1);
+    assertThat(survey.describe(RUN, 2_000, 2, Optional.empty()).lacking()).isEmpty();
+    assertThat(survey.describe(RUN, 500, 2, Optional.empty()).lacking()).containsExactly(0, 1);
   }
 
   @Test
@@ -70,9 +71,9 @@ class RunSurveyTest {
     put(1, 0);
     put(1, 1);
     localMs += 2_500;
-    assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).lacking()).isEmpty();
     changeOwner();
-    assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).lacking()).isEmpty();
   }
 
   @Test
@@ -81,8 +82,8 @@ class RunSurveyTest {
     put(0, 0);
     localMs += 60_100;
     propose(new Command.Tick());
-    timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
-    assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
+    timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).lacking()).isEmpty();
     assertThat(counts()[Count.TIMED_OUT.ordinal()]).isEqualTo(1);
   }
 
@@ -93,8 +94,8 @@ class RunSurveyTest {
     put(0, 0);
     localMs += 300;
     propose(new Command.Tick());
-    timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
-    assertThat(survey.describe(RUN, 0, 2).lacking()).containsExactly(0, 1);
+    timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).lacking()).containsExactly(0, 1);
   }
 
   @Test
@@ -104,10 +105,10 @@ class RunSurveyTest {
     changeOwner();
     put(1, 0);
     assertThat(counts()[Count.BEGUN.ordinal()]).isEqualTo(1);
-    NodeReport.Run run = survey.describe(RUN, 0, 2);
+    NodeReport.Run run = survey.describe(RUN, 0, 2, Optional.empty());
     assertThat(run.takenOver()).containsExactly(new NodeReport.Share(1, run.ledger()));
     localMs += 5_000;
-    assertThat(survey.describe(RUN, 0, 2).takenOver()).isEmpty();
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).takenOver()).isEmpty();
   }
 
   private long[] counts() {

@@ -75,7 +75,7 @@ class TokenRulesTest extends GroupFixture {
     Grant grant = grant(READY);
     localMs += 2L * leaseMs;
     propose(new Command.Tick());
-    Command expiry = timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).get(0);
+    Command expiry = timers.due(Long.MAX_VALUE, 0).get(0);
     act(grant, RENEW);
     assertThat(propose(expiry)).isEqualTo(new Reply.Count(0));
     assertThat(act(grant, DELETE)).isEqualTo(Answer.OK);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.AbstractList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Incomplete;
@@ -46,7 +48,7 @@ class WideRunsTest extends GroupFixture {
     machine.index.runs.active(WIDE).setConfig(new RunConfig(WIDE, WIDEST, 1, 0, 2, false, spans));
     localMs += 2_000;
 
-    int[] late = survey.describe(WIDE, 0, Limits.MAX_SUBDETECTORS).lacking();
+    int[] late = survey.describe(WIDE, 0, Limits.MAX_SUBDETECTORS, Optional.empty()).lacking();
     assertThat(IntStream.range(0, late.length).filter(each -> late[each] > 0).boxed())
         .containsExactlyElementsOf(IntStream.range(1025, 4096).boxed().toList());
   }
@@ -55,12 +57,13 @@ class WideRunsTest extends GroupFixture {
   void aReportCountsNothingThatItWouldDrop() {
     RunSurvey survey = new RunSurvey(machine, 1);
     open(WIDE, WIDEST);
-    assertThat(survey.begunRuns()).isEmpty();
+    assertThat(survey.usedRuns(Set.of())).isEmpty();
     begin(WIDE, 1);
-    assertThat(survey.describe(WIDE, 0, Limits.MAX_SUBDETECTORS).lacking()).isEmpty();
+    assertThat(survey.describe(WIDE, 0, Limits.MAX_SUBDETECTORS, Optional.empty()).lacking())
+        .isEmpty();
 
     localMs += 5_000;
-    NodeReport.Run run = survey.describe(WIDE, 0, Limits.MAX_SUBDETECTORS - 1);
+    NodeReport.Run run = survey.describe(WIDE, 0, Limits.MAX_SUBDETECTORS - 1, Optional.empty());
     assertThat(run.stuck().orElseThrow().events()).isEqualTo(1);
     assertThat(run.stuck().orElseThrow().lacking()).isEmpty();
   }
@@ -97,21 +100,20 @@ class WideRunsTest extends GroupFixture {
     localMs += 2_000;
     propose(new Command.Tick());
     for (long before = 0; before < 8 * 70; before = built()) {
-      timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> false).forEach(this::propose);
+      timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
       assertThat(built() - before).isBetween(1L, 3 * 64L);
     }
   }
 
   @Test
-  void theLastResortMarksItsQuarterInShortSteps() {
-    open(WIDE, WIDEST);
+  void fullAfterMarksOneShortStepAtATime() {
+    open(WIDE, WIDEST.withFullAfterMs(1_000));
     begin(WIDE, 400);
-    pass(WIDEST.fullAfterMs());
-    for (long marked : List.of(64L, 101L, 101L)) {
-      timers
-          .due(Long.MAX_VALUE, 0, WIDEST.fullAfterMs(), (run, forMs, ageMs) -> true)
-          .forEach(this::propose);
-      assertThat(built()).isEqualTo(marked);
+    localMs += 2_000;
+    propose(new Command.Tick());
+    for (int round = 0; round < 2; round++) {
+      timers.due(Long.MAX_VALUE, 1000).forEach(this::propose);
+      assertThat(built()).isEqualTo(64);
     }
   }
 
@@ -141,7 +143,7 @@ class WideRunsTest extends GroupFixture {
   }
 
   private long built() {
-    return machine.queries().heldEvents() - machine.queries().halfBuilt().events();
+    return machine.queries().heldEvents() - machine.queries().fillingEvents();
   }
 
   private void open(long run, RunSettings settings) {

@@ -112,7 +112,7 @@ final class IndexedHistory {
       case TIMED_OUT ->
           afterMs > 0
               && eventHistory.puts.stream().anyMatch(put -> put.when().mayBeOlder(afterMs, when));
-      case SPACE -> firstFullUs <= when.endUs();
+      case SPACE -> settingsOf(eventHistory).fullAfterMs() > 0 && firstFullUs <= when.endUs();
       case NO, LEFT_OUT, SALVAGED, REPLAYED -> false;
     };
   }

@@ -21,9 +21,8 @@ import org.evbuf.simulator.world.Violation;
  * and that a commit rests on a majority.
  */
 public final class ReplicationRules implements Network.Tap {
-  private static final int FULL_PERMILLE = 1_000;
 
-  /** From here a node that holds the busy signal up may give up half-built events too. */
+  /** From here a run with {@code --full-after} may give up half-built events. */
   private static final int NEARLY_FULL_PERMILLE = 850;
 
   private record Term(int group, long term) {}
@@ -69,22 +68,17 @@ public final class ReplicationRules implements Network.Tap {
   @Override
   public void onSend(Host from, Host to, Object message) {
     // A node that shares no group and is cut off from the others tells only clients how full it is.
-    int excusedFrom = followersNeeded == 0 ? NEARLY_FULL_PERMILLE : FULL_PERMILLE;
     if (message instanceof Response response
         && response.reply() instanceof Reply.Answers answers
-        && answers.fillPermille() >= excusedFrom) {
+        && answers.fillPermille() >= NEARLY_FULL_PERMILLE) {
       checker.onFull();
     } else if (message instanceof Packet packet) {
-      if (packet.health().fillPermille() >= FULL_PERMILLE) {
+      if (packet.health().fillPermille() >= NEARLY_FULL_PERMILLE) {
         checker.onFull();
       }
       for (PeerMessage each : packet.messages()) {
         if (each instanceof PeerMessage.Raft raft) {
           hear(packet.from().id(), packet.to(), raft.group(), raft.message());
-        } else if (each instanceof PeerMessage.Pressure pressure
-            && pressure.fullHops() > 0
-            && packet.health().fillPermille() >= NEARLY_FULL_PERMILLE) {
-          checker.onFull();
         }
       }
     }

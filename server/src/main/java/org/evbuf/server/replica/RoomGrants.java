@@ -1,0 +1,269 @@
+package org.evbuf.server.replica;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.evbuf.protocol.Holdup;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.HoldupSurvey;
+import org.evbuf.server.events.Offers;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.replica.Reservations.Reservation;
+import org.evbuf.server.store.Room;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.support.CoverageMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a full group's last reserve to events that are sure to be built. A <em>grant</em> is the
+ * room for some covered events (see {@link Offers}), which every replica has set aside.
+ *
+ * <p>This drains a full buffer if its readouts share an order. They all come to the first unbuilt
+ * event, which so is covered. If it doesn't fit, granted events hold the reserve, and those finish.
+ */
+public final class RoomGrants {
+  /** Offers and grants last at least this long without a granted event being built. */
+  private static final long LEAST_PATIENCE_MS = 10_000;
+
+  /** An event takes three rounds of resends, of which its grant sees the last. */
+  private static final int PATIENCE_ROUNDS = 4;
+
+  private static final int SWEEP_MS = 1_000;
+
+  private static final class Grant {
+    final Map<Long, Room> events;
+    final Reservation reservation;
+    final long askedMs;
+
+    Grant(Map<Long, Room> events, Reservation reservation, long askedMs) {
+      this.events = events;
+      this.reservation = reservation;
+      this.askedMs = askedMs;
+    }
+  }
+
+  private static final class OfRun {
+    final Offers offers;
+    final List<Grant> grants = new ArrayList<>();
+    final Map<Long, Grant> grantByEvent = new HashMap<>();
+    long patienceMs = LEAST_PATIENCE_MS;
+    long waitingSinceMs;
+    long retryAtMs;
+
+    OfRun(Offers offers) {
+      this.offers = offers;
+    }
+  }
+
+  private final LongSupplier clockMs;
+  private final Space space;
+  private final int stepEvents;
+  private final EventMachine events;
+  private final Reservations reservations;
+  private final Supplier<NodeHealth.Grantable> grantable;
+  private final Map<Long, OfRun> byRun = new TreeMap<>();
+  private boolean changed;
+  private long sweptMs;
+
+  RoomGrants(
+      ReplicaEnvironment node,
+      EventMachine events,
+      Reservations reservations,
+      Supplier<NodeHealth.Grantable> grantable) {
+    clockMs = node.clockMs();
+    space = node.space();
+    stepEvents = node.store().sizes().stepEvents();
+    this.events = events;
+    this.reservations = reservations;
+    this.grantable = grantable;
+  }
+
+  /** The fragment is new, and there is no room for it. */
+  public void onRefused(long run, long event, int subdetector, int length) {
+    if (events.queries().active(run)) {
+      OfRun state = byRun.computeIfAbsent(run, first -> new OfRun(newOffers(run)));
+      state.waitingSinceMs = state.offers.isEmpty() ? clockMs.getAsLong() : state.waitingSinceMs;
+      changed |= state.offers.onRefused(event, subdetector, length);
+    }
+  }
+
+  private Offers newOffers(long run) {
+    return new Offers(events, run, space::takenByEntryBytes, stepEvents);
+  }
+
+  /** If not, nothing of the run is granted, and {@link #onStored} has nothing to note. */
+  public boolean hasOffers(long run) {
+    OfRun state = stateOf(run);
+    return state != null && !state.offers.isEmpty();
+  }
+
+  /** The fragment has entered the log, under a grant or not. */
+  public void onStored(long run, long event, int subdetector, int length) {
+    OfRun state = stateOf(run);
+    if (state == null) {
+      return;
+    }
+    state.offers.onStored(event, subdetector, length);
+    Grant grant = state.grantByEvent.get(event);
+    if (grant != null && !state.offers.awaitsGranted(event)) {
+      state.waitingSinceMs = clockMs.getAsLong();
+      state.patienceMs =
+          Math.max(LEAST_PATIENCE_MS, PATIENCE_ROUNDS * (state.waitingSinceMs - grant.askedMs));
+      revoke(state, event);
+    }
+  }
+
+  public boolean isGranted(long run, long event) {
+    OfRun state = stateOf(run);
+    Grant grant = state == null ? null : state.grantByEvent.get(event);
+    return grant != null && grant.reservation.state() == Reservations.State.HELD;
+  }
+
+  public boolean isGranted(long run, long event, int subdetector) {
+    OfRun state = stateOf(run);
+    return state != null && isGranted(run, event) && state.offers.isOffered(event, subdetector);
+  }
+
+  /** Ends an event's grant if its granted fragments take more than was offered. */
+  public void revokeIfExceeded(long run, long event, long diskBytes) {
+    OfRun state = stateOf(run);
+    if (state != null && !state.offers.accountFor(event, diskBytes)) {
+      revoke(state, event);
+    }
+  }
+
+  private void revoke(OfRun state, long event) {
+    state.offers.forget(event);
+    Grant grant = state.grantByEvent.remove(event);
+    if (grant != null) {
+      grant.events.remove(event);
+      changed = true;
+    }
+  }
+
+  private @Nullable OfRun stateOf(long run) {
+    return byRun.isEmpty() ? null : byRun.get(run);
+  }
+
+  /** Call it a few times in a tenth of a second. {@code full} is whether a replica nearly is. */
+  void tick(boolean full) {
+    long nowMs = clockMs.getAsLong();
+    boolean sweeps = nowMs - sweptMs >= SWEEP_MS;
+    sweptMs = sweeps ? nowMs : sweptMs;
+    for (OfRun state : byRun.values()) {
+      if (!state.offers.isEmpty() && nowMs - state.waitingSinceMs > state.patienceMs) {
+        // A readout may have died since it offered. Or it is slow, and needs longer.
+        state.offers.forgetAll();
+        state.patienceMs *= 2;
+      } else if (sweeps) {
+        state.offers.forgetBuilt();
+      }
+      state.grantByEvent.keySet().stream()
+          .filter(event -> !state.offers.awaitsGranted(event))
+          .toList()
+          .forEach(event -> revoke(state, event));
+      changed = true;
+    }
+    flush();
+    byRun
+        .entrySet()
+        .removeIf(
+            run ->
+                run.getValue().offers.isEmpty()
+                    && (!full || events.queries().closed(run.getKey())));
+  }
+
+  /** Call it in every turn. */
+  void flush() {
+    if (changed) {
+      changed = false;
+      byRun.values().forEach(state -> state.grants.removeIf(grant -> settle(state, grant)));
+      byRun.values().forEach(this::grantMore);
+    }
+  }
+
+  /** Gives back what the grant no longer needs, and returns whether that is all. */
+  private boolean settle(OfRun state, Grant grant) {
+    if (grant.reservation.state() == Reservations.State.DENIED) {
+      state.retryAtMs = clockMs.getAsLong() + Reservations.RETRY_MS;
+      state.grantByEvent.keySet().removeAll(grant.events.keySet());
+      grant.events.keySet().forEach(event -> state.offers.setGranted(event, false));
+      return true;
+    } else if (grant.events.isEmpty()) {
+      reservations.release(grant.reservation);
+      return true;
+    } else if (grant.reservation.state() == Reservations.State.HELD) {
+      reservations.shrink(
+          grant.reservation, grant.events.values().stream().reduce(Room.NONE, Room::plus));
+    }
+    return false;
+  }
+
+  /** A run may always have one event. Further ones must fit the group's share. */
+  private void grantMore(OfRun state) {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs < state.retryAtMs
+        || state.grants.stream()
+            .anyMatch(grant -> grant.reservation.state() == Reservations.State.ASKING)) {
+      return;
+    }
+    NodeHealth.Grantable free = grantable.get();
+    Room share = free.share().minus(grantedRoom());
+    Map<Long, Room> chosen = new HashMap<>();
+    Room room = Room.NONE;
+    for (long event : state.offers.candidates()) {
+      Room needed = state.offers.roomFor(event);
+      if (isTooLarge(needed, free) || !state.offers.qualifies(event)) {
+        continue;
+      }
+      boolean first = chosen.isEmpty() && state.grants.isEmpty();
+      if (!first && !fitsShare(room.plus(needed), share)) {
+        break;
+      }
+      chosen.put(event, needed);
+      room = room.plus(needed);
+    }
+    if (!chosen.isEmpty()) {
+      CoverageMark.ROOM_GRANTED.reached();
+      Grant grant = new Grant(chosen, reservations.ask(room, true), nowMs);
+      state.grants.add(grant);
+      for (long event : chosen.keySet()) {
+        state.offers.setGranted(event, true);
+        state.grantByEvent.put(event, grant);
+      }
+    }
+  }
+
+  /** Such an event is skipped, as a later one may be what holds its room. */
+  private static boolean isTooLarge(Room needed, NodeHealth.Grantable free) {
+    return !needed.fitsIn(free.room());
+  }
+
+  private static boolean fitsShare(Room room, Room share) {
+    return room.fitsIn(share);
+  }
+
+  private Room grantedRoom() {
+    return byRun.values().stream()
+        .flatMap(state -> state.grants.stream())
+        .map(grant -> grant.reservation.room())
+        .reduce(Room.NONE, Room::plus);
+  }
+
+  /** The runs of which fragments have lately been refused. */
+  public Set<Long> refusedRuns() {
+    return byRun.keySet();
+  }
+
+  /** Of an active run. See {@link HoldupSurvey#describe}. */
+  public Optional<Holdup> holdup(long run, int maxCounts) {
+    OfRun state = stateOf(run);
+    return HoldupSurvey.describe(state == null ? newOffers(run) : state.offers, maxCounts);
+  }
+}
