@@ -8,6 +8,11 @@
   </parent>
   <artifactId>evbuf-cli</artifactId>
 
+  <properties>
+    <!-- Each *IT class is meant to pass on two cores. -->
+    <it.forkCount>0.5C</it.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.evbuf</groupId>
@@ -141,8 +146,7 @@
           </execution>
         </executions>
         <configuration>
-          <!-- Each class is meant to pass on two cores. -->
-          <forkCount>0.5C</forkCount>
+          <forkCount>${it.forkCount}</forkCount>
           <systemPropertyVariables>
             <fork>0${surefire.forkNumber}</fork>
             <maven>${maven.home}/bin/mvn</maven>
