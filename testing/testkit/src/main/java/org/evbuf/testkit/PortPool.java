@@ -1,5 +1,6 @@
 package org.evbuf.testkit;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
@@ -13,8 +14,6 @@ import java.util.concurrent.ThreadLocalRandom;
  * listens on them. The UDP port of the same number is the lock, and is held until this JVM ends.
  */
 public final class PortPool {
-  private static final String HOST = "127.0.0.1";
-
   /** Below the ports of outgoing connections, one of which could take a stopped node's. */
   private static final int FIRST = 10_000;
 
@@ -46,7 +45,7 @@ public final class PortPool {
   /** Whether nothing listens there. */
   public static boolean isFree(int port) {
     try (ServerSocket probe = new ServerSocket()) {
-      probe.bind(new InetSocketAddress(HOST, port));
+      probe.bind(new InetSocketAddress(NetUtil.LOCALHOST4, port));
       return true;
     } catch (IOException taken) {
       return false;
@@ -55,7 +54,7 @@ public final class PortPool {
 
   private static boolean lock(int port) {
     try {
-      LOCKS.add(new DatagramSocket(new InetSocketAddress(HOST, port)));
+      LOCKS.add(new DatagramSocket(new InetSocketAddress(NetUtil.LOCALHOST4, port)));
       return true;
     } catch (IOException taken) {
       return false;
