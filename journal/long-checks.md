@@ -1,6 +1,23 @@
-# The long checks before 0.5.0
+# The long checks
 
-What the longest runs of the simulator and the audit covered.
+The longest runs of the simulator and the audit, and what those before 0.5.0 covered.
+
+## The longest runs
+
+Each was run once.
+
+| Run | Commit | Size | Result |
+|---|---|---|---|
+| Simulator, 16,800 seeds | `9e033c5` | | None failed |
+| Simulator, 20,000 seeds | `e76de62` | | Seed 9900312 failed; [fixed](durable-position.md#when-the-tail-is-damaged) in `8e92385` |
+| Simulator, seeds 1 to 100,000 | `670a943`, before 0.5.0 | 24.7 million events saved | None failed |
+| Simulator, seeds 1 to 100,000 | In parts, from `29c538b` to `40c4151` | 33 million events saved | Six failed, and each is [fixed](simulator-blind-spots.md) |
+| Simulator, 46,000 seeds | `6b5710c` | | [Six failed](bugs/25-fresh-seeds-still-fail.md), three of them for [known issues](../README.md#known-issues) |
+| Simulator, 20,000 seeds | `41b923d` | | None failed |
+| Audit, all 40 faults, with three replicas and with five | `fe03262` | 11.5 million puts saved | Every promise kept |
+| Audit, [all 36 faults](audit.md#the-last-check-of-060), with three replicas and with five | `83b067a` | 11 million puts saved | Every promise kept |
+| Audit, [a soak of 25 minutes](promises-before-release.md) | `2e7160e` | 165 faults | Every promise kept |
+| Audit, `--soak --nodes 5 --seconds 1800` | `9d65074`, before 0.5.0 | 334 faults, 1,076,000 puts saved | Every promise kept |
 
 ## The simulator
 
