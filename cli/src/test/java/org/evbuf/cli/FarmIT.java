@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** tools/farm, with all its machines on this one. */
 class FarmIT {
@@ -89,6 +91,33 @@ class FarmIT {
     String evbuf = Shell.installation().resolve("bin/evbuf").toString();
     assertThat(shell.run(FARM, "report", "out", "--evbuf", evbuf).out())
         .contains("nodes (median/max a second)", "violations=0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "buf#|, buf#",
+    "'buf# ', buf#",
+    "'10.0.0.# ', 10.0.0.#",
+    "buf#|buf#|, buf#",
+    "10.0.0.# buf#.example.org buf#|, 10.0.0.#",
+    "buf# buf#.example.org|, buf#.example.org"
+  })
+  void threeMachinesAreReadAsThree(String entry, String host) throws Exception {
+    String each = host + ":7400,";
+    String hosts = each.replace('#', '1') + each.replace('#', '2') + each.replace('#', '3');
+    assertThat(readHosts(entry).ok().out()).contains("--hosts " + hosts.replaceAll(",$", " "));
+  }
+
+  @Test
+  void aCountOfCoresIsNoHost() throws Exception {
+    readHosts("buf# 8|").exits(1, "has '8', which is neither HOST nor HOST:PORT");
+  }
+
+  /** In an entry, # is the machine's number and | ends a line. */
+  private Shell.Result readHosts(String entry) throws IOException, InterruptedException {
+    String entries = entry.replace('#', '1') + entry.replace('#', '2') + entry.replace('#', '3');
+    Files.writeString(folder.resolve("hosts"), entries.replace('|', '\n'));
+    return shell.run(FARM, "run", "--hosts", "hosts", "--data", "data", "--evbuf", "echo");
   }
 
   @Test
