@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionTimeoutException;
@@ -221,6 +224,29 @@ class MainJobIT {
         .until(() -> watch.outSoFar().lines().filter(line -> line.startsWith("NODE")).count() > 1);
     watch.process().destroy();
     web.process().destroy();
+  }
+
+  @Test
+  void thePageKeepsItsHistoryWithOtherSeeds(@TempDir Path state) throws Exception {
+    try (Shell shell = new Shell(state)) {
+      shell.environment.putAll(cluster.shell.environment);
+      shell.environment.put("XDG_STATE_HOME", state.toString());
+      for (String seed : List.of("127.0.0.1:" + cluster.port, "localhost:" + (cluster.port + 1))) {
+        long startMs = System.currentTimeMillis();
+        Shell.Job web = shell.background("web --port 0 --connect " + seed);
+        await()
+            .atMost(Shell.PATIENCE)
+            .until(() -> histories(state).anyMatch(file -> file.lastModified() > startMs));
+        web.process().destroy();
+        web.process().waitFor();
+      }
+    }
+    assertThat(histories(state)).hasSize(1);
+  }
+
+  private static Stream<File> histories(Path state) throws IOException {
+    File folder = Files.createDirectories(state.resolve("evbuf")).toFile();
+    return Stream.of(folder.listFiles((any, name) -> name.endsWith(".json")));
   }
 
   @Test
