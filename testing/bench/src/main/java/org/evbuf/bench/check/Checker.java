@@ -67,13 +67,21 @@ public final class Checker {
     boolean kept = run.plain(PlainClaim.KEPT, index) > 0;
     boolean archived = run.plain(PlainClaim.ARCHIVED, index) > 0;
     boolean claimed = archived || !run.claims(index).isEmpty();
+    boolean inDoubt = false;
     for (ClaimRecord claim : run.claims(index)) {
-      deleted |= claim.queue() == Queue.READY && claim.endedIn(Ending.DELETE);
-      kept |= claim.endedIn(Ending.KEEP) || claim.quarantined();
-      archived |= claim.queue() == Queue.KEPT && claim.endedIn(Ending.DELETE) && claim.intact();
+      deleted |= claim.queue() == Queue.READY && claim.sawEnd(Ending.DELETE);
+      kept |= claim.sawEnd(Ending.KEEP) || claim.quarantined();
+      archived |= claim.queue() == Queue.KEPT && claim.sawEnd(Ending.DELETE) && claim.intact();
+      inDoubt |= claim.verdictInDoubt();
     }
     if (deleted || (kept && archived)) {
       finishedEvents++;
+    } else if (inDoubt) {
+      found.add(
+          Kind.DRAIN,
+          run.plan(),
+          index,
+          "may be unfinished: its verdict was still in doubt when the load ended");
     } else if (kept) {
       found.add(Kind.DRAIN, run.plan(), index, "was kept, but not archived intact");
     } else if (claimed || run.savedAny(index)) {

@@ -47,6 +47,15 @@ public record ClaimRecord(
     return ending == wanted && endAnswer == Answer.OK;
   }
 
+  /** A verdict that worked gets {@code FINISHED} if it is repeated after the retry window. */
+  public boolean sawEnd(Ending wanted) {
+    return ending == wanted && (endAnswer == Answer.OK || endAnswer == Answer.FINISHED);
+  }
+
+  public boolean verdictInDoubt() {
+    return (ending == Ending.DELETE || ending == Ending.KEEP) && endAnswer == Answer.UNKNOWN;
+  }
+
   /** Whether it took the event out of its queue for good. */
   public boolean settles() {
     return endedIn(Ending.DELETE) || endedIn(Ending.KEEP);

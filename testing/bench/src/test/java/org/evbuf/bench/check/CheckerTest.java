@@ -349,6 +349,31 @@ class CheckerTest {
     }
 
     @Test
+    void aDeleteThatIsRepeatedAfterTheRetryWindowHasFinishedItsEvent() {
+      script.claim(1, 30).ends(Ending.DELETE, 40, Answer.FINISHED).answeredAt(15_100);
+      findsNothing();
+    }
+
+    @Test
+    void soHaveAKeepAndAnArchiversDelete() {
+      script.claim(1, 30).ends(Ending.KEEP, 40, Answer.FINISHED).answeredAt(15_100);
+      script.archive(2, 50).ends(Ending.DELETE, 60, Answer.FINISHED).answeredAt(15_100);
+      findsNothing();
+    }
+
+    @Test
+    void anEventThatIsCalledFinishedSoonerHasVanished() {
+      script.claim(1, 30).ends(Ending.DELETE, 40, Answer.FINISHED).answeredAt(15_000);
+      finds(Kind.FENCE, "inside the retry window");
+    }
+
+    @Test
+    void aDeleteIsStillInDoubt() {
+      script.claim(1, 30).ends(Ending.DELETE, 40, Answer.UNKNOWN);
+      finds(Kind.DRAIN, "its verdict was still in doubt");
+    }
+
+    @Test
     void aKeptEventIsNotArchived() {
       script.claim(1, 30).kept(40);
       finds(Kind.DRAIN, "not archived intact");

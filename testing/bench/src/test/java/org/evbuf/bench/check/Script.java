@@ -145,6 +145,7 @@ final class Script {
     private long lastAcceptedUs = ClaimRecord.NEVER;
     private Ending ending = Ending.NOTHING;
     private long endUs;
+    private long endTookUs = 5000;
     private Answer endAnswer = Answer.UNKNOWN;
 
     private Held(Queue queue, long token, long sentUs, RunLog log) {
@@ -192,6 +193,11 @@ final class Script {
       return this;
     }
 
+    Held answeredAt(int atMs) {
+      endTookUs = us(atMs) - endUs;
+      return this;
+    }
+
     Held deleted(int atMs) {
       return ends(Ending.DELETE, atMs, Answer.OK);
     }
@@ -216,7 +222,7 @@ final class Script {
               intact,
               ending,
               endUs,
-              endUs + 5000,
+              endUs + endTookUs,
               endAnswer));
     }
   }
