@@ -2,6 +2,8 @@ package org.evbuf.server.events;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,9 +16,13 @@ final class LeftOutWait {
   /** Longer than a readout's usual lag, and over before the event's late copies are due. */
   static final int WAIT_MS = 2_000;
 
+  /** For a fragment that is known to exist. It ends, as such events may hold all the room. */
+  static final int WAIT_FOR_REFUSED_MS = 30_000;
+
   /** By event, when it last got a fragment or was left out. The longest wait is first. */
   private final Long2LongLinkedOpenHashMap sinceMs = new Long2LongLinkedOpenHashMap(0);
 
+  private final LongSet refused = new LongOpenHashSet(0);
   private long restartedMs;
 
   /** For new leave-outs. The events that were waiting already keep their times. */
@@ -35,7 +41,15 @@ final class LeftOutWait {
     }
   }
 
+  /** One of the event's fragments has found no room. */
+  void onRefused(long event) {
+    if (sinceMs.containsKey(event)) {
+      refused.add(event);
+    }
+  }
+
   void onBuilt(Event event) {
+    refused.remove(event.number);
     sinceMs.remove(event.number);
   }
 
@@ -54,11 +68,13 @@ final class LeftOutWait {
   List<Long> overdue(Deadlines deadlines, int max) {
     List<Long> events = new ArrayList<>();
     for (Long2LongMap.Entry since : sinceMs.long2LongEntrySet()) {
-      long dueMs = Math.max(since.getLongValue(), restartedMs) + WAIT_MS;
-      if (events.size() == max || !deadlines.passed(dueMs, 2 * WAIT_MS)) {
+      long fromMs = Math.max(since.getLongValue(), restartedMs);
+      if (events.size() == max || !deadlines.passed(fromMs + WAIT_MS, 2 * WAIT_MS)) {
         break;
+      } else if (!refused.contains(since.getLongKey())
+          || deadlines.passed(fromMs + WAIT_FOR_REFUSED_MS, WAIT_FOR_REFUSED_MS)) {
+        events.add(since.getLongKey());
       }
-      events.add(since.getLongKey());
     }
     return events;
   }

@@ -53,6 +53,7 @@ public final class Offers {
 
   /** Returns whether this makes the event covered. */
   public boolean onRefused(long event, int subdetector, int length) {
+    run.leftOutWait.onRefused(event);
     OfEvent offers = byEvent.computeIfAbsent(event, first -> new OfEvent());
     if (offers.granted) {
       return false;

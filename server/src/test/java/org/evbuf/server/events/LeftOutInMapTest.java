@@ -48,6 +48,18 @@ class LeftOutInMapTest extends GroupFixture {
     assertThat(grant.leftOut()).containsExactly(1);
   }
 
+  @Test
+  void itWaitsLongerForAFragmentThatFoundNoRoomButNotForEver() {
+    machine.followMap(AFTER);
+    put(8, 0);
+    new Offers(machine, RUN, length -> length, 1024).onRefused(7, 1, 100);
+
+    pass(LeftOutWait.WAIT_FOR_REFUSED_MS);
+    assertThat(claim(1, 8)).containsExactly(8L);
+    pass(50);
+    assertThat(claim(1, 8)).containsExactly(7L);
+  }
+
   private static ClusterMap map(long version, RunRecord.LeftOut... leftOut) {
     RunRecord run = new RunRecord(RUN, SETTINGS, 0, RunRecord.State.OPEN, 1, List.of(leftOut));
     return new ClusterMap(
