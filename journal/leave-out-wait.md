@@ -1,0 +1,32 @@
+# A leave-out waits for live readouts
+
+**The problem.** Ten readouts take turns at a subdetector's events. One dies, and the operator leaves the subdetector out. Each event was then built as soon as the other subdetectors were in,
+so a live readout that was 20 ms behind lost 994 fragments of 1,000.
+
+| Option | Why not |
+|---|---|
+| Leave out one readout | No node knows which events were its turn |
+| Wait from an event's first fragment | One subdetector that runs ahead uses the wait up |
+| Store the wait with the leave-out | A new stored form, and applying an entry still could not end a wait |
+| **The owner marks an event 2 s after its last fragment** | Chosen, and the only one built |
+
+Groups without room already kept leave-outs in the map, and had their owners mark the events. Now all do, so the budget for storing them is gone. Old logs replay as they did.
+The 2 s are above a readout's usual lag, and below the 3 s after which late copies are made. There is no setting: a shorter `--incomplete-after` shortens it.
+
+**In a full buffer** time says little, since a live readout may be refused here, or be held up at another group.
+
+- To wait for as long as a fragment is refused can deadlock. A grant doesn't include a left-out fragment that nobody has offered yet, so such events may hold the whole reserve.
+- It would also miss a readout that waits at another group. So the wait starts again for as long as workers can make room.
+- When they can't, all waits end together, also those of the newest events, where the live readouts are. So only the older half goes at a time.
+- A group may have only such new events, while others are about to free the room. So one whose fragment was refused gets 30 s.
+
+**Seen** on three nodes of 128M, with two subdetectors and every tenth event's readout dead. Each was run once.
+
+| Case | 0.9.1 | Now |
+|---|---|---|
+| The live readouts are 20 ms behind | All 900 fragments lost | None lost |
+| The buffer has stopped, and the readouts resend. Then the command is given | Not run | None of 18,000 lost; the other 12,500 events took 18 s |
+
+**Cost.** While a whole subdetector is dead, every event is 2 s late, and the buffer holds 2 s more. A readout that is steadily over 2 s behind still loses the events that are left out.
+
+**Tests.** `LeaveOutScenarioTest`, with three planted bugs.
