@@ -10,7 +10,8 @@ final class DeletedDataException extends IOException {
   DeletedDataException(Path file, Path descriptor) {
     super(
         ("%s was deleted or replaced while the node ran. It may hold the last copy of saved events,"
-                + " so this process stays to keep it open. To get it back, run `cp %s %s`."
+                + " so this process stays to keep it open. To get it back, run"
+                + " `install -D -m 600 %s '%s'`."
                 + " Either way, then end this process and start the node again")
             .formatted(file, descriptor, file));
   }

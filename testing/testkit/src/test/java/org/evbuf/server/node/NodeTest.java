@@ -166,7 +166,7 @@ class NodeTest {
     assertThatIOException().isThrownBy(() -> put(1, new byte[] {2}));
 
     String advice = cluster.node(0).failure().orElseThrow().toString();
-    Files.copy(Path.of(advice.replaceAll(".*`cp (\\S+) .*", "$1")), data);
+    Files.copy(Path.of(advice.replaceAll(".* (/proc/\\S+) .*", "$1")), data);
     assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
     cluster.restart(0);
     assertThat(get(0)).containsExactly(1);
