@@ -1,6 +1,6 @@
 # A flood of small fragments gets `NO_MAJORITY` on a healthy cluster
 
-Status: open
+Status: fixed
 
 **Found by** a reader of [the gateway's fuller count of memory](small-fragments-exhaust-gateway.md), and shown by the flood tester, both models. Before that fix the same flood ended the gateway with an `OutOfMemoryError`.
 
@@ -17,6 +17,6 @@ Counting them as overloaded in the summary alone would make it disagree with wha
 **Tried.** Not reading a connection with 1 MiB unanswered while memory is half used. The flood above was then saved whole. But of 100 readouts' puts, 53% still got `NO_MAJORITY`, as one batch of each is more than fits.
 It would also hold a connection's other puts behind one that waits for a slow group, so it was left out.
 
-**Left to try.** Take a batch's room for all its keys at its first word, and read no further until it has that. The decoder would have to stop inside a buffer, and half-sent batches must not keep others waiting.
+**Fix.** A batch [takes the room for all its keys](../room-for-keys.md) at its first word, and is read no further until it has that.
 
-**Test.** `OwnTroubleTest.aBatchWithoutMemoryForItsKeysIsSavedOrRefusedAsOverloaded`, which is expected to fail.
+**Test.** `OwnTroubleTest.aBatchWithoutMemoryForItsKeysIsSavedOrRefusedAsOverloaded` and `batchesWaitInTurnAndAHolderThatSendsNothingIsClosed`.
