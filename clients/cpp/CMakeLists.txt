@@ -16,7 +16,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(evbuf_hiredis REQUIRED IMPORTED_TARGET hiredis>=0.14)
 
 add_library(evbuf src/buffer.cpp src/busy_watch.cpp src/client.cpp src/failures.cpp src/link.cpp
-                  src/resp.cpp src/sender.cpp src/socket.cpp src/thrower.cpp src/values.cpp
+                  src/resp.cpp src/sender.cpp src/socket.cpp src/exit.cpp src/values.cpp
                   src/worker.cpp src/writer.cpp)
 add_library(evbuf::evbuf ALIAS evbuf)
 target_compile_features(evbuf PUBLIC cxx_std_17)

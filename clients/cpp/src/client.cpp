@@ -340,10 +340,27 @@ RunSummary Client::summary(Run run) {
   auto time = [&](std::string_view name) {
     return count(name) == 0 ? std::nullopt : std::optional(Time(span(name)));
   };
-  return {time("started-ms"),           time("stopped-ms"),      span("busy-full-ms"),
-          span("busy-overloaded-ms"),   count("refused-full"),   count("refused-overloaded"),
-          count("refused-no-majority"), count("refused-closed"), count("in-doubt"),
-          span("busy-stopped-ms"),      count("event-spacing")};
+  std::vector<RunSummary::UnclosedWriter> writers;
+  const redisReply& listed = field(*reply, "unclosed-writers");
+  for (std::size_t i = 0; i < listed.elements; i++) {
+    const redisReply& event = field(at(listed, i), "after-event");
+    writers.push_back(
+        {std::string(text_of(field(at(listed, i), "name"))),
+         event.type == REDIS_REPLY_NIL ? std::nullopt : std::optional(event_of(event))});
+  }
+  return {time("started-ms"),
+          time("stopped-ms"),
+          span("busy-full-ms"),
+          span("busy-overloaded-ms"),
+          count("refused-full"),
+          count("refused-overloaded"),
+          count("refused-no-majority"),
+          count("refused-closed"),
+          count("in-doubt"),
+          span("busy-stopped-ms"),
+          count("event-spacing"),
+          count("unclosed"),
+          writers};
 }
 
 Ledger Client::ledger(Run run, Event first, Event last) {

@@ -33,20 +33,32 @@ void Failures::throw_own() {
   const std::pair now(serial_, count_.load());
   if (now.second == 0 || now == looked_at) return;
   looked_at = now;
-  throw_news(thread_number(), true);
+  throw_news(News::own);
 }
 
-void Failures::throw_all(std::uint64_t listener) { throw_news(listener, false); }
+void Failures::throw_all() {
+  if (any()) throw_news(News::all);
+}
 
-void Failures::throw_news(std::uint64_t listener, bool only_own) {
+void Failures::print_untold() {
+  try {
+    throw_news(News::untold);
+  } catch (const std::exception& error) {
+    warn(error.what(), kWriterSays);
+  } catch (...) {
+    warn("on_outcome threw", kWriterSays);
+  }
+}
+
+void Failures::throw_news(News wanted) {
   const SignalsBlocked no_handler;  // One that closed the writer would wait for this lock.
   std::unique_lock lock(mutex_);
   std::vector<Loss> losses;
   std::exception_ptr thrown;
   std::uint64_t count = 0;
   for (auto& [thread, account] : accounts_) {
-    if (only_own && thread != listener) continue;
-    std::uint64_t& heard = account.heard[listener];
+    if (wanted == News::own && thread != thread_number()) continue;
+    std::uint64_t& heard = wanted == News::untold ? account.told : account.heard[thread_number()];
     const std::uint64_t news = account.count - heard;
     const std::size_t kept = account.latest.size();
     for (std::size_t i = kept - std::min<std::uint64_t>(news, kept); i < kept; i++) {
@@ -58,6 +70,7 @@ void Failures::throw_news(std::uint64_t listener, bool only_own) {
     }
     count += news;
     heard = account.count;
+    account.told = account.count;
   }
   lock.unlock();  // If nobody catches it, nothing is unwound, and the flush at the end needs the
                   // lock.

@@ -24,8 +24,11 @@ class Failures {
   // Throws the failures of this thread's own fragments.
   void throw_own();
 
-  // Throws those of all threads' fragments, as far as `listener` has not heard of them.
-  void throw_all(std::uint64_t listener);
+  // Throws those of all threads' fragments.
+  void throw_all();
+
+  // Prints those that no thread has heard of, once.
+  void print_untold();
 
   bool any() const { return count_ > 0; }
 
@@ -34,9 +37,12 @@ class Failures {
     std::deque<Failure> latest;
     std::uint64_t count = 0;
     std::map<std::uint64_t, std::uint64_t> heard;  // How many each thread has been thrown.
+    std::uint64_t told = 0;                        // How many have been thrown to any, or printed.
   };
 
-  void throw_news(std::uint64_t listener, bool only_own);
+  enum class News { own, all, untold };
+
+  void throw_news(News wanted);
 
   const std::size_t most_kept_;
   const std::uint64_t serial_ = ++serials_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "threads.hpp"
 
@@ -19,6 +20,11 @@ constexpr milliseconds kLongestPause{1000};
 constexpr milliseconds kProbeOwnerless{50};
 constexpr milliseconds kProbeStopped{250};
 constexpr milliseconds kLastReport{1000};
+constexpr milliseconds kFirstDial{1000};
+constexpr milliseconds kLongestGreeting{5000};
+
+// So a lost connection is replaced before the writer is taken for ended.
+constexpr milliseconds kIdleGreeting{1000};
 
 // A thread that is past its deadline, and reports nothing for this long, is held up.
 constexpr milliseconds kHeldUp = 2 * kLastReport;
@@ -39,7 +45,11 @@ std::optional<int> ownerless_group(std::string_view message) {
 Sender::Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
                Failures& failures)
     : link_(
-          connection, [this] { return last_report_by_.value_or(give_up_at_); },
+          connection,
+          [this] {
+            return last_report_by_.value_or(
+                std::min(give_up_at_.load(), greeting_by_.value_or(Deadline::max())));
+          },
           connection.timeout / kDialsPerTimeout),
       run_(run),
       on_outcome_(options.on_outcome),
@@ -66,6 +76,43 @@ bool Sender::close(Deadline deadline) {
   }
 }
 
+bool Sender::close_printing(Deadline deadline) {
+  prints_losses_ = true;
+  if (close(deadline)) return true;
+  warn_once(kHeldUpMessage);
+  return false;
+}
+
+void Sender::settle_at_exit(Deadline exit_began) {
+  const Deadline deadline = deadline_in(link_.options().timeout) - (Clock::now() - exit_began);
+  prints_losses_ = true;
+  if (!closing() && flush(deadline)) {
+    sign_off_asked_ = true;
+    buffer_.work.notify_all();
+    const auto done = [&] { return signed_off_.load(); };
+    if (buffer_.progress.wait_until(std::max(deadline, deadline_in(kHeldUp)), done)) return;
+  }
+  close_printing(deadline);
+}
+
+bool Sender::may_wait() {
+  if (inherited()) return false;
+  if (is_this_thread() && !buffer_.is_empty()) {
+    warn_once(
+        "UNKNOWN the program ends on the writer's own thread: the fragments that have no "
+        "outcome yet may be unsaved");
+  }
+  return !is_this_thread();
+}
+
+void Sender::warn_once(std::string_view line) {
+  if (!warned_.exchange(true)) warn(line, kWriterSays);
+}
+
+void Sender::await_dial() {
+  buffer_.progress.wait_until(deadline_in(kFirstDial), [&] { return has_dialed_.load(); });
+}
+
 std::string Sender::trouble() {
   const SignalsBlocked no_handler;
   std::lock_guard lock(trouble_mutex_);
@@ -73,29 +120,78 @@ std::string Sender::trouble() {
 }
 
 void Sender::run() {
-  running_ = this;
+  exchange({});
+  has_dialed_ = true;
+  buffer_.progress.notify_all();
   while (std::optional<Batch> batch = next_batch()) exchange(std::move(*batch));
   end();
 }
 
 void Sender::exchange(Batch batch) {
   try {
-    if (batch.empty()) {
+    if (!batch.empty()) {
+      const Batch& sent = in_flight_.emplace_back(std::move(batch));
+      if (!greeted_) greet(signed_off_);
+      offer(sent);
+    } else if (!in_flight_.empty()) {
       settle_oldest(link_.receive_outcomes());
       logged_.clear();
+    } else if (sign_off_asked_ && !signed_off_) {
+      sign_off();
     } else {
-      offer(in_flight_.emplace_back(std::move(batch)));
+      greeting_by_ = deadline_in(kLongestGreeting);
+      greet(signed_off_);
     }
   } catch (const Refused& refusal) {  // Of the password.
+    disconnect();
     end_flight({refusal.answer(), refusal.what()});
   } catch (const ConnectionError& error) {
+    disconnect();
     end_flight({Answer::unknown, error.what()});
     dial_at_ = resend_at_;
-    if (logged_ != error.what()) {
+    if (!held_.empty() && logged_ != error.what()) {
       logged_ = error.what();
       warn("the writer of run " + std::to_string(run_) + " keeps its fragments: " + logged_);
     }
   }
+  greeting_by_.reset();
+  greet_at_ = deadline_in(kIdleGreeting);
+}
+
+// If it is refused, each fragment will hear why.
+void Sender::greet(bool closed) {
+  connections_ += !std::exchange(greeted_, true);
+  Command command("EV.WRITER", run_, link_.worker(), connections_);
+  if (highest_saved_) command.add("AFTER", *highest_saved_);
+  if (closed) command.add("CLOSED");
+  link_.call_many(command.encoded(), 1);
+}
+
+void Sender::disconnect() {
+  link_.close();
+  greeted_ = false;
+}
+
+// Tries twice, as the connection may have broken unnoticed.
+void Sender::sign_off() {
+  if (!in_flight_.empty()) disconnect();
+  last_report_by_ = deadline_in(kLastReport);
+  for (int tries = 0; tries < 2; tries++) {
+    try {
+      greet(true);
+      if (given_up_ + given_up_in_doubt_ > 0) {
+        offer({});
+        link_.receive_outcomes();
+      }
+      break;
+    } catch (const std::runtime_error&) {
+      disconnect();
+    }
+  }
+  last_report_by_.reset();
+  if (prints_losses_) failures_.print_untold();
+  signed_off_ = true;
+  buffer_.progress.notify_all();
 }
 
 void Sender::offer(const Batch& batch) {
@@ -106,7 +202,7 @@ void Sender::offer(const Batch& batch) {
   given_up_ = given_up_in_doubt_ = 0;
 }
 
-// Waits for work: a batch to send, an empty one to receive instead, or none to end.
+// Waits for work: a batch to send, an empty one to receive or greet, or none to end.
 std::optional<Sender::Batch> Sender::next_batch() {
   for (;;) {
     const Deadline give_up_at = give_up_at_;
@@ -115,6 +211,7 @@ std::optional<Sender::Batch> Sender::next_batch() {
     make_room();
     const Deadline now = Clock::now();
     if (now >= give_up_at || (closing && held_.empty())) return std::nullopt;
+    if (sign_off_asked_ && !signed_off_) return Batch();
     if (now >= resend_at_) {
       // Behind the fresh ones, which may complete the events that fill the cluster.
       unsent_.insert(unsent_.end(), to_resend_.begin(), to_resend_.end());
@@ -124,17 +221,19 @@ std::optional<Sender::Batch> Sender::next_batch() {
     if (!unsent_.empty() && now >= dial_at_ && in_flight_.size() < kBatchesInFlight) {
       return take_batch();
     }
-    if (!in_flight_.empty()) return Batch();
+    if (!in_flight_.empty() || now >= greet_at_) return Batch();
     sleep(give_up_at);
   }
 }
 
 void Sender::sleep(Deadline give_up_at) {
-  const Deadline wake_at = std::min({give_up_at, to_resend_.empty() ? Deadline::max() : resend_at_,
-                                     outages_.empty() ? Deadline::max() : probe_at_});
+  const Deadline wake_at =
+      std::min({give_up_at, greet_at_, to_resend_.empty() ? Deadline::max() : resend_at_,
+                outages_.empty() ? Deadline::max() : probe_at_});
   buffer_.work.wait_until(wake_at, [&] {
     return (give_up_at == Deadline::max() && buffer_.has_entries()) ||
-           give_up_at != give_up_at_.load() || flushes_asked_ != flushes_seen_ || may_make_room();
+           give_up_at != give_up_at_.load() || flushes_asked_ != flushes_seen_ || may_make_room() ||
+           (sign_off_asked_ && !signed_off_);
   });
 }
 
@@ -258,7 +357,10 @@ void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
                (outcome.answer == Answer::denied || outcome.answer == Answer::wrong_cluster)) {
       ended.emplace_back(entry, Outcome{Answer::unknown, Refused(outcome).what()});
     } else {
-      if (outcome.ok()) pause_ = kFirstPause;
+      if (outcome.ok()) {
+        pause_ = kFirstPause;
+        highest_saved_ = std::max(highest_saved_.value_or(0), entry->event);
+      }
       ended.emplace_back(entry, outcome);
     }
     if (auto over = entry->group ? outages_.find(*entry->group) : outages_.end();
@@ -321,15 +423,7 @@ void Sender::end() {
     left.emplace_back(entry, outcome);
   }
   report(left);
-  link_.close();
-  try {
-    if (given_up_ + given_up_in_doubt_ > 0) {
-      last_report_by_ = deadline_in(kLastReport);
-      offer({});
-      link_.receive_outcomes();
-    }
-  } catch (const std::runtime_error&) {  // Only counts are lost.
-  }
+  sign_off();
   link_.close();
   ended_ = true;
   buffer_.progress.notify_all();

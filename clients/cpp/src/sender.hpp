@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <deque>
 #include <map>
 #include <mutex>
@@ -10,8 +12,13 @@
 
 namespace evbuf {
 
+constexpr std::string_view kHeldUpMessage =
+    "fragments may be unsaved: the writer is held up, by on_outcome or by a lock of the code that "
+    "a signal interrupted";
+
 // Batches, pipelines and resends on the thread that made it, so that it never frees another
-// thread's memory. Any other thread may call all but `run`.
+// thread's memory. Any other thread may call all but `run`, and a signal handler all but that and
+// `trouble`.
 class Sender {
  public:
   Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
@@ -20,7 +27,12 @@ class Sender {
   // Returns after a `close`.
   void run();
 
-  bool is_this_thread() const { return running_ == this; }
+  // Waits briefly for the first dial, as the gateway can record the end only of a writer that it
+  // knows.
+  void await_dial();
+
+  bool is_this_thread() const { return pthread_equal(pthread_self(), thread_) && !ended_; }
+  bool inherited() const { return process_ != getpid(); }
   bool closing() const { return give_up_at_.load() != Deadline::max(); }
 
   // False if, by the deadline, some fragment that was added before the call has no outcome.
@@ -29,6 +41,18 @@ class Sender {
   // Waits until every fragment has its outcome, which at the deadline is `unknown`. False if the
   // thread is held up past that.
   bool close(Deadline deadline);
+
+  // As `close`, for a caller that can't throw: the thread prints the losses that nobody has heard
+  // of.
+  bool close_printing(Deadline deadline);
+
+  // For a program that ends. As `close_printing`, but it stays open for later puts unless it times
+  // out.
+  void settle_at_exit(Deadline exit_began);
+
+  // Whether the caller can wait for the outcomes. If on_outcome has called exit, it says what that
+  // costs.
+  bool may_wait();
 
   // Why the latest fragment that has to wait does so.
   std::string trouble();
@@ -50,6 +74,9 @@ class Sender {
   };
 
   void exchange(Batch batch);
+  void greet(bool closed);
+  void disconnect();
+  void sign_off();
   void offer(const Batch& batch);
   std::optional<Batch> next_batch();
   void sleep(Deadline give_up_at);
@@ -67,10 +94,11 @@ class Sender {
   void note_trouble(const Outcome& outcome);
   void report(const Ended& ended);
   void announce_progress();
+  void warn_once(std::string_view line);
   void end();
 
-  static inline thread_local const Sender* running_ = nullptr;
-
+  const pid_t process_ = getpid();
+  const pthread_t thread_ = pthread_self();
   Link link_;
   const Run run_;
   const decltype(WriterOptions::on_outcome) on_outcome_;
@@ -82,6 +110,11 @@ class Sender {
   std::atomic<std::uint64_t> flushes_asked_{0};
   std::atomic<std::uint64_t> flushes_done_{0};
   std::atomic<std::uint64_t> reported_{0};
+  std::atomic<bool> prints_losses_{false};
+  std::atomic<bool> sign_off_asked_{false};
+  std::atomic<bool> signed_off_{false};
+  std::atomic<bool> has_dialed_{false};
+  std::atomic<bool> warned_{false};
   std::atomic<bool> ended_{false};
   std::mutex trouble_mutex_;
   std::string trouble_;
@@ -98,7 +131,12 @@ class Sender {
   Deadline resend_at_;
   Deadline dial_at_;
   Deadline probe_at_;
+  Deadline greet_at_;
+  std::optional<Deadline> greeting_by_;
   std::optional<Deadline> last_report_by_;
+  int connections_ = 0;
+  bool greeted_ = false;
+  std::optional<Event> highest_saved_;
   std::chrono::milliseconds pause_;
   std::string encoded_;
   std::string logged_;

@@ -8,7 +8,6 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
-#include <exception>
 #include <string_view>
 
 namespace evbuf {
@@ -47,17 +46,6 @@ inline void warn(std::string_view line, std::string_view start = "evbuf: ") {
   while (writev(STDERR_FILENO, pieces, 3) < 0 && errno == EINTR) continue;
 }
 
-// For a writer's call whose exception nobody could catch.
-template <typename Call>
-void printing_failure(Call call) {
-  const SignalsBlocked no_handler;  // One that called exit would find it told, and print nothing.
-  try {
-    call();
-  } catch (const std::exception& error) {
-    warn(error.what(), "evbuf::Writer: ");
-  } catch (...) {
-    warn("on_outcome threw", "evbuf::Writer: ");
-  }
-}
+constexpr std::string_view kWriterSays = "evbuf::Writer: ";
 
 }  // namespace evbuf

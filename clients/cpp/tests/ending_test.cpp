@@ -80,18 +80,24 @@ bool throws(Call call) {
 }
 
 void a_handler_that_interrupted_malloc_hears_of_the_losses() {
-  output_of([] {
+  const std::string output = output_of([] {
     evbuf::Writer& writer = stuck_writer();
-    inside_malloc([&] {
-      if (!throws<evbuf::Refused>([&] { writer.flush(); })) _exit(2);
-      try {
-        writer.close();
-      } catch (const evbuf::Lost& lost) {
-        if (lost.losses().size() == kFragments) return;
-      }
-      _exit(3);
-    });
+    inside_malloc([&] { _exit(writer.try_close() ? 2 : 0); });
   });
+  CHECK(output.find("(and 199 more fragments)") != std::string::npos);
+}
+
+void or_that_there_were_none() {
+  const std::string output = output_of([] {
+    auto* gateway = new ScriptedGateway({[](int socket) {
+      std::this_thread::sleep_for(300ms);
+      saying("*1\r\n+SAVED\r\n")(socket);
+    }});
+    evbuf::Writer writer = evbuf::Client(gateway->options).writer(1);
+    writer.put({1, 0, "x"});
+    inside_malloc([&] { _exit(writer.try_close() ? 0 : 2); });
+  });
+  CHECK(output.empty());
 }
 
 void it_may_also_exit() {
@@ -105,9 +111,7 @@ void it_may_also_exit() {
 void its_close_ends_although_on_outcome_has_thrown() {
   output_of([] {
     evbuf::Writer& writer = stuck_writer({[](auto&, auto&) { throw 1; }});
-    inside_malloc([&] {
-      if (!throws<evbuf::Refused>([&] { writer.close(); })) _exit(2);
-    });
+    inside_malloc([&] { _exit(writer.try_close() ? 2 : 0); });
   });
 }
 
@@ -115,9 +119,7 @@ void its_close_ends_although_all_threads_share_one_arena() {
   output_of([] {
     mallopt(M_ARENA_MAX, 1);
     evbuf::Writer& writer = stuck_writer();
-    inside_malloc([&] {
-      if (!throws<evbuf::Refused>([&] { writer.close(); })) _exit(2);
-    });
+    inside_malloc([&] { _exit(writer.try_close() ? 2 : 0); });
   });
 }
 
@@ -231,6 +233,7 @@ void an_exit_beside_a_frozen_gateway_gives_each_outcome() {
 
 int main() try {
   a_handler_that_interrupted_malloc_hears_of_the_losses();
+  or_that_there_were_none();
   it_may_also_exit();
   its_close_ends_although_on_outcome_has_thrown();
   its_close_ends_although_all_threads_share_one_arena();

@@ -30,8 +30,9 @@ class ScriptedGateway {
       for (const Script& script : scripts) {
         int connection = accept(listener_, nullptr, nullptr);
         take_name(connection);
+        while (is_greeting(receive(connection, MSG_PEEK))) take_command(connection);
         script(connection);
-        for (char ignored[65536]; recv(connection, ignored, sizeof ignored, 0) > 0;) continue;
+        while (take_command(connection)) continue;
         close(connection);
       }
     });
@@ -51,6 +52,22 @@ class ScriptedGateway {
     char byte = 0;
     for (int lines = 0; lines < 7 && recv(connection, &byte, 1, 0) == 1;) lines += byte == '\n';
     send(connection, "+OK\r\n", 5, MSG_NOSIGNAL);
+  }
+
+  static std::string receive(int connection, int flags) {
+    char bytes[65536];
+    return std::string(bytes, std::max<ssize_t>(0, recv(connection, bytes, sizeof bytes, flags)));
+  }
+
+  static bool is_greeting(const std::string& command) {
+    return command.find("EV.WRITER") != std::string::npos;
+  }
+
+  // Answers only a writer's greeting. False once the client has hung up.
+  static bool take_command(int connection) {
+    const std::string command = receive(connection, 0);
+    if (is_greeting(command)) send(connection, "+OK\r\n", 5, MSG_NOSIGNAL);
+    return !command.empty();
   }
 
   int listener_ = socket(AF_INET, SOCK_STREAM, 0);

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 
 Script = Callable[[socket.socket], object]
 
+_GREETING = b"EV.WRITER"
+
 
 @contextlib.contextmanager
 def scripted_gateway(*scripts: Script) -> Iterator[int]:
@@ -16,9 +18,10 @@ def scripted_gateway(*scripts: Script) -> Iterator[int]:
         for script in scripts:
             with contextlib.suppress(OSError), listener.accept()[0] as connection:
                 take_name(connection)
+                take_greetings(connection)
                 script(connection)
-                while connection.recv(1 << 20):
-                    pass
+                while commands := connection.recv(1 << 20):
+                    connection.sendall(b"+OK\r\n" * commands.count(_GREETING))
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve, daemon=True).start()
@@ -31,6 +34,13 @@ def take_name(connection: socket.socket) -> None:
     while command.count(b"\r\n") < 7 and (more := connection.recv(1024)):
         command += more
     connection.sendall(b"+OK\r\n")
+
+
+def take_greetings(connection: socket.socket) -> None:
+    """Answers those of a writer, until another command comes."""
+    while _GREETING in connection.recv(64, socket.MSG_PEEK):
+        connection.recv(1024)
+        connection.sendall(b"+OK\r\n")
 
 
 def saying(replies: bytes) -> Script:

@@ -113,23 +113,19 @@ thread.join()
 """)
 
     def test_a_child_with_writers_from_two_copies_of_the_library(self) -> None:
-        for ending, code in (("return", 0), ("send(signal.SIGTERM); os._exit(0)", -15)):
-            program = f"""
+        program = """
 def read_out():
     first = new_writer()
     for name in [name for name in sys.modules if name.startswith("evbuf")]:
         del sys.modules[name]
     new_writer().close()
     put(first)
-    send = getattr(ctypes.PyDLL(None), "raise")
-    {ending}
 child = context.Process(target=read_out)
 child.start()
 child.join()
 print("ended with", child.exitcode, file=sys.stderr)
 """
-            with self.subTest(ending):
-                self.assert_child_closes(program, f"CONFLICT event 5.*ended with {code}")
+        self.assert_child_closes(program, "CONFLICT event 5.*ended with 0")
 
     def test_a_child_of_a_pool_that_ends(self) -> None:
         for method in ("fork", "spawn"):
@@ -141,21 +137,69 @@ if __name__ == "__main__":
         pool.apply(put)
 """)
 
-    def test_a_child_that_is_terminated_in_native_code_with_a_threads_writer(self) -> None:
-        self.assert_child_closes("""
-def read_out():
+    def test_a_child_of_a_pool_whose_threads_make_its_writers(self) -> None:
+        self.assert_loss_is_printed(
+            """
+import multiprocessing, threading
+def put_on_a_thread():
     thread = threading.Thread(target=put)
     thread.start()
     thread.join()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply(put_on_a_thread)
+""",
+            "(?s)each put waits.*CONFLICT event 5",
+            delay_s=1,
+        )
+
+    def test_a_child_whose_thread_puts_after_its_target_has_returned(self) -> None:
+        self.assert_loss_is_printed(
+            """
+import multiprocessing, threading
+def read_out():
+    threading.Timer(0.3, put, [new_writer()]).start()
+multiprocessing.get_context("fork").Process(target=read_out).start()
+""",
+            delay_s=1,
+        )
+
+    def test_a_childs_interpreter_and_c_library_stay_as_they_were(self) -> None:
+        self.assert_child_closes("""
+import _signal, faulthandler
+def parts():
+    forker = sys.modules["multiprocessing.popen_fork"]
+    return os._exit, _signal.signal, faulthandler.register.__self__, forker.os
+def read_out():
+    before = parts()
+    writer = new_writer()
+    try:
+        ctypes.CDLL(None).l64a(signal.SIGTERM)
+        time.sleep(0.3)
+        assert parts() == before
+        put(writer)
+    finally:
+        ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    def test_a_child_that_is_terminated_in_native_code(self) -> None:
+        self.assert_child_closes(
+            """
+def read_out():
+    put()
     libc, mutex = ctypes.CDLL(None), ctypes.create_string_buffer(64)
     libc.pthread_mutex_lock(mutex)
     ready.set()
     libc.pthread_mutex_lock(mutex)
-terminate(read_out)
-""")
+terminate(read_out, after_s=0.3)
+""",
+            "CONFLICT event 5.*ended with 143",
+        )
 
     def test_a_child_whose_sigterm_reaches_a_native_thread(self) -> None:
-        self.assert_child_closes("""
+        self.assert_child_closes(
+            """
 def read_out():
     libc, thread = ctypes.CDLL(None), ctypes.c_ulong()
     libc.pthread_create(ctypes.byref(thread), None, libc.pause, None)
@@ -164,7 +208,9 @@ def read_out():
     ready.set()
     time.sleep(20)
 terminate(read_out)
-""")
+""",
+            "CONFLICT event 5.*ended with 143",
+        )
 
     def test_a_helper_that_is_terminated_as_it_is_forked_dies_alone(self) -> None:
         program = """
@@ -207,14 +253,13 @@ terminate(read_out, after_s=0.3)
 """
         self.assert_child_closes(program, "CONFLICT event 5")
 
+    @unittest.skipIf(sys.version_info < (3, 13), "no hook follows that wait")
     def test_a_child_whose_own_handler_exits_while_it_waits_for_a_thread(self) -> None:
         program = """
-import atexit
 def read_out():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     put()
     threading.Thread(target=time.sleep, args=[20]).start()
-    atexit._run_exitfuncs = int  # As a forked child does without them up to Python 3.12.
     ready.set()
 terminate(read_out, after_s=0.3)
 """
@@ -245,23 +290,6 @@ child.start()
 child.join()
 print("ended with", child.exitcode, file=sys.stderr)
 """)
-
-    def test_a_child_whose_handler_passes_the_signal_on_and_exits(self) -> None:
-        for kill in ("os.kill(os.getpid(), number)", "signal.raise_signal(number)"):
-            program = f"""
-def pass_on(number, frame):
-    signal.signal(number, signal.SIG_DFL)
-    {kill}
-    os._exit(3)
-def read_out():
-    signal.signal(signal.SIGTERM, pass_on)
-    put()
-    ready.set()
-    time.sleep(20)
-terminate(read_out)
-"""
-            with self.subTest(kill):
-                self.assert_child_closes(program)
 
     def test_a_child_whose_handler_of_sigterm_interrupts_it_while_it_ends(self) -> None:
         program = """
@@ -307,52 +335,6 @@ def read_out():
     time.sleep(3)
 terminate(read_out)
 """)
-
-    def test_a_child_whose_faulthandler_is_older_than_its_writer(self) -> None:
-        self.assert_child_closes("""
-import faulthandler
-def read_out():
-    faulthandler.register(signal.SIGTERM, chain=True)
-    put()
-    ready.set()
-    time.sleep(20)
-terminate(read_out)
-""")
-
-    def assert_dumps_other_threads_after_the_handler(self, steps: str) -> None:
-        program = f"""
-import faulthandler, pathlib
-dump = pathlib.Path(__file__).with_name("dump")
-dump.touch()
-def register(file, function=None):
-    global descriptor
-    descriptor = file.fileno()
-    (function or faulthandler.register)(signal.SIGTERM, file, chain=True)
-def read_out():
-    sys.setswitchinterval(10)
-    libc = ctypes.PyDLL(None)
-    {steps}
-    getattr(libc, "raise")(signal.SIGTERM)
-    libc.write(descriptor, b"handled ", 8)
-    time.sleep(20)
-child = context.Process(target=read_out)
-child.start()
-child.join()
-print("ended with", child.exitcode, dump.read_text(), file=sys.stderr)
-"""
-        self.assert_child_closes(
-            program, "(?=.*CONFLICT event 5.*ended with -15).*Stack.*read_out.*handled .*Thread"
-        )
-
-    def test_a_childs_faulthandler_reads_other_threads_only_after_its_handler(self) -> None:
-        for steps in ("register(sys.stderr); put()", "put(); register(dump.open('a'))"):
-            with self.subTest(steps):
-                self.assert_dumps_other_threads_after_the_handler(steps)
-
-    def test_so_does_one_that_is_registered_by_a_name_older_than_the_writer(self) -> None:
-        self.assert_dumps_other_threads_after_the_handler(
-            "imported = faulthandler.register; put(); register(sys.stderr, imported)"
-        )
 
     def test_a_childs_register_still_raises_and_serves_other_signals(self) -> None:
         program = """
@@ -412,79 +394,14 @@ terminate(read_out)
 """
         self.assert_child_closes(program, "helper -15.*CONFLICT event 5.*ended with -15")
 
-    def assert_child_closes_without_a_concurrency_level(self, steps: str) -> None:
-        self.assert_child_closes(f"""
-import errno, faulthandler
-ctypes.PyDLL.pthread_setconcurrency = lambda *_: errno.EAGAIN  # As musl's do.
-ctypes.PyDLL.pthread_getconcurrency = lambda *_: 0
-def read_out():
-    {steps}
-    ready.set()
-    time.sleep(20)
-terminate(read_out)
-""")
-
-    def test_a_child_whose_c_library_stores_no_concurrency_level(self) -> None:
-        self.assert_child_closes_without_a_concurrency_level("put()")
-
-    def test_such_a_child_whose_faulthandler_passes_the_signal_on(self) -> None:
-        self.assert_child_closes_without_a_concurrency_level(
-            "put(); faulthandler.register(signal.SIGTERM, chain=True)"
-        )
-
     def test_a_child_whose_native_handler_passes_the_signal_to_faulthandler(self) -> None:
-        for handler, code in (("lambda *_: sys.exit(7)", 7), ("signal.SIG_DFL", -15)):
-            program = f"""
+        program = """
 def set_handlers():
-    signal.signal(signal.SIGTERM, {handler})
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
     faulthandler.register(signal.SIGTERM, chain=True)
 open_driver_after(set_handlers)
 """
-            with self.subTest(handler):
-                self.assert_child_closes(DRIVER + program, f"CONFLICT event 5.*ended with {code}")
-
-    @unittest.expectedFailure  # It has kept the real default, where the library can't reach it.
-    def test_a_child_whose_older_native_handler_passes_the_signal_to_the_default(self) -> None:
-        self.assert_child_closes(DRIVER + "open_driver_after(int)")
-
-    def test_a_child_whose_threads_make_its_first_writers_at_once(self) -> None:
-        program = """
-import evbuf
-def register_slowly(register=os.register_at_fork, **hooks):
-    time.sleep(0.3)  # So that the threads meet while they prepare the child.
-    register(**hooks)
-def read_out():
-    os.register_at_fork = register_slowly
-    threads = [threading.Thread(target=lambda: new_writer().close()) for _ in range(8)]
-    [thread.start() for thread in threads]
-    [thread.join() for thread in threads]
-    names = [thread.name for thread in threading.enumerate()]
-    print("watchers:", names.count("evbuf-sigterm"), file=sys.stderr)
-    put()
-    ready.set()
-    time.sleep(20)
-terminate(read_out)
-"""
-        self.assert_child_closes(program, "watchers: 1.*CONFLICT event 5.*ended with -15")
-
-    def test_a_child_can_pickle_the_functions_that_its_writer_wraps(self) -> None:
-        program = """
-import faulthandler, pickle, subprocess
-def read_out():
-    older = faulthandler.register
-    writer = new_writer()
-    try:
-        sent = pickle.dumps([older, faulthandler.register, os._exit])
-        load = "import pickle, sys; print(pickle.load(sys.stdin.buffer), file=sys.stderr)"
-        subprocess.run([sys.executable, "-c", load], input=sent)
-        put(writer)
-    finally:
-        ready.set()
-    time.sleep(20)
-terminate(read_out)
-"""
-        loaded = "(<built-in function register>, ){2}<built-in function _exit>"
-        self.assert_child_closes(program, loaded + ".*CONFLICT event 5.*ended with -15")
+        self.assert_child_closes(DRIVER + program, "CONFLICT event 5.*ended with 7")
 
     def test_a_loss_that_was_raised_is_not_printed_again(self) -> None:
         program = """
@@ -497,36 +414,6 @@ except evbuf.LostError:
     print("handled", file=sys.stderr)
 """
         self.assert_loss_is_printed(program, r"\Ahandled\n\Z", delay_s=1)
-
-    def test_a_child_sees_the_handlers_that_it_set(self) -> None:
-        self.assert_child_closes("""
-from signal import SIG_DFL, SIGTERM, getsignal, signal as set_handler
-def read_out():
-    writer = new_writer()
-    assert getsignal(SIGTERM) is SIG_DFL
-    assert set_handler(SIGTERM, print) is SIG_DFL
-    assert getsignal(SIGTERM) is print
-    assert set_handler(SIGTERM, SIG_DFL) is print
-    assert getsignal(SIGTERM) is SIG_DFL
-    put(writer)
-    ready.set()
-    time.sleep(20)
-terminate(read_out)
-""")
-
-    def test_a_handler_that_is_set_just_after_the_signal_does_not_undo_it(self) -> None:
-        self.assert_child_closes("""
-def read_out():
-    sys.setswitchinterval(10)
-    put()
-    getattr(ctypes.PyDLL(None), "raise")(signal.SIGTERM)
-    signal.signal(signal.SIGTERM, print)
-    time.sleep(20)
-child = context.Process(target=read_out)
-child.start()
-child.join()
-print("ended with", child.exitcode, file=sys.stderr)
-""")
 
     def test_a_program_whose_handler_raises_while_it_ends(self) -> None:
         for handler, printed in (

@@ -12,7 +12,7 @@ import unittest
 from collections.abc import Iterator
 from unittest import mock
 
-from scripted_gateway import saying, scripted_gateway, take_name
+from scripted_gateway import saying, scripted_gateway, take_greetings, take_name
 
 from evbuf import Answer, Client, RefusedError
 from evbuf._link import Link
@@ -130,11 +130,13 @@ class LinkTest(unittest.TestCase):
             writer.put(1, 0, b"")
             with listener.accept()[0] as first:
                 take_name(first)
+                take_greetings(first)
                 first.recv(1 << 16)
                 drop_packets(first)
                 listener.settimeout(11)
                 with listener.accept()[0] as second:
                     take_name(second)
+                    take_greetings(second)
                     second.sendall(SAVED)
                     writer.flush()
 

@@ -166,11 +166,19 @@ struct BusySignal {
 
 // What a run has cost the detector. A put that is sent again and refused again counts again.
 struct RunSummary {
+  // It ended without a close, and so may have taken fragments that it never sent.
+  struct UnclosedWriter {
+    std::string name;
+    std::optional<Event> after_event;  // The highest of which it is known to have saved a fragment.
+  };
+
   std::optional<std::chrono::system_clock::time_point> started, stopped;
   std::chrono::milliseconds busy_full, busy_overloaded;
   std::int64_t refused_full, refused_overloaded, refused_no_majority, refused_closed, in_doubt;
   std::chrono::milliseconds busy_stopped;
   std::int64_t event_spacing;  // How far apart its numbers were, or 0 if it had too few to tell.
+  std::int64_t unclosed;       // How many writers ended without a close.
+  std::vector<UnclosedWriter> unclosed_writers;  // The latest of them.
 };
 
 // Who has claimed an event.

@@ -42,13 +42,13 @@ class Lost : public Refused {
 // Holds each fragment until it has a final outcome. Client::writer makes one.
 //
 // Any thread may call it, but neither on_outcome nor a forked child may. A signal handler may call
-// flush and close. If the program ends first, by exit or an uncaught exception, that waits for the
-// outcomes and prints the losses. From then on, each put waits for its own outcome.
+// only try_close. If the program ends first, by exit, quick_exit or an uncaught exception, that
+// waits for the outcomes and prints the losses. From then on, each put waits for its own outcome.
 class Writer {
  public:
   Writer(Writer&&) noexcept;
 
-  // Closes it if need be, and prints to stderr what close would have thrown.
+  // Does as try_close.
   ~Writer();
 
   // Copies a fragment into the buffer, and then throws this thread's earlier losses. It waits for
@@ -62,6 +62,10 @@ class Writer {
   // Keeps trying until the timeout. Fragments that are left then end in `unknown`. If the writer's
   // thread is held up for 2 s more, as by on_outcome, it throws Refused with `unknown`.
   void close();
+
+  // As close, but false unless all that was ever put is saved, or has gone to on_outcome. It prints
+  // to stderr what no call has thrown. It is async-signal-safe.
+  bool try_close() noexcept;
 
  private:
   friend class Client;

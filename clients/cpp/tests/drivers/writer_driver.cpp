@@ -62,6 +62,12 @@ void obey(const Words& words) {
     if (verb == "flush") writer->flush();
     if (verb == "close") writer->close();
     if (verb == "watch") watch();
+    if (verb == "unclosed") {
+      const evbuf::RunSummary summary = client->summary(std::stoul(words[2]));
+      for (const auto& each : summary.unclosed_writers) {
+        say("unclosed", summary.unclosed, each.name, each.after_event.value());
+      }
+    }
   } catch (const evbuf::Lost& lost) {
     tell(words[0], lost);
     answer = "LOST";
@@ -123,7 +129,7 @@ int main(int, char** argv) {
   client = &own_client;
   writer = &own_writer;
   std::signal(SIGTERM, [](int) {
-    writer->close();
+    writer->try_close();
     _exit(0);
   });
   std::map<std::string, Thread> threads;

@@ -18,6 +18,7 @@ from evbuf._values import (
     RunSummary,
     Sample,
     StaleTokenError,
+    UnclosedWriter,
 )
 from evbuf._worker import Worker
 from evbuf._writer import Writer
@@ -40,6 +41,7 @@ __all__ = [
     "RunSummary",
     "Sample",
     "StaleTokenError",
+    "UnclosedWriter",
     "Worker",
     "Writer",
 ]

@@ -22,6 +22,7 @@ from evbuf._values import (
     Outcome,
     RunSummary,
     Sample,
+    UnclosedWriter,
 )
 from evbuf._worker import (
     Handler,
@@ -307,6 +308,7 @@ class Client:
 
     def summary(self, run: int) -> RunSummary:
         fields = _mapping(self._link.call("EV.SUMMARY", index(run)))
+        fields[b"unclosed-writers"] = list(map(_unclosed_writer, fields[b"unclosed-writers"]))
         return RunSummary(*(fields[name.replace("_", "-").encode()] for name in RunSummary._fields))
 
     def ledger(self, run: int, first_event: int = 0, last_event: int = 2**64 - 1) -> Ledger:
@@ -370,6 +372,12 @@ def _run_settings(
         "MAX-STOPPED": max_stopped_percent,
     }
     return [word for name, n in given.items() if n is not None for word in (name, index(n))]
+
+
+def _unclosed_writer(reply: Any) -> UnclosedWriter:
+    fields = _mapping(reply)
+    event = fields[b"after-event"]
+    return UnclosedWriter(fields[b"name"].decode(), None if event is None else int(event))
 
 
 def _held(reply: Any) -> list[HeldEvent]:

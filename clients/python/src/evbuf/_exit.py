@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import functools
+import multiprocessing.util
 import os
 import signal
 import sys
@@ -14,12 +15,13 @@ import weakref
 from collections.abc import Callable
 from types import FrameType
 
-from evbuf import _child, _termination
-from evbuf._threads import start_daemon
+from evbuf import _termination
+from evbuf._threads import on_main_thread, start_daemon
 from evbuf._wakeup import Wakeup
 
+_AFTER_PROGRAMS_FINALIZERS = -1000
+
 _PASSED = threading.Event()
-_PREPARING: dict[int, threading.RLock] = {}  # By process, as a fork may copy a lock that is held.
 
 
 class Closer:
@@ -36,9 +38,10 @@ class Closer:
         _CLOSERS.add(self)
         if not _BACKSTOPS:
             atexit.register(id, _Backstop())  # Any function will do that holds it.
-        if _child.is_child():
-            with _PREPARING.setdefault(os.getpid(), threading.RLock()):
-                _prepare_child(os.getpid())
+        if _is_child():
+            _register_finalizer(os.getpid())
+            if on_main_thread() and _termination.has_default_action():
+                _termination.precede_with(_close_all)
 
     def dismiss(self) -> None:
         """The writer has been closed."""
@@ -99,10 +102,46 @@ def has_passed() -> bool:
     return _PASSED.is_set()
 
 
+def will_be_killed() -> bool:
+    """Whether `multiprocessing` will end this process by SIGTERM, with nothing closed first."""
+    return multiprocessing.current_process().daemon and _termination.has_default_action()
+
+
+def _is_child() -> bool:
+    """While it imports its modules, a child has its name but no parent yet."""
+    named = multiprocessing.current_process().name != "MainProcess"
+    return named or multiprocessing.parent_process() is not None
+
+
 @functools.cache
-def _prepare_child(process: int) -> None:
-    _child.precede_exit_with(_close_all)
-    _termination.precede_with(_close_all)
+def _register_finalizer(process: int) -> None:
+    """A forked child runs none of its parent's exit functions, and up to Python 3.12 no others."""
+
+    def register(end: Callable[[], None]) -> None:
+        multiprocessing.util.Finalize(None, end, exitpriority=_AFTER_PROGRAMS_FINALIZERS)
+
+    register(_end_child)
+    multiprocessing.util.register_after_fork(_end_child, register)  # Its imports' are dropped.
+
+
+def _end_child() -> None:
+    """Up to Python 3.12 it comes before the wait for the child's threads, which may still put."""
+
+    def close_after_threads() -> None:
+        while others := _other_threads():
+            others[0].join()
+        _close_all()
+
+    if threading.main_thread().is_alive() and _other_threads():
+        threading.Thread(target=close_after_threads, name="evbuf-exit", daemon=False).start()
+    else:
+        _close_all()
+
+
+def _other_threads() -> list[threading.Thread]:
+    ours = (threading.main_thread(), threading.current_thread())
+    others = [each for each in threading.enumerate() if each not in ours]
+    return [each for each in others if each.is_alive() and not each.daemon]
 
 
 @atexit.register
@@ -117,7 +156,7 @@ def _close_all() -> None:
             closers = _CLOSERS.copy()
             for closer in closers:
                 closer.begin()
-            if closers and threading.current_thread() is threading.main_thread():
+            if closers and on_main_thread():
                 _abandon_on_ctrl_c()
             for closer in closers:
                 closer.wait()
@@ -149,7 +188,3 @@ def _abandon_on_ctrl_c() -> None:
 
 
 os.register_at_fork(after_in_child=_CLOSERS.clear)
-
-# Whichever copy of the library ends the process must know all writers, so the first serves all.
-# Other versions may call these two: keep their signatures.
-globals().update(vars(sys).setdefault("_evbuf_exit", {"Closer": Closer, "has_passed": has_passed}))

@@ -110,8 +110,10 @@ class Link:
     def call_many(self, commands: Sequence[Command], wait_s: float = 0) -> list[Any]:
         return self.call_encoded(encode(commands), len(commands), wait_s)
 
-    def call_encoded(self, data: bytes, count: int, wait_s: float = 0) -> list[Any]:
-        with self._take_turn(wait_s) as deadline:
+    def call_encoded(
+        self, data: bytes, count: int, wait_s: float = 0, latest: float = math.inf
+    ) -> list[Any]:
+        with self._take_turn(wait_s, latest) as deadline:
             self._require_no_batches()
             with self._connected(deadline) as socket:
                 socket.send(data, deadline)

@@ -7,6 +7,7 @@ import contextlib
 import heapq
 import itertools
 import math
+import secrets
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from dataclasses import dataclass, field
 from evbuf._failures import Account, Failures
 from evbuf._link import Link
 from evbuf._log import BackgroundLog
-from evbuf._resp import encode_batch
+from evbuf._resp import encode, encode_batch
 from evbuf._values import Answer, Fragment, Loss, Outcome, RefusedError
 from evbuf._wakeup import Wakeup
 
@@ -29,6 +30,8 @@ _LONGEST_PAUSE_S = 1.0
 _PROBE_OWNERLESS_S = 0.05
 _PROBE_STOPPED_S = 0.25
 _LAST_REPORT_S = 1.0
+_IDLE_GREETING_S = 1.0  # So a lost connection is replaced before the writer is taken for ended.
+_LONGEST_GREETING_S = 5.0
 
 
 @dataclass(slots=True, eq=False)
@@ -75,7 +78,7 @@ class Sender:
         self.settled_in_order = 0
         """So many of the first fragments all have their outcomes."""
         self.trouble = "the gateway has not answered yet"
-        self.ended = False
+        self.has_dialed = self.ended = False
         self.progress = Wakeup()
 
         self._held: OrderedDict[Entry, int] = OrderedDict()
@@ -89,9 +92,17 @@ class Sender:
         self._log = BackgroundLog()
         self._logged: str | None = None
         self._given_up = self._given_up_in_doubt = 0
+        self._writer = secrets.randbelow(2**63 - 1) + 1
+        self._connections = 0
+        self._greeted = False
+        self._greet_at = 0.0
+        self._highest_saved = -1
 
     def run(self) -> None:
         try:
+            self._exchange([])
+            self.has_dialed = True
+            self.progress.notify_all()
             while (batch := self._next_batch()) is not None:
                 self._exchange(batch)
         finally:
@@ -101,20 +112,38 @@ class Sender:
         try:
             if batch:
                 self._in_flight.append(batch)
+                if not self._greeted:
+                    self._greet(self.give_up_at)
                 self._offer(batch, self.give_up_at)
-            else:
+            elif self._in_flight:
                 outcomes = self._link.receive_outcomes(self.give_up_at)
                 self._logged = None
                 self._settle(self._in_flight.popleft(), outcomes)
+            else:
+                self._greet(min(self.give_up_at, time.monotonic() + _LONGEST_GREETING_S))
         except RefusedError as refusal:  # Of the password.
+            self._disconnect()
             self._end_flight(Outcome(refusal.answer, refusal.message))
         except Exception as error:
-            self._link.close()
+            self._disconnect()
             self._end_flight(Outcome(Answer.UNKNOWN, str(error)))
             self._dial_at = self._resend_at
-            if self._logged != str(error):
+            if self._held and self._logged != str(error):
                 self._logged = str(error)
                 self._log.warn(f"the writer of run {self._run} keeps its fragments: {error}")
+        self._greet_at = time.monotonic() + _IDLE_GREETING_S
+
+    def _greet(self, latest: float, *last_words: str) -> None:
+        """If it is refused, each fragment will hear why."""
+        self._connections += not self._greeted
+        self._greeted = True
+        saved = ("AFTER", self._highest_saved) if self._highest_saved >= 0 else ()
+        command = ("EV.WRITER", self._run, self._writer, self._connections, *saved, *last_words)
+        self._link.call_encoded(encode([command]), 1, latest=latest)
+
+    def _disconnect(self) -> None:
+        self._link.close()
+        self._greeted = False
 
     def _offer(self, batch: list[Entry], latest: float) -> None:
         start = ("EV.OFFER", self._run, self._given_up, self._given_up_in_doubt)
@@ -123,7 +152,7 @@ class Sender:
         self._given_up = self._given_up_in_doubt = 0
 
     def _next_batch(self) -> list[Entry] | None:
-        """Waits for work: a batch to send, an empty one to receive instead, or None to end."""
+        """Waits for work: a batch to send, an empty one to receive or greet, or None to end."""
         while True:
             give_up_at = self.give_up_at  # Read first: a put that sees it unset is in the inbox.
             self._empty_inbox()
@@ -139,13 +168,14 @@ class Sender:
                 self._probe(now)
             if self._unsent and now >= self._dial_at and len(self._in_flight) < _BATCHES_IN_FLIGHT:
                 return self._take_batch()
-            if self._in_flight:
+            if self._in_flight or now >= self._greet_at:
                 return []
             self._sleep(now, give_up_at)
 
     def _sleep(self, now: float, give_up_at: float) -> None:
         wake_at = min(
             give_up_at,
+            self._greet_at,
             self._resend_at if self._to_resend else math.inf,
             self._probe_at if self._outages else math.inf,
         )
@@ -225,6 +255,8 @@ class Sender:
         for entry, outcome in zip(entries, outcomes, strict=True):
             if outcome.answer is Answer.SAVED:
                 self._pause_s = _FIRST_PAUSE_S
+                if (event := entry.fragment.event) > self._highest_saved:
+                    self._highest_saved = event
                 ended.append((entry, outcome))
             elif outcome.answer.retryable:
                 entry.in_doubt |= outcome.answer is Answer.UNKNOWN
@@ -273,6 +305,20 @@ class Sender:
         self.settled_in_order = next(iter(self._held.values()), self._taken)
         self.progress.notify_all()
 
+    def _sign_off(self) -> None:
+        """Tries twice, as the connection may have broken unnoticed."""
+        if self._in_flight:
+            self._disconnect()
+        latest = time.monotonic() + _LAST_REPORT_S
+        for _ in range(2):
+            with contextlib.suppress(ConnectionError, RefusedError):
+                self._greet(latest, "CLOSED")
+                if self._given_up or self._given_up_in_doubt:
+                    self._offer([], latest)
+                    self._link.receive_outcomes(latest)
+                return
+            self._disconnect()
+
     def _end(self) -> None:
         try:
             self.give_up_at = 0  # Also if a bug ends the thread, so that no put is taken in vain.
@@ -280,12 +326,7 @@ class Sender:
             self._given_up_in_doubt += sum(each.group is not None for each in self._held)
             outcome = Outcome(Answer.UNKNOWN, f"the writer was closed first: {self.trouble}")
             self._report([(each, outcome) for each in self._held])
-            self._link.close()
-            if self._given_up or self._given_up_in_doubt:
-                latest = time.monotonic() + _LAST_REPORT_S
-                with contextlib.suppress(ConnectionError, RefusedError):  # Only counts are lost.
-                    self._offer([], latest)
-                    self._link.receive_outcomes(latest)
+            self._sign_off()
         finally:
             self._link.close()
             self._log.close()

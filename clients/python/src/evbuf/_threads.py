@@ -14,3 +14,7 @@ def start_daemon(name: str, task: Callable[[], object]) -> threading.Thread:
     thread = threading.Thread(target=task, name=f"evbuf-{name}", daemon=True)
     thread.start()
     return thread
+
+
+def on_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()

@@ -179,6 +179,14 @@ class BusySignal(NamedTuple):
         return self.busy
 
 
+class UnclosedWriter(NamedTuple):
+    """It ended without a close, and so may have taken fragments that it never sent."""
+
+    name: str
+    after_event: int | None
+    """The highest of which it is known to have saved a fragment."""
+
+
 class RunSummary(NamedTuple):
     """What a run has cost the detector. A put that is sent again and refused again counts again."""
 
@@ -196,6 +204,10 @@ class RunSummary(NamedTuple):
     busy_stopped_ms: int
     event_spacing: int
     """How far apart its event numbers were, or 0 if it had too few to tell."""
+    unclosed: int
+    """How many writers ended without a close."""
+    unclosed_writers: list[UnclosedWriter]
+    """The latest of them."""
 
 
 class Holder(NamedTuple):

@@ -14,6 +14,7 @@ from evbuf import _exit
 from evbuf._buffers import copy_of
 from evbuf._failures import Failures
 from evbuf._link import Link
+from evbuf._log import LOG
 from evbuf._sender import Entry, OnOutcome, Sender
 from evbuf._threads import start_daemon
 from evbuf._values import Answer, Fragment, RefusedError
@@ -27,6 +28,7 @@ _SUBDETECTORS = 4096
 _OVERHEAD_BYTES = 256  # What a fragment costs besides its data, so that empty ones count too.
 _SPARE_DIVISOR = 64  # Room is made for this fraction of the buffer more, so that few puts wait.
 _LEAST_FAILURES_KEPT = 1 << 16
+_FIRST_DIAL_S = 1.0  # The gateway can record the end only of a writer that it knows.
 _HELD_UP_S = 2.5  # Past its deadline, a sender that reports nothing for this long is held up.
 
 
@@ -55,8 +57,15 @@ class Writer:
         self._waiting: list[Entry] = []
 
         self._thread = start_daemon("writer", self._sender.run)
-        self._unattended = _exit.has_passed()
         self._closer = _exit.Closer(self._close_at_exit, self._count_unsettled)
+        self._unattended = _exit.has_passed()
+        if _exit.will_be_killed():
+            self._unattended = True
+            LOG.warning(
+                "each put waits for its outcome, as only the main thread can prepare a pool's or"
+                " daemon's process for SIGTERM: make the first writer there"
+            )
+        self._sender.progress.wait_for(lambda: self._sender.has_dialed, _FIRST_DIAL_S)
 
     def __enter__(self) -> Writer:
         return self

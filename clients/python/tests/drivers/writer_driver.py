@@ -96,6 +96,10 @@ def obey(writer: evbuf.Writer, thread: str, verb: str, *words: str) -> None:
                 interrupt_log(writer, thread, *numbers)
             case "dawdle":
                 DAWDLES_MS.extend(numbers)
+            case "unclosed":
+                summary = CLIENT.summary(*numbers)
+                for each in summary.unclosed_writers:
+                    say("unclosed", summary.unclosed, *each)
             case "exit":
                 sys.exit()
     except evbuf.LostError as error:

@@ -1,25 +1,52 @@
 package org.evbuf.cli;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.server.raft.Generation;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(
     name = "summary",
-    description = "Show a run's start, stop, busy time, refused puts and spacing.")
+    description =
+        "Show a run's start, stop, busy time, refused puts, spacing and unclosed writers.")
 final class RunSummaryCommand extends ClientCommand {
   @Mixin final Keys.OfRun key = new Keys.OfRun();
 
-  record Shown(@JsonUnwrapped RunSummary summary, List<GapView> gaps) {}
+  /** With an unsigned event number. */
+  record Writer(String name, @Nullable BigInteger afterEvent) {
+    static Writer of(RunSummary.UnclosedWriter writer) {
+      return new Writer(writer.name(), writer.afterEvent().map(Values::unsigned).orElse(null));
+    }
+
+    @Override
+    public String toString() {
+      return name
+          + (afterEvent == null
+              ? ", with nothing known to be saved"
+              : ", after event " + afterEvent);
+    }
+  }
+
+  /** The JSON form. */
+  record Shown(
+      long startedMs,
+      long stoppedMs,
+      BusyTime busy,
+      RefusalCounts refused,
+      long eventSpacing,
+      int unclosed,
+      List<Writer> unclosedWriters,
+      List<GapView> gaps) {}
 
   @Override
   int run(EvbufClient client) {
@@ -36,9 +63,23 @@ final class RunSummaryCommand extends ClientCommand {
             .row("refused: no majority", refused.noMajority())
             .row("refused: closed", refused.closed())
             .row("in doubt", refused.inDoubt())
-            .row("event spacing", summary.eventSpacing() == 0 ? "-" : summary.eventSpacing());
+            .row("event spacing", summary.eventSpacing() == 0 ? "-" : summary.eventSpacing())
+            .row("unclosed writers", summary.unclosed());
+    List<Writer> writers = summary.unclosedWriters().stream().map(Writer::of).toList();
+    StringBuilder text = new StringBuilder(table.toString());
+    writers.forEach(writer -> text.append("\n  ").append(writer));
     List<GapView> gaps = gaps(client.admin());
-    output.print(table + GapView.text(gaps), new Shown(summary, gaps));
+    output.print(
+        text + GapView.text(gaps),
+        new Shown(
+            summary.startedMs(),
+            summary.stoppedMs(),
+            summary.busy(),
+            refused,
+            summary.eventSpacing(),
+            summary.unclosed(),
+            writers,
+            gaps));
     return Exit.OK;
   }
 

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The main job, typed by hand. Each test has a run of its own and leaves nothing to claim. */
 class MainJobIT {
@@ -295,9 +293,6 @@ class MainJobIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/shutdown-hooks-refusals-are-not-counted.md",
-      withExceptions = ConditionTimeoutException.class)
   void aShutdownHooksRefusalsAreReported() throws Exception {
     cluster.evbuf("run open 117 --subdetectors 1").ok();
     cluster.evbuf("run close 117").ok();

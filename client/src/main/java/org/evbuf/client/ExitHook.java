@@ -1,6 +1,7 @@
 package org.evbuf.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,6 +28,9 @@ final class ExitHook {
 
   /** A lock that a late put's callback awaits for so long is taken to be its caller's. */
   private static final int LOCKED_OUT_MS = 500;
+
+  /** How long in all a client's late puts wait for the controller to hear of their refusals. */
+  private static final int LATE_REPORTS_MS = 1_000;
 
   private static final Map<EvbufClient, Open> OPEN = new ConcurrentHashMap<>();
   private static volatile boolean ended;
@@ -65,6 +69,7 @@ final class ExitHook {
     if (open != null) {
       Put put = (Put) onResult;
       open.await(() -> CompletableFuture.completedFuture(!put.isOver()), System.nanoTime());
+      open.awaitReport();
     }
   }
 
@@ -175,16 +180,38 @@ final class ExitHook {
     }
   }
 
+  /** Time that many waits share. It counts while any thread waits. */
+  private static final class Budget {
+    private long leftNs;
+    private long countedToNs = System.nanoTime();
+
+    Budget(Duration length) {
+      leftNs = length.toNanos();
+    }
+
+    /** Returns the nanoseconds that are left. */
+    synchronized long countWaitSince(long beganNs) {
+      long nowNs = System.nanoTime();
+      leftNs -= Math.min(nowNs - beganNs, nowNs - countedToNs);
+      countedToNs = nowNs;
+      return leftNs;
+    }
+
+    synchronized long leftNs() {
+      return leftNs;
+    }
+  }
+
   /**
-   * All waits for one client share its deadline, so puts that keep coming can't prolong an exit.
-   * Time counts while any thread waits.
+   * All waits for one client's results share its deadline, so puts that keep coming can't prolong
+   * an exit. Waits for the controller have a budget of their own, and take nothing from later puts.
    */
   private static final class Open {
     private final Supplier<CompletableFuture<Boolean>> hasPuts;
     private final Supplier<CompletableFuture<Void>> flushRefusals;
     private final AtomicBoolean gaveUp = new AtomicBoolean();
-    private long patienceNs;
-    private long countedToNs = System.nanoTime();
+    private final Budget forResults;
+    private final Budget forReports = new Budget(Duration.ofMillis(LATE_REPORTS_MS));
 
     Open(
         Supplier<CompletableFuture<Boolean>> hasPuts,
@@ -192,7 +219,7 @@ final class ExitHook {
         Duration deadline) {
       this.hasPuts = hasPuts;
       this.flushRefusals = flushRefusals;
-      patienceNs = deadline.plusMillis(HELD_UP_MS).toNanos();
+      forResults = new Budget(deadline.plusMillis(HELD_UP_MS));
     }
 
     CompletableFuture<Boolean> hasPutsOrCallbacks() {
@@ -206,7 +233,7 @@ final class ExitHook {
       long checkedNs = System.nanoTime();
       while (!gaveUp.get()) {
         Boolean any = stillOut.get().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
-        boolean outOfTime = countWaitSince(beganNs);
+        boolean outOfTime = forResults.countWaitSince(beganNs) < 0;
         if (Boolean.FALSE.equals(any)) {
           return;
         }
@@ -219,12 +246,13 @@ final class ExitHook {
       }
     }
 
-    /** Returns whether the deadline is used up. */
-    private synchronized boolean countWaitSince(long beganNs) {
-      long nowNs = System.nanoTime();
-      patienceNs -= Math.min(nowNs - beganNs, nowNs - countedToNs);
-      countedToNs = nowNs;
-      return patienceNs < 0;
+    void awaitReport() {
+      long beganNs = System.nanoTime();
+      CompletableFuture<Void> reported = flushRefusals.get();
+      if (!reported.isDone() && !isClients(Thread.currentThread())) {
+        reported.copy().completeOnTimeout(null, forReports.leftNs(), NANOSECONDS).join();
+        forReports.countWaitSince(beganNs);
+      }
     }
 
     private void giveUp() {

@@ -1,6 +1,7 @@
 package org.evbuf.client;
 
 import java.util.function.Consumer;
+import org.evbuf.protocol.WriterNews;
 
 /**
  * The calls of a program that puts for others, as the gateway does. Those keep their fragments, and
@@ -51,6 +52,9 @@ public interface Relay {
 
   /** Adds to the run's summary the offered fragments that their writer has given up. */
   void countGivenUp(long run, long refused, long inDoubt);
+
+  /** Tells the run's summary that a writer has gone without a close, or is back. */
+  void report(WriterNews news);
 
   /** Ends the puts that wait for stopped groups, because the caller's memory is short. */
   void giveUpStopped();

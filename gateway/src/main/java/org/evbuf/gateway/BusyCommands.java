@@ -50,7 +50,7 @@ final class BusyCommands {
 
   private static void write(RespWriter out, RunSummary summary) {
     RefusalCounts refused = summary.refused();
-    out.map(11);
+    out.map(13);
     out.text("started-ms").integer(summary.startedMs());
     out.text("stopped-ms").integer(summary.stoppedMs());
     out.text("busy-full-ms").integer(summary.busy().fullMs());
@@ -62,5 +62,11 @@ final class BusyCommands {
     out.text("refused-closed").integer(refused.closed());
     out.text("in-doubt").integer(refused.inDoubt());
     out.text("event-spacing").integer(summary.eventSpacing());
+    out.text("unclosed").integer(summary.unclosed());
+    out.text("unclosed-writers").array(summary.unclosedWriters().size());
+    for (RunSummary.UnclosedWriter writer : summary.unclosedWriters()) {
+      out.map(2).text("name").text(writer.name()).text("after-event");
+      writer.afterEvent().ifPresentOrElse(out::event, out::nil);
+    }
   }
 }

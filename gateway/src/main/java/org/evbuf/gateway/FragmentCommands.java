@@ -2,10 +2,12 @@ package org.evbuf.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
@@ -69,7 +71,8 @@ final class FragmentCommands {
     List<Item> fragments = new ArrayList<>(List.of(Item.read(arguments)));
     readRest(arguments, fragments);
     spareMemory(session);
-    return answerEach(fragments, (item, onResult) -> item.put(session, run, onResult));
+    return answerEach(fragments, (item, onResult) -> item.put(session, run, onResult))
+        .thenApply(FragmentCommands::reply);
   }
 
   /** A writer's batch. What has no owner goes back to the writer, and so holds up no reply. */
@@ -84,9 +87,17 @@ final class FragmentCommands {
       relay.countGivenUp(run, givenUp, givenUpInDoubt);
     }
     spareMemory(session);
-    return fragments.isEmpty()
-        ? CompletableFuture.completedFuture(out -> out.array(0))
-        : answerEach(fragments, (item, onResult) -> item.offer(session, run, onResult));
+    if (fragments.isEmpty()) {
+      return CompletableFuture.completedFuture(out -> out.array(0));
+    }
+    CompletableFuture<PutResult[]> answered =
+        answerEach(fragments, (item, onResult) -> item.offer(session, run, onResult));
+    session.writer.onOffered();
+    return answered.thenApply(
+        results -> {
+          session.writer.onAnswered(highestSaved(fragments, results));
+          return reply(results);
+        });
   }
 
   private static void readRest(Arguments arguments, List<Item> fragments) {
@@ -102,11 +113,11 @@ final class FragmentCommands {
     }
   }
 
-  private static CompletableFuture<Result> answerEach(
+  private static CompletableFuture<PutResult[]> answerEach(
       List<Item> fragments, BiConsumer<Item, Consumer<PutResult>> put) {
     PutResult[] results = new PutResult[fragments.size()];
     AtomicInteger unanswered = new AtomicInteger(results.length);
-    CompletableFuture<Result> all = new CompletableFuture<>();
+    CompletableFuture<PutResult[]> all = new CompletableFuture<>();
     for (int i = 0; i < results.length; i++) {
       int index = i;
       put.accept(
@@ -114,12 +125,22 @@ final class FragmentCommands {
           result -> {
             results[index] = result;
             if (unanswered.decrementAndGet() == 0) {
-              all.complete(
-                  unlessWrongCluster(out -> write(out.array(results.length), results), results));
+              all.complete(results);
             }
           });
     }
     return all;
+  }
+
+  private static Optional<Long> highestSaved(List<Item> fragments, PutResult[] results) {
+    return IntStream.range(0, results.length)
+        .filter(i -> results[i].saved())
+        .mapToObj(i -> fragments.get(i).event)
+        .max(Long::compareUnsigned);
+  }
+
+  private static Result reply(PutResult[] results) {
+    return unlessWrongCluster(out -> write(out.array(results.length), results), results);
   }
 
   private static Result unlessWrongCluster(Result reply, PutResult... results) {

@@ -210,22 +210,27 @@ public final class Gateway implements AutoCloseable {
           .addListener(ChannelFutureListener.CLOSE);
       return;
     }
+    Session session =
+        new Session(
+            cluster,
+            channel.eventLoop(),
+            new OpenConnection(channel),
+            ((InetSocketAddress) channel.remoteAddress()).getHostString(),
+            credentials,
+            memory,
+            workerLoops);
     Connection connection =
-        new Connection(
-            channel,
-            new Session(
-                cluster,
-                channel.eventLoop(),
-                new OpenConnection(channel),
-                ((InetSocketAddress) channel.remoteAddress()).getHostString(),
-                credentials,
-                memory,
-                workerLoops),
-            counts,
-            receivedBytes,
-            () -> startsPuts);
+        new Connection(channel, session, counts, receivedBytes, () -> startsPuts);
     connection.checkEvery(options.patience().toMillis(), connection::closeIfStalled);
-    channel.closeFuture().addListener(closed -> connections.release());
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              connections.release();
+              if (!closing) {
+                session.writer.onDisconnected(session.client.relay(), session.name());
+              }
+            });
     channel
         .pipeline()
         .addLast(connection.inlet, new RedisDecoder(/* decodeInlineCommands= */ true), connection);

@@ -56,6 +56,8 @@ final class Session {
 
   boolean quitting;
 
+  final WriterWatch writer = new WriterWatch();
+
   /** The latest wait for a claim or for the busy signal, which a closing connection gives up. */
   private Future<?> longWait = completedFuture(null);
 
@@ -202,8 +204,7 @@ final class Session {
       return completedFuture(
           Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
     }
-    // PING and its like say nothing of which cluster the connection means.
-    return tiedToCluster || !verb.name().startsWith("EV.")
+    return tiedToCluster || !verb.asksCluster()
         ? run(verb, command)
         : runOnCurrentCluster(verb, command);
   }

@@ -84,6 +84,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               PUT,
               Overlap.PUTS,
               FragmentCommands::offer),
+          of(
+              "EV.WRITER run writer connection [AFTER event] [CLOSED]",
+              PUT,
+              Overlap.NONE,
+              WriterWatch::introduce),
           of("EV.PREPARE run", PUT, Overlap.NONE, FragmentCommands::prepare),
           forAnyRole("EV.BUSY [RISES|FALLS wait-ms]", BusyCommands::busy),
           forAnyRole("EV.FILL", BusyCommands::fill),
@@ -179,6 +184,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
 
   static @Nullable Verb named(byte[] name) {
     return BY_NAME.get(new String(name, StandardCharsets.ISO_8859_1).toUpperCase(Locale.ROOT));
+  }
+
+  /** PING and its like say nothing of which cluster the connection means. */
+  boolean asksCluster() {
+    return name().startsWith("EV.") && !name().equals("EV.WRITER");
   }
 
   boolean actsOnClaim() {

@@ -20,6 +20,8 @@ import java.util.Map;
  *   <li>{@code log BYTES EVENT...} takes its log's lock, puts, and raises SIGTERM.
  *   <li>{@code watch} prints {@code watch clear}, or {@code watch busy} and why it can't tell. In
  *       C++ and Python, {@code child busy} or {@code child clear} follows from a forked child.
+ *   <li>{@code unclosed RUN} prints {@code unclosed COUNT NAME EVENT} for each such writer of the
+ *       run's summary.
  * </ul>
  *
  * <p>It prints {@code outcome EVENT ANSWER [stopped]} from its callback, or without one {@code lost

@@ -460,9 +460,19 @@ public sealed interface Request {
     public static final int WAIT_MS = 250;
   }
 
-  /** Adds a client's refusals to their runs' summaries: {@link Reply.Done}. */
+  /**
+   * Adds a client's refusals, and a gateway's news of writers, to their runs' summaries: {@link
+   * Reply.Done}.
+   */
   @Tag(51)
-  record ReportRefusals(RefusalReport report) implements ToController {}
+  record ReportRefusals(RefusalReport report, List<WriterNews> writers) implements ToController {
+    public ReportRefusals {
+      if (writers.size() > WriterNews.MAX_PER_REPORT) {
+        throw new IllegalArgumentException(
+            "a report covers at most " + WriterNews.MAX_PER_REPORT + " writers");
+      }
+    }
+  }
 
   /** A run's {@link Reply.Summary}. */
   @Tag(52)

@@ -14,6 +14,7 @@ import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.controller.Uptime;
 import org.evbuf.server.peer.Distances;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
@@ -25,8 +26,8 @@ import org.evbuf.server.support.Ticks;
  *
  * <p>A node talks to those 1, 2, 3, 9, 27... places from it in the map: 14 of 500, and any node is
  * within 6 hops. A warning loses one from its hop count at each, so once its origin stops renewing
- * it, or dies, it runs out everywhere. The nodes also keep one clock of busy time between them, and
- * each works out the {@link StoppedGroups} from what it hears.
+ * it, or dies, it runs out everywhere. The nodes also keep one clock of busy time and one of uptime
+ * between them, and each works out the {@link StoppedGroups} from what it hears.
  */
 public final class BusyGossip {
   private static final int HEARTBEAT_TICKS = 6 * Ticks.PER_HEARTBEAT;
@@ -59,12 +60,14 @@ public final class BusyGossip {
   private long mapVersion = -1;
   private int hops = 1;
   private PeerMessage.Pressure sent =
-      new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE, Optional.empty());
+      new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE, 0, Optional.empty());
   private long distancesSentMs;
   private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
   private boolean informed;
   private BusyTime busyTime = BusyTime.NONE;
+  private long clusterUptimeMs;
+  private long ownUptimeMs;
   private long countedMs;
 
   public BusyGossip(
@@ -122,23 +125,40 @@ public final class BusyGossip {
 
   /** Since the cluster was formed. */
   BusyTime busyTime() {
-    long nowMs = clockMs.getAsLong();
-    long stepMs = nowMs - countedMs;
-    countedMs = nowMs;
-    if (stepMs > 0 && stepMs <= MAX_STEP_MS && (!doubtful() || nowMs < believedUntilMs)) {
-      busyTime = busyTime.plus(signal.cause(), stepMs);
-    }
+    countToNow();
     return busyTime;
   }
 
+  Uptime uptime() {
+    countToNow();
+    return new Uptime(clusterUptimeMs, ownUptimeMs);
+  }
+
   /** Counts up to now first, or the time since the last tick would be counted twice. */
-  void advanceTo(BusyTime other) {
-    busyTime = busyTime().max(other);
+  void advanceTo(BusyTime otherBusyTime, long otherUptimeMs) {
+    countToNow();
+    busyTime = busyTime.max(otherBusyTime);
+    clusterUptimeMs = Math.max(clusterUptimeMs, otherUptimeMs);
+  }
+
+  private void countToNow() {
+    long nowMs = clockMs.getAsLong();
+    long stepMs = nowMs - countedMs;
+    countedMs = nowMs;
+    if (stepMs < 0 || stepMs > MAX_STEP_MS) {
+      ownUptimeMs = 0;
+      return;
+    }
+    ownUptimeMs += stepMs;
+    clusterUptimeMs += stepMs;
+    if (stepMs > 0 && (!doubtful() || nowMs < believedUntilMs)) {
+      busyTime = busyTime.plus(signal.cause(), stepMs);
+    }
   }
 
   public void hear(long from, PeerMessage.Pressure pressure) {
     heard.put(from, new Heard(pressure, clockMs.getAsLong()));
-    advanceTo(pressure.busyTime());
+    advanceTo(pressure.busyTime(), pressure.uptimeMs());
     stopped.hear(from, pressure.distances(), clockMs.getAsLong());
   }
 
@@ -174,7 +194,8 @@ public final class BusyGossip {
             ? Optional.of(stopped.distances())
             : Optional.empty();
     PeerMessage.Pressure now =
-        new PeerMessage.Pressure(fullHops, overloadedHops, fillWithin, counted, distances);
+        new PeerMessage.Pressure(
+            fullHops, overloadedHops, fillWithin, counted, clusterUptimeMs, distances);
     informed =
         cachedMap.map().clusterId() != 0
             && (targets.isEmpty() || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));

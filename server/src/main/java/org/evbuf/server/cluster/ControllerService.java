@@ -240,9 +240,9 @@ public final class ControllerService {
     } else if (request instanceof Request.FetchLatestMap fetch) {
       caller.accept(records().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReportRefusals refusals) {
-      recorder.add(refusals.report(), caller);
+      recorder.add(refusals, caller);
     } else if (request instanceof Request.Summarise asked) {
-      caller.accept(records().summarise(asked.run()));
+      caller.accept(records().summarise(asked.run(), clockMs.getAsLong()));
     } else {
       waiting.add(new WaitingCommand(request, send, term, lasts, caller));
       editNext();

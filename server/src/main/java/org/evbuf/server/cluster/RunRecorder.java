@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.evbuf.protocol.BusyTime;
-import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.WriterNews;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RunSummaries;
 import org.evbuf.server.replica.ControllerReplica;
@@ -21,11 +21,14 @@ import org.evbuf.server.store.Space;
 import org.evbuf.server.support.Refusals;
 
 /**
- * Commits busy time, clients' refusals and runs' spacings to the controller's {@link RunSummaries}.
+ * Commits busy time, clients' reports and runs' spacings to the controller's {@link RunSummaries}.
  */
 public final class RunRecorder {
-  /** While the signal is up, so much busy time is lost if every node stops at once. */
+  /** So closely the start of an outage is known, while events come or the signal is up. */
   private static final int SAVE_MS = 1000;
+
+  /** The same while an open run is idle. It is long enough for groups to quiesce. */
+  private static final int IDLE_SAVE_MS = 10_000;
 
   /** However many clients report, the controller's log takes only so many updates. */
   private static final int GATHER_MS = 100;
@@ -35,7 +38,7 @@ public final class RunRecorder {
   /** An older report may count the events of groups that have another owner by now. */
   private static final int FRESH_MS = 2000;
 
-  private record Waiting(RefusalReport report, Consumer<Reply> caller) {}
+  private record Waiting(Request.ReportRefusals request, Consumer<Reply> caller) {}
 
   private final LongSupplier clockMs;
   private final Space space;
@@ -50,36 +53,40 @@ public final class RunRecorder {
     this.gossip = gossip;
   }
 
-  void add(RefusalReport report, Consumer<Reply> caller) {
-    waiting.add(new Waiting(report, caller));
+  void add(Request.ReportRefusals request, Consumer<Reply> caller) {
+    waiting.add(new Waiting(request, caller));
   }
 
   /** Call on every node. The replica may be blank. */
   void tick(ControllerReplica replica, Supplier<List<Reply.Heard>> reports) {
-    BusyTime saved = replica.records().summaries().busyTime();
-    gossip.advanceTo(saved);
+    followSaved(replica);
     long sinceMs = Math.abs(clockMs.getAsLong() - updatedMs);
     if (!replica.serving() || !space.fitsControl()) {
       while (!waiting.isEmpty()) {
         waiting.remove().caller.accept(Refusals.CHANGING_OWNER);
       }
     } else if (waiting.isEmpty()
-        ? sinceMs >= SAVE_MS && (!gossip.busyTime().equals(saved) || runHasGrown(replica, reports))
+        ? sinceMs >= SAVE_MS && isDue(replica.records(), reports, sinceMs)
         : sinceMs >= GATHER_MS) {
       update(replica, reports.get());
     }
   }
 
-  /** By an eighth since its spacing was saved, so that a whole fill takes few updates. */
-  private boolean runHasGrown(ControllerReplica replica, Supplier<List<Reply.Heard>> reports) {
+  private void followSaved(ControllerReplica replica) {
+    RunSummaries saved = replica.records().summaries();
+    gossip.advanceTo(saved.busyTime(), saved.uptimeMs());
+  }
+
+  private boolean isDue(MapMachine records, Supplier<List<Reply.Heard>> reports, long sinceMs) {
+    if (!gossip.busyTime().equals(records.summaries().busyTime())) {
+      return true;
+    }
     if (Math.abs(clockMs.getAsLong() - surveyedMs) < SAVE_MS) {
       return false;
     }
     surveyedMs = clockMs.getAsLong();
-    MapMachine records = replica.records();
-    return spacings(records, reports.get()).stream()
-        .anyMatch(
-            now -> 8 * now.seen().events() > 9 * records.summaries().measuredEvents(now.run()));
+    return (sinceMs >= IDLE_SAVE_MS && RunSummaries.needsUpdates(records.map()))
+        || !spacings(records, reports.get()).isEmpty();
   }
 
   /** Of the runs that aren't closed, and have gained events. */
@@ -107,16 +114,23 @@ public final class RunRecorder {
   void update(ControllerReplica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();
     List<Waiting> taken = new ArrayList<>();
-    while (!waiting.isEmpty() && taken.size() < MAX_REPORTS_PER_UPDATE) {
+    List<WriterNews> writers = new ArrayList<>();
+    while (!waiting.isEmpty()
+        && taken.size() < MAX_REPORTS_PER_UPDATE
+        && writers.size() < WriterNews.MAX_PER_REPORT) {
+      writers.addAll(waiting.element().request.writers());
       taken.add(waiting.remove());
     }
+    followSaved(replica);
     replica.propose(
         RunSummaries.Update.CODEC,
         new RunSummaries.Update(
             updatedMs,
             gossip.busyTime(),
-            taken.stream().map(Waiting::report).toList(),
-            spacings(replica.records(), reports)),
+            taken.stream().map(each -> each.request.report()).toList(),
+            spacings(replica.records(), reports),
+            gossip.uptime(),
+            writers),
         Unpooled.EMPTY_BUFFER,
         outcome -> taken.forEach(each -> each.caller.accept(outcome)));
   }

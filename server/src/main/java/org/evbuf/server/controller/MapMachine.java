@@ -90,9 +90,9 @@ public final class MapMachine extends Item implements StateMachine {
     return summaries;
   }
 
-  public Reply summarise(long run) {
+  public Reply summarise(long run, long nowMs) {
     return map.run(run)
-        .<Reply>map(record -> new Reply.Summary(summaries.of(record)))
+        .<Reply>map(record -> new Reply.Summary(summaries.of(record, nowMs)))
         .orElseGet(() -> new Reply.Refused(Answer.INVALID, "run " + run + " has not been opened"));
   }
 

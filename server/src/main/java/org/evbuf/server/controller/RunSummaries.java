@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
@@ -18,6 +19,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.WriterNews;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Tag;
@@ -25,8 +27,9 @@ import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 
 /**
- * Each run's start, stop, busy time, refusals and spacing: the part of the controller's state that
- * is not in the map, since it changes every second of a busy spell and no node needs it.
+ * Each run's start, stop, busy time, refusals, spacing and unclosed writers: the part of the
+ * controller's state that is not in the map, since it changes every second of a busy spell and no
+ * node needs it.
  *
  * <p>The map's own item and edits have no tag. They begin with a version, as their first or second
  * number, so these begin with negative numbers in those places.
@@ -40,22 +43,32 @@ public final class RunSummaries {
   /** More than a calibration takes, so that the spacing is that of the detector's own trigger. */
   private static final int LONG_RUN_EVENTS = 20_000;
 
-  private static final int ITEM_BYTES = 148;
+  private static final int ITEM_BYTES = 152;
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
 
   /**
-   * The command that sets the clocks, and adds refusals and spacings. One comes just before each
-   * edit of a run, and so dates it.
+   * The command that sets the clocks, and adds refusals, spacings and news of writers. One comes
+   * just before each edit of a run, and so dates it.
    *
    * @param busyTime since the cluster was formed
    */
   public record Update(
-      long nowMs, BusyTime busyTime, List<RefusalReport> reports, List<Spacing> spacings) {
+      long nowMs,
+      BusyTime busyTime,
+      List<RefusalReport> reports,
+      List<Spacing> spacings,
+      Uptime uptime,
+      List<WriterNews> writers) {
     public static final Codec<Update> CODEC = Codec.of(Update.class);
 
     @FormerComponents(before = 4)
     Update(long unusedMark, long nowMs, BusyTime busyTime, List<RefusalReport> reports) {
       this(nowMs, busyTime, reports, List.of());
+    }
+
+    @FormerComponents(before = 8)
+    Update(long nowMs, BusyTime busyTime, List<RefusalReport> reports, List<Spacing> spacings) {
+      this(nowMs, busyTime, reports, spacings, Uptime.UNKNOWN, List.of());
     }
   }
 
@@ -65,11 +78,28 @@ public final class RunSummaries {
   /** An item of a checkpoint, after its two marks. */
   public sealed interface Saved {}
 
-  /** The last update's clocks, and each client's last report: its id, then its sequence number. */
+  /**
+   * The last update's clocks, and each client's or writer's last report: its id, then its sequence
+   * number.
+   */
   @Tag(1)
-  public record Clocks(long nowMs, BusyTime busyTime, List<Long> lastReports) implements Saved {}
+  public record Clocks(long nowMs, BusyTime busyTime, List<Long> lastReports, long uptimeMs)
+      implements Saved {
+    @FormerComponents(before = 8)
+    Clocks(long nowMs, BusyTime busyTime, List<Long> lastReports) {
+      this(nowMs, busyTime, lastReports, 0);
+    }
+  }
 
-  /** A run, with what the cluster's busy time was at its start and at its stop. */
+  /** The {@link UnclosedWriters}. */
+  @Tag(3)
+  public record Writers(List<UnclosedWriters.Ended> ended) implements Saved {}
+
+  /**
+   * A run, with what the cluster's busy time was at its start and at its stop.
+   *
+   * @param unlisted its unclosed writers that are no longer among the {@link UnclosedWriters}
+   */
   @Tag(2)
   public record Run(
       long run,
@@ -78,8 +108,21 @@ public final class RunSummaries {
       BusyTime atStart,
       BusyTime atStop,
       RefusalCounts refused,
-      SeenSpacing spacing)
+      SeenSpacing spacing,
+      int unlisted)
       implements Saved {
+    @FormerComponents(before = 8)
+    Run(
+        long run,
+        long startedMs,
+        long stoppedMs,
+        BusyTime atStart,
+        BusyTime atStop,
+        RefusalCounts refused,
+        SeenSpacing spacing) {
+      this(run, startedMs, stoppedMs, atStart, atStop, refused, spacing, 0);
+    }
+
     @FormerComponents(before = 4)
     Run(
         long run,
@@ -92,11 +135,16 @@ public final class RunSummaries {
     }
 
     Run stopped(long nowMs, BusyTime busyTime) {
-      return new Run(run, startedMs, nowMs, atStart, busyTime, refused, spacing);
+      return new Run(run, startedMs, nowMs, atStart, busyTime, refused, spacing, unlisted);
     }
 
     Run plus(RefusalCounts more) {
-      return new Run(run, startedMs, stoppedMs, atStart, atStop, refused.plus(more), spacing);
+      return new Run(
+          run, startedMs, stoppedMs, atStart, atStop, refused.plus(more), spacing, unlisted);
+    }
+
+    Run plusUnlisted() {
+      return new Run(run, startedMs, stoppedMs, atStart, atStop, refused, spacing, unlisted + 1);
     }
 
     long unservedPuts() {
@@ -105,7 +153,7 @@ public final class RunSummaries {
 
     Run followedBy(SeenSpacing later) {
       return new Run(
-          run, startedMs, stoppedMs, atStart, atStop, refused, spacing.followedBy(later));
+          run, startedMs, stoppedMs, atStart, atStop, refused, spacing.followedBy(later), unlisted);
     }
   }
 
@@ -118,7 +166,7 @@ public final class RunSummaries {
 
     @Override
     public void write(ByteBuf out) {
-      SAVED.write(out.writeLong(MARK).writeLong(MARK), run);
+      writeItem(out, run);
     }
   }
 
@@ -126,10 +174,12 @@ public final class RunSummaries {
   private final Map<Long, RunItem> runs = new TreeMap<>();
   private final Map<Long, Run> longRuns = new TreeMap<>();
 
-  /** By client, the least recent first. */
+  /** By client or writer, the least recent first. */
   private final Map<Long, Long> lastReports = new LinkedHashMap<>();
 
+  private final UnclosedWriters unclosed = new UnclosedWriters();
   private long nowMs;
+  private long uptimeMs;
   private long unservedPuts;
   private BusyTime busyTime = BusyTime.NONE;
 
@@ -137,7 +187,15 @@ public final class RunSummaries {
       new Item() {
         @Override
         public void write(ByteBuf out) {
-          SAVED.write(out.writeLong(MARK).writeLong(MARK), clocks());
+          writeItem(out, clocks());
+        }
+      };
+
+  private final Item writersItem =
+      new Item() {
+        @Override
+        public void write(ByteBuf out) {
+          writeItem(out, new Writers(unclosed.all()));
         }
       };
 
@@ -153,6 +211,20 @@ public final class RunSummaries {
     return in.getLong(in.readerIndex() + Long.BYTES) == MARK;
   }
 
+  private static void writeItem(ByteBuf out, Saved saved) {
+    SAVED.write(out.writeLong(MARK).writeLong(MARK), saved);
+  }
+
+  /** The cluster's, as of the last update. */
+  public long uptimeMs() {
+    return uptimeMs;
+  }
+
+  /** Whether updates must keep coming, so that a gap between two shows an outage. */
+  public static boolean needsUpdates(ClusterMap map) {
+    return map.runTable().unclosed().stream().anyMatch(run -> run.state() == RunRecord.State.OPEN);
+  }
+
   /** The cluster's, as of the last update. */
   public BusyTime busyTime() {
     return busyTime;
@@ -163,15 +235,22 @@ public final class RunSummaries {
     return unservedPuts;
   }
 
-  public RunSummary of(RunRecord record) {
+  public RunSummary of(RunRecord record, long askedMs) {
     RunItem item = runs.get(record.run());
     if (item == null) {
       return RunSummary.UNRECORDED;
     }
     Run run = item.run;
     BusyTime end = record.state() == RunRecord.State.OPEN ? busyTime : run.atStop;
+    List<RunSummary.UnclosedWriter> writers = unclosed.of(run.run, askedMs);
     return new RunSummary(
-        run.startedMs, run.stoppedMs, end.since(run.atStart), run.refused, run.spacing.rounded());
+        run.startedMs,
+        run.stoppedMs,
+        end.since(run.atStart),
+        run.refused,
+        run.spacing.rounded(),
+        run.unlisted + writers.size(),
+        writers);
   }
 
   /** Over how many of the run's events its spacing is known. */
@@ -193,19 +272,36 @@ public final class RunSummaries {
   }
 
   void apply(Update update, ClusterMap map) {
-    nowMs = update.nowMs;
-    busyTime = busyTime.max(update.busyTime);
-    snapshot.touch(clocksItem);
+    setClocks(update, needsUpdates(map));
     // A run that an older version opened, or whose summary a salvage lost, counts from here.
     map.runTable().unclosed().forEach(run -> itemOf(run.run()));
     for (RefusalReport report : update.reports) {
-      if (isNew(report)) {
+      if (isNew(report.client(), report.sequence())) {
         report.runs().stream()
             .filter(counted -> map.run(counted.run()).isPresent())
             .forEach(counted -> save(itemOf(counted.run()).run.plus(counted.counts())));
       }
     }
     update.spacings.forEach(later -> save(itemOf(later.run).run.followedBy(later.seen)));
+    for (WriterNews news : update.writers) {
+      if (map.run(news.run()).isPresent() && isNew(news.writer(), news.sequence())) {
+        itemOf(news.run());
+        unclosed.apply(news, nowMs, run -> save(itemOf(run).run.plusUnlisted()));
+        snapshot.touch(writersItem);
+      }
+    }
+  }
+
+  /** Time in which no node ran counts as stopped, as far as it isn't counted already. */
+  private void setClocks(Update update, boolean wasDue) {
+    BusyTime counted = busyTime.max(update.busyTime);
+    long elapsedMs = update.nowMs - nowMs;
+    long uncountedMs = Math.max(0, elapsedMs - counted.since(busyTime).totalMs());
+    long outageMs = wasDue ? update.uptime.outageSince(uptimeMs, elapsedMs) : 0;
+    busyTime = counted.plus(BusySignal.Cause.STOPPED, Math.min(outageMs, uncountedMs));
+    nowMs = update.nowMs;
+    uptimeMs = Math.max(uptimeMs, update.uptime.clusterMs());
+    snapshot.touch(clocksItem);
   }
 
   /** Dates the runs that an edit has opened or begun to close. */
@@ -224,13 +320,13 @@ public final class RunSummaries {
     }
   }
 
-  private boolean isNew(RefusalReport report) {
-    long last = Objects.requireNonNullElse(lastReports.remove(report.client()), Long.MIN_VALUE);
-    lastReports.put(report.client(), Math.max(last, report.sequence()));
+  private boolean isNew(long source, long sequence) {
+    long last = Objects.requireNonNullElse(lastReports.remove(source), Long.MIN_VALUE);
+    lastReports.put(source, Math.max(last, sequence));
     if (lastReports.size() > MAX_CLIENTS) {
       lastReports.remove(lastReports.keySet().iterator().next());
     }
-    return report.sequence() > last;
+    return sequence > last;
   }
 
   private RunItem itemOf(long run) {
@@ -258,16 +354,20 @@ public final class RunSummaries {
   private Clocks clocks() {
     List<Long> pairs = new ArrayList<>();
     lastReports.forEach((client, sequence) -> pairs.addAll(List.of(client, sequence)));
-    return new Clocks(nowMs, busyTime, pairs);
+    return new Clocks(nowMs, busyTime, pairs, uptimeMs);
   }
 
   Item readItem(ByteBuf in) {
     Saved saved = SAVED.read(in.skipBytes(2 * Long.BYTES));
     if (saved instanceof Run run) {
       return set(run);
+    } else if (saved instanceof Writers writers) {
+      unclosed.replaceAll(writers.ended);
+      return writersItem;
     }
     Clocks clocks = (Clocks) saved;
     nowMs = clocks.nowMs;
+    uptimeMs = clocks.uptimeMs;
     busyTime = clocks.busyTime;
     lastReports.clear();
     for (int i = 0; i < clocks.lastReports.size(); i += 2) {
@@ -277,16 +377,22 @@ public final class RunSummaries {
   }
 
   Stream<Item> items() {
-    return nowMs == 0 ? Stream.of() : Stream.concat(Stream.of(clocksItem), runs.values().stream());
+    return nowMs == 0
+        ? Stream.of()
+        : Stream.concat(Stream.of(clocksItem, writersItem), runs.values().stream());
   }
 
   long snapshotBytes() {
-    return nowMs == 0 ? 0 : ITEM_BYTES * (runs.size() + 1L) + 2L * Long.BYTES * lastReports.size();
+    return nowMs == 0
+        ? 0
+        : ITEM_BYTES * (runs.size() + 1L)
+            + 2L * Long.BYTES * lastReports.size()
+            + unclosed.encodedBytes();
   }
 
   long digest() {
     return runs.values().stream()
         .mapToLong(item -> item.run.hashCode())
-        .reduce(clocks().hashCode(), (digest, run) -> 31 * digest + run);
+        .reduce(Objects.hash(clocks(), unclosed.all()), (digest, run) -> 31 * digest + run);
   }
 }

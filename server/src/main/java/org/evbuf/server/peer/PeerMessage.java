@@ -228,6 +228,7 @@ public sealed interface PeerMessage {
    * @param fullHops how many nodes a warning for space may still reach in a row, the sender
    *     included; 0 if there is none
    * @param fillWithin by number of hops, the fill level of the fullest node so close to the sender
+   * @param uptimeMs for how long any node has run since the cluster was formed
    * @param distances nothing if they are as last sent
    */
   @Tag(30)
@@ -236,6 +237,7 @@ public sealed interface PeerMessage {
       int overloadedHops,
       int[] fillWithin,
       BusyTime busyTime,
+      long uptimeMs,
       Optional<Distances> distances)
       implements PeerMessage {}
 

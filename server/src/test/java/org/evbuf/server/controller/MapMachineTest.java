@@ -101,13 +101,13 @@ class MapMachineTest {
     }
   }
 
-  private static byte[] opening(long run, ClusterMap map) {
+  static byte[] opening(long run, ClusterMap map) {
     MapEdit edit = MapEdit.of(map);
     edit.runs().add(new RunRecord(run, RunSettings.of(1), 0, State.OPEN, 1, List.of()));
     return MapEdit.CODEC.encode(edit);
   }
 
-  private static MapMachine holding(ClusterMap map) {
+  static MapMachine holding(ClusterMap map) {
     // Nothing here writes to a disk.
     MapMachine machine = new MapMachine(null);
     machine.adopt(map);

@@ -200,7 +200,9 @@ class BusyScenarioTest {
                   before.stoppedMs(),
                   before.busy(),
                   new RefusalCounts(7, 0, restart, 1, 0),
-                  before.eventSpacing()));
+                  before.eventSpacing(),
+                  0,
+                  List.of()));
     }
   }
 

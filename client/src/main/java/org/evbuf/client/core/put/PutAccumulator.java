@@ -22,6 +22,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RefusalCounts;
+import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +132,11 @@ public final class PutAccumulator implements Relay {
     ClientContext.check("the count of refused fragments", refused, 0, Integer.MAX_VALUE);
     ClientContext.check("the count of fragments in doubt", inDoubt, 0, Integer.MAX_VALUE);
     refusals.count(run, new RefusalCounts(0, 0, refused, 0, inDoubt));
+  }
+
+  @Override
+  public void report(WriterNews news) {
+    refusals.report(news);
   }
 
   @Override

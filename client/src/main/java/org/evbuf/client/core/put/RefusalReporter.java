@@ -2,12 +2,14 @@ package org.evbuf.client.core.put;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Router;
@@ -20,16 +22,18 @@ import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.WriterNews;
 
 /**
  * Counts the puts that end unsaved, and reports them to the controller. Only a client knows how a
- * put ended: a node may refuse what another then saves, and without a majority none is asked.
+ * put ended: a node may refuse what another then saves, and without a majority none is asked. A
+ * gateway's news of writers goes along.
  */
 public final class RefusalReporter {
   private static final int GATHER_MS = 1000;
 
-  /** Bounds the memory of a caller that makes up run numbers while the cluster is down. */
-  private static final int MAX_RUNS = 4096;
+  /** Bounds the memory of a caller that makes up runs or writers while the cluster is down. */
+  private static final int MAX_UNSENT = 4096;
 
   private static final RefusalCounts FULL = new RefusalCounts(1, 0, 0, 0, 0);
   private static final RefusalCounts OVERLOADED = new RefusalCounts(0, 1, 0, 0, 0);
@@ -45,13 +49,14 @@ public final class RefusalReporter {
 
   // Guarded by this.
   private final NavigableMap<Long, RefusalCounts> unsent = new TreeMap<>();
+  private final NavigableMap<Long, WriterNews> unsentWriters = new TreeMap<>();
   private CompletableFuture<Void> allReported = CompletableFuture.completedFuture(null);
 
   private volatile boolean flushing;
   private long sequence;
 
   /** What was gathered last. The first is sent as it is until the controller has answered. */
-  private final Deque<RefusalReport> unanswered = new ArrayDeque<>();
+  private final Deque<Request.ReportRefusals> unanswered = new ArrayDeque<>();
 
   private boolean sending;
 
@@ -80,7 +85,21 @@ public final class RefusalReporter {
 
   /** Any thread may call it. */
   void count(long run, RefusalCounts counts) {
-    if (add(run, counts)) {
+    sendSoonIf(add(unsent, run, counts, RefusalCounts::plus));
+  }
+
+  /** Any thread may call it. */
+  void report(WriterNews news) {
+    sendSoonIf(
+        add(
+            unsentWriters,
+            news.writer(),
+            news,
+            BinaryOperator.maxBy(Comparator.comparingLong(WriterNews::sequence))));
+  }
+
+  private void sendSoonIf(boolean first) {
+    if (first) {
       context.post(() -> timer.fireBy(context.nowMs() + GATHER_MS), () -> {});
     }
   }
@@ -95,10 +114,11 @@ public final class RefusalReporter {
   }
 
   /** Returns whether nothing was waiting to be reported. */
-  private synchronized boolean add(long run, RefusalCounts counts) {
-    unsent.merge(run, counts, RefusalCounts::plus);
-    if (unsent.size() > MAX_RUNS) {
-      unsent.pollFirstEntry();
+  private synchronized <T> boolean add(
+      NavigableMap<Long, T> waiting, long key, T more, BinaryOperator<T> merge) {
+    waiting.merge(key, more, merge);
+    if (waiting.size() > MAX_UNSENT) {
+      waiting.pollFirstEntry();
     }
     boolean first = allReported.isDone();
     allReported = first ? new CompletableFuture<>() : allReported;
@@ -106,18 +126,23 @@ public final class RefusalReporter {
   }
 
   private synchronized void gather() {
-    while (!unsent.isEmpty()) {
+    while (!unsent.isEmpty() || !unsentWriters.isEmpty()) {
       List<RefusalReport.OfRun> runs = new ArrayList<>();
       while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
         Map.Entry<Long, RefusalCounts> first = unsent.pollFirstEntry();
         runs.add(new RefusalReport.OfRun(first.getKey(), first.getValue()));
       }
-      unanswered.add(new RefusalReport(client, ++sequence, runs));
+      List<WriterNews> writers = new ArrayList<>();
+      while (!unsentWriters.isEmpty() && writers.size() < WriterNews.MAX_PER_REPORT) {
+        writers.add(unsentWriters.pollFirstEntry().getValue());
+      }
+      unanswered.add(
+          new Request.ReportRefusals(new RefusalReport(client, ++sequence, runs), writers));
     }
   }
 
   private synchronized boolean finishIfAllReported() {
-    if (unsent.isEmpty() && unanswered.isEmpty()) {
+    if (unsent.isEmpty() && unsentWriters.isEmpty() && unanswered.isEmpty()) {
       allReported.complete(null);
     }
     return allReported.isDone();
@@ -137,7 +162,7 @@ public final class RefusalReporter {
     long deadlineMs = context.deadlineMs();
     SingleCall<Reply.Done> call =
         SingleCall.query(
-            new Request.ReportRefusals(unanswered.element()),
+            unanswered.element(),
             deadlineMs,
             reply -> RetryingCall.expect(Reply.Done.class, reply));
     ClientContext.when(

@@ -1,0 +1,100 @@
+package org.evbuf.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.server.controller.UnclosedWriters.MAX_LISTED;
+import static org.evbuf.server.controller.UnclosedWriters.RECONNECT_MS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Optional;
+import org.evbuf.protocol.BusyTime;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunSummary;
+import org.evbuf.protocol.RunSummary.UnclosedWriter;
+import org.evbuf.protocol.WriterNews;
+import org.evbuf.server.controller.RunSummaries.Update;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RunSummariesTest {
+  private static final long RUN = 1;
+  private static final long NOW_MS = 1_000_000;
+  private static final long LATER_MS = NOW_MS + RECONNECT_MS;
+
+  private final MapMachine machine = MapMachineTest.holding(ModelCluster.formed(3).map);
+
+  @BeforeEach
+  void openRun() {
+    machine.apply(MapMachineTest.opening(RUN, machine.map()), 0);
+  }
+
+  @Test
+  void aWriterHasTimeToReconnectBeforeItIsShown() {
+    hear(ended(7, 1));
+    assertThat(summary(machine, LATER_MS - 1).unclosed()).isZero();
+    assertThat(summary(machine, LATER_MS).unclosed()).isOne();
+  }
+
+  @Test
+  void onlyTheNewsOfAWritersLatestConnectionCounts() {
+    hear(ended(7, 1), ended(7, 3), back(7, 3), ended(7, 3), back(7, 2));
+    assertThat(summary(machine, LATER_MS).unclosed()).isOne();
+    hear(back(7, 5), ended(7, 4));
+    assertThat(summary(machine, LATER_MS).unclosed()).isZero();
+  }
+
+  @Test
+  void theOldestWritersAreOnlyCountedAndACheckpointHoldsAll() {
+    for (int writer = 1; writer <= MAX_LISTED + 10; writer++) {
+      hear(ended(writer, 1));
+    }
+    ByteBuf saved = Unpooled.buffer();
+    machine.items().forEach(item -> item.write(saved));
+    assertThat((long) saved.readableBytes())
+        .isLessThan(1 << 20)
+        .isLessThanOrEqualTo(machine.snapshotBytes());
+    MapMachine loaded = MapMachineTest.holding(ClusterMap.NONE);
+    while (saved.isReadable()) {
+      loaded.readItem(saved);
+    }
+    assertThat(loaded.digest()).isEqualTo(machine.digest());
+    RunSummary summary = summary(loaded, LATER_MS);
+    assertThat(summary.unclosed()).isEqualTo(MAX_LISTED + 10);
+    assertThat(summary.unclosedWriters()).hasSize(MAX_LISTED);
+    assertThat(summary.unclosedWriters().get(0).afterEvent()).contains(11L);
+  }
+
+  @Test
+  void theTimeSinceAnOlderVersionsLastUpdateIsNoOutage() {
+    update(NOW_MS, Uptime.UNKNOWN);
+    update(NOW_MS + 60_000, new Uptime(1000, 1000));
+    assertThat(summary(machine, 0).busy()).isEqualTo(BusyTime.NONE);
+    update(NOW_MS + 80_000, new Uptime(2000, 1000));
+    assertThat(summary(machine, 0).busy()).isEqualTo(new BusyTime(0, 0, 19_000));
+  }
+
+  private void hear(WriterNews... news) {
+    update(NOW_MS, Uptime.UNKNOWN, news);
+  }
+
+  private void update(long nowMs, Uptime uptime, WriterNews... news) {
+    Update update = new Update(nowMs, BusyTime.NONE, List.of(), List.of(), uptime, List.of(news));
+    machine.apply(Update.CODEC.encode(update), 0);
+  }
+
+  private static WriterNews back(long writer, int connection) {
+    return new WriterNews(RUN, writer, connection, Optional.empty());
+  }
+
+  /** With the longest name. */
+  private static WriterNews ended(long writer, int connection) {
+    return back(writer, connection)
+        .endedAs(new UnclosedWriter("€".repeat(100), Optional.of(writer)));
+  }
+
+  private static RunSummary summary(MapMachine of, long askedMs) {
+    return ((Reply.Summary) of.summarise(RUN, askedMs)).summary();
+  }
+}

@@ -1,0 +1,74 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A run's summary counts the time in which no node ran as stopped, and no other time. */
+class WholeOutageScenarioTest {
+  private static final int OUTAGE_MS = 20_000;
+
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1));
+  private final List<SimNode> nodes = scenario.cluster.nodes();
+  private long nextEvent;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachOutageCountsOnce(boolean frozen) {
+    for (long outages = 1; outages <= 2; outages++) {
+      takeData();
+      nodes.forEach(frozen ? node -> node.host().program().pause() : SimNode::cutPower);
+      scenario.pass(OUTAGE_MS);
+      nodes.forEach(frozen ? node -> node.host().program().resume() : SimNode::start);
+      scenario.pass(10_000);
+      assertThat(stoppedMs() / outages).isBetween(OUTAGE_MS - 500L, OUTAGE_MS + 3_000L);
+    }
+  }
+
+  @Test
+  void aLongIdleTimeBeforeItDoesNotCount() {
+    scenario.pass(120_000);
+    nodes.forEach(SimNode::kill);
+    scenario.pass(OUTAGE_MS);
+    nodes.forEach(SimNode::start);
+    scenario.pass(10_000);
+    assertThat(stoppedMs()).isBetween(OUTAGE_MS - 500L, OUTAGE_MS + 13_000L);
+  }
+
+  @Test
+  void aNewOwnerWhoseClockIsAheadFindsNone() {
+    SimNode owner = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    for (SimNode other : nodes.stream().filter(node -> node != owner).toList()) {
+      other.kill();
+      other.setClockErrorMs(15_000);
+      other.start();
+      scenario.pass(60_000);
+    }
+    owner.host().program().pause();
+    scenario.pass(OUTAGE_MS);
+    owner.host().program().resume();
+    scenario.pass(60_000);
+    assertThat(stoppedMs()).isZero();
+  }
+
+  private void takeData() {
+    for (int i = 0; i < 150; i++) {
+      assertThat(scenario.put(nextEvent++, 0, new byte[1])).isEqualTo(Answer.SAVED);
+      scenario.pass(50);
+    }
+  }
+
+  private long stoppedMs() {
+    return scenario
+        .await(scenario.worker.unchecked().admin().summary(Scenario.RUN))
+        .busy()
+        .stoppedMs();
+  }
+}
