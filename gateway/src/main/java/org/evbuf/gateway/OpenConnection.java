@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.evbuf.client.EvbufException;
 import org.evbuf.client.Requester;
 import org.evbuf.protocol.OrderOrigin;
 
@@ -26,16 +25,6 @@ final class OpenConnection implements Requester {
 
   OpenConnection(Channel channel) {
     this.channel = channel;
-  }
-
-  /** Hangs up after an overtaken order, since the commands behind it may be as old. */
-  static Result refusal(Session session, Throwable failure) {
-    return !EvbufException.of(failure).detail().equals(OrderOrigin.OVERTAKEN)
-        ? Result.of(failure)
-        : out -> {
-          Result.of(failure).writeTo(out);
-          session.quitting = true;
-        };
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.client.Requester;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClientName;
+import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -230,11 +231,23 @@ final class Session {
             thread);
   }
 
+  /** Hangs up after an overtaken order, since the commands behind it may be as old. */
+  private Result refusalOf(Throwable failure) {
+    Result refusal = Result.of(failure);
+    if (!EvbufException.of(failure).detail().equals(OrderOrigin.OVERTAKEN)) {
+      return refusal;
+    }
+    return out -> {
+      refusal.writeTo(out);
+      quitting = true;
+    };
+  }
+
   private CompletableFuture<Result> run(Verb verb, Command command) {
     try {
       return verb.handler()
           .start(this, new Arguments(command, verb.usage()))
-          .exceptionally(Result::of);
+          .exceptionally(this::refusalOf);
     } catch (EvbufException refusal) {
       return completedFuture(Result.of(refusal));
     } catch (IllegalArgumentException badSetting) {

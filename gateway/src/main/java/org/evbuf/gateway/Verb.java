@@ -38,8 +38,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
 
     @Override
     default CompletableFuture<Result> start(Session session, Arguments arguments) {
-      return give(session.client.admin().onBehalfOf(session.connection), arguments)
-          .exceptionally(failure -> OpenConnection.refusal(session, failure));
+      return give(session.client.admin().onBehalfOf(session.connection), arguments);
     }
   }
 
