@@ -1,6 +1,6 @@
 # After a salvage into a full node, events are given up though their readout offers the rest
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the last fixes, a model.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Likely cause,** not traced. The fetch uses up the reserves of the node that carries on, so the rest doesn't fit, and the farm has nothing to claim.
 
-**Why it stays.** No fix was tried, for lack of time.
+**Why it stayed.** No fix was tried, for lack of time.
 
-**Test.** `FullHeirScenarioTest.alsoIfItHasFilledTheHeir` is expected to fail. It shows the same symptom with an heir of 30 segments, but not with one of 25, 34, 37 or 40.
+**Fix.** [A salvage discards nothing](../salvage.md). What an heir lacks is repair, which leaves the reserves to events that have begun.
+
+**Test.** `FullHeirScenarioTest.halfBuiltEventsAreCompletedAfterASalvage`.

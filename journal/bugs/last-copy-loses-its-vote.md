@@ -1,6 +1,6 @@
 # A silent node with the last intact copy loses its vote
 
-Status: open
+Status: fixed
 
 **Found by** the simulator: seed 10045984 on `6b5710cd`.
 
@@ -12,6 +12,8 @@ The simulator's rule counts only voters, and the scenarios of that fix switch th
 
 **What it costs.** Nothing was lost. With the rule off for that key, the seed passes, and a worker reads the fragment whole once the node is heard again.
 
-**Why it stays.** The design and the rule disagree. The rule could count a learner's copy, but only if no learner can be dropped with the last one. Scenarios show that for several cases, and nobody has proved it. So the rule was left as strict as it is.
+**Why it stayed.** The design and the rule disagree. The rule could count a learner's copy, but only if no learner can be dropped with the last one. Scenarios show that for several cases, and nobody has proved it. So the rule was left as strict as it is.
 
-**Test.** `LostPayloadScenarioTest.theLastIntactCopyStaysWithAVoter` is expected to fail.
+**Fix.** [A salvage discards nothing](../salvage.md). The node still loses its vote. The simulator now counts its copy, but only once faults have left no voter an intact one, and it fails if that learner is then dropped or discards the copy. A planted bug shows that it does. That is a check on each seed, and no proof.
+
+**Test.** `LostPayloadScenarioTest.theLastIntactCopyStaysWithAMember`.

@@ -1,6 +1,6 @@
 # Salvage can't keep what two survivors hold, if the newer can't fit both
 
-Status: open
+Status: fixed
 
 **Found by** the salvage fixer, a model, as what [its fix](salvage-into-a-full-heir.md) can't do. The repair tester, a model, showed it on real processes.
 
@@ -11,6 +11,8 @@ Stopping the holder lost 774 fragments, and stopping the heir 40. Each of them h
 
 **Tried.** The heir now fetches into its reserves, and gives way to a log that has all its puts. That leaves this case.
 
-**Not done.** The holder would have to take the heir's state first, and keep its own payloads. Only an owner sends a state, so that needs a new exchange between nodes, which there was no time to verify.
+**Not done at first.** The holder would have to take the heir's state first, and keep its own payloads. Only an owner sends a state, so that needs a new exchange between nodes, which there was no time to verify.
 
-**Test.** `FullHeirScenarioTest.alsoIfItIsTooSmallForBoth`, expected to fail. The case before it is the control.
+**Fix.** [A salvage discards nothing](../salvage.md). The heir needs no room for the other's payloads: that one stays as a learner, and the heir serves them from it.
+
+**Test.** `FullHeirScenarioTest.anHeirWithPutsOfItsOwnKeepsThoseAndTheHolders`. The earlier test asked for 32 fragments that neither survivor had, so its small heir now takes those puts itself.

@@ -1,6 +1,6 @@
 # Salvage discards the intact copy of a payload that has rotted at its heir
 
-Status: open
+Status: fixed
 
 **Found by** the repair tester, a model. 0.9.0 does the same.
 
@@ -10,7 +10,9 @@ Salvage lists nothing as `LACKING`, and exits 0. The heir's rotten fragments the
 **Cause.** The heir asks other survivors only for what it knows that it lacks. They discard their payloads as they meet the new generation (`Replica.discardIfOutdated`), and fetch them again from the heir.
 So every salvage leaves one copy for a time, however many survived.
 
-**Not done.** No fix was tried, as there was no time to verify one. A survivor could keep its payloads until it has the new state, as one that is merely behind does (`EventMachine.received`), but that changes invariant 8 of [rollback.md](../../server/rollback.md#invariants).
+**Not done at first.** No fix was tried, as there was no time to verify one. A survivor could keep its payloads until it has the new state, as one that is merely behind does (`EventMachine.received`), but that changes invariant 8 of [rollback.md](../../server/rollback.md#invariants).
 Or the heir could read all its payloads first, which keeps the group stopped for that long.
 
-**Test.** `SalvageSearchScenarioTest.norDoesOneThatRottedUnnoticedAtTheHeir`, expected to fail. The case before it is the control.
+**Fix.** [A salvage discards nothing](../salvage.md). Survivors keep their payloads, and stay members until the group has all its voters.
+
+**Test.** `SurvivorsScenarioTest.norDoesOneThatRottedUnnoticedAtTheHeir`, and `aSurvivorStaysUntilTheGroupHasAllItsVoters`.

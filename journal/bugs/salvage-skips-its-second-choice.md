@@ -1,6 +1,6 @@
 # Salvage can skip its second choice, and advise giving data up
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the last fixes, a model.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The client repeats an order that gets `FULL` until its deadline. If a send is unanswered then, the answer is `UNKNOWN`, and `SalvageCommand` falls back only on `FULL`.
 
-**Why it stays.** No fix was tried, for lack of time. The command could repeat such an order until its answer is sure, as it does for a fetch.
+**Why it stayed.** No fix was tried, for lack of time. The command could repeat such an order until its answer is sure, as it does for a fetch.
 
-**Test.** `NodeCommandsTest.salvageReachesItsSecondChoiceThoughASendWasUnanswered` is expected to fail.
+**Fix.** [A salvage discards nothing](../salvage.md). No order gets `FULL` any more, and there is no second choice.
+
+**Test.** `FullHeirScenarioTest.anHeirServesWhatItCannotStore`.

@@ -13,6 +13,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.SalvageState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -84,6 +85,7 @@ final class DrainCommand extends ClientCommand {
     for (long stuckMs = 0; stuckMs < PATIENCE_MS; Thread.sleep(POLL_MS)) {
       ClusterStatus status = admin.status().join();
       long left = replicasLeft(status, ids);
+      requireNothingSetAside(status, ids);
       if (left == 0) {
         return 0;
       }
@@ -102,6 +104,17 @@ final class DrainCommand extends ClientCommand {
     throw new Failure(
         "%s on %s can't move: the drain was undone, or no node with room is up in a zone that they lack. See `evbuf status`"
             .formatted(Values.count(shown, "replica"), name()));
+  }
+
+  private void requireNothingSetAside(ClusterStatus status, Set<Long> ids) {
+    if (up(status).stream()
+        .filter(node -> ids.contains(node.id()))
+        .flatMap(node -> node.replicas().stream())
+        .anyMatch(replica -> replica.salvage().stage() == SalvageState.Stage.SET_ASIDE)) {
+      throw new Failure(
+          "don't empty %s: no drain moves the events that a salvage has set aside there. Dump them as `evbuf status` says. The drain stays ordered"
+              .formatted(name()));
+    }
   }
 
   /** The map hears late of a member that has just been added, so the logs are asked as well. */

@@ -68,7 +68,7 @@ record GapView(
     return gaps.isEmpty()
         ? ""
         : "\n\nEvents that were put before a salvage may be gone, and no count has them. So may any"
-            + "\nlower event of these groups that `evbuf ledger` doesn't count.\n"
+            + "\nlower event of these groups that `evbuf run ledger` doesn't count.\n"
             + table;
   }
 

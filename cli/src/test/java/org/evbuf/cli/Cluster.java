@@ -27,12 +27,21 @@ final class Cluster implements AutoCloseable {
 
   /** Returns how many nodes had to be started. */
   int start() throws IOException, InterruptedException {
-    String line = "cluster start --dir c --capacity 128M --json --port " + port + " " + options;
-    JsonNode started = shell.evbuf(line).ok().json();
+
+    JsonNode started = shell.evbuf(startLine()).ok().json();
     shell.environment.put("EVBUF_CONNECT", started.get("connect").asText());
     pids.clear();
     started.findValues("pid").forEach(pid -> pids.add(pid.asLong()));
     return (int) started.findValues("started").stream().filter(JsonNode::asBoolean).count();
+  }
+
+  /** The command gives up waiting, and leaves the nodes running. */
+  void startWithoutAMajority() throws IOException, InterruptedException {
+    shell.evbuf(startLine() + " --wait 20s").exits(Exit.FAILED, "not ready");
+  }
+
+  private String startLine() {
+    return "cluster start --dir c --capacity 128M --json --port " + port + " " + options;
   }
 
   Shell.Result evbuf(String line) throws IOException, InterruptedException {

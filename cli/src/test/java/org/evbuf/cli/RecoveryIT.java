@@ -97,6 +97,48 @@ class RecoveryIT {
     }
   }
 
+  @Test
+  void aNodeThatReturnsWithWhatASalvageLostKeepsItUntilItIsDumped() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 3");
+        EvbufClient client = cluster.connect()) {
+      cluster.evbuf("run open 1 --subdetectors 1 --range-width 1").ok();
+      cluster.evbuf("cluster wait").ok();
+      cluster.kill(2);
+      await()
+          .atMost(Shell.PATIENCE)
+          .until(() -> client.put(1, 0, 0, new byte[9]).join().answer() == Answer.SAVED);
+      cluster.kill(0, 1);
+      cluster.shell.run("mv", "c/node0", "late").ok();
+      cluster.shell.run("rm", "-r", "c/node1").ok();
+      cluster.startWithoutAMajority();
+
+      assertThat(cluster.evbuf("cluster salvage --yes --timeout 20s").ok().out())
+          .contains("MAY BE GONE");
+      cluster.start();
+      cluster.evbuf("cluster wait").ok();
+      for (String account : List.of("run show 1", "run summary 1", "run ledger 1 --to 0")) {
+        assertThat(cluster.evbuf(account).ok().out()).contains("MAY BE GONE");
+      }
+
+      cluster.kill(0);
+      cluster.shell.run("rm", "-r", "c/node0").ok();
+      cluster.shell.run("mv", "late", "c/node0").ok();
+      cluster.start();
+      await()
+          .atMost(Shell.PATIENCE)
+          .until(() -> cluster.evbuf("status").out().contains("set aside"));
+      cluster.evbuf("node drain " + cluster.address(0)).exits(Exit.FAILED, "don't empty");
+      cluster.evbuf("node drain --undo " + cluster.address(0)).ok();
+
+      cluster.kill(0);
+      assertThat(cluster.shell.evbuf("dump c/node0 --out dumped --release").ok().out())
+          .contains("1 event");
+      cluster.start();
+      await().atMost(Shell.PATIENCE).until(() -> eventsHeld(client, cluster.address(0)) == 0);
+      cluster.evbuf("cluster wait").ok();
+    }
+  }
+
   private static long eventsHeld(EvbufClient client, String address) {
     return client.admin().describe(address).join().replicas().stream()
         .mapToLong(NodeReport.Replica::heldEvents)

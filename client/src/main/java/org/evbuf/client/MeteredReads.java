@@ -2,6 +2,7 @@ package org.evbuf.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Selection;
@@ -37,4 +38,6 @@ public interface MeteredReads {
   CompletableFuture<Ledger> ledger(long run);
 
   CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent);
+
+  CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent);
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.evbuf.client.Admin;
 import org.evbuf.client.Sample;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
@@ -24,6 +25,27 @@ final class BookkeepingCommands {
         session,
         reads ->
             reads.ledger(run, firstEvent, lastEvent).thenApply(span -> out -> write(out, span)));
+  }
+
+  static CompletableFuture<Result> gaps(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long firstEvent = arguments.event("first-event");
+    long lastEvent = arguments.event("last-event");
+    arguments.end();
+    return ReadAccount.run(
+        session,
+        reads ->
+            reads.gaps(run, firstEvent, lastEvent).thenApply(gaps -> out -> writeGaps(out, gaps)));
+  }
+
+  private static void writeGaps(RespWriter out, List<Gap> gaps) {
+    out.array(gaps.size());
+    for (Gap gap : gaps) {
+      out.map(3);
+      out.text("group").integer(gap.group());
+      out.text("salvaged-ms").integer(gap.salvagedMs());
+      out.text("first-event").event(gap.firstEvent());
+    }
   }
 
   static CompletableFuture<Result> oldest(Session session, Arguments arguments) {

@@ -153,6 +153,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.NONE,
               RunCommands::ledger),
           of(
+              "EV.GAPS run first-event last-event",
+              new Request.FindGaps(0, 0, 0, 0),
+              Overlap.NONE,
+              BookkeepingCommands::gaps),
+          of(
               "EV.OLDEST run FILLING|CLAIMED [count]",
               LIST,
               Overlap.NONE,

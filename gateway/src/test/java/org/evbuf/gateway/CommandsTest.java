@@ -80,6 +80,7 @@ class CommandsTest {
     assertThat(Wire.mapOf(wire.call("EV.LEDGER", 1)))
         .containsEntry("begun", 1L)
         .containsEntry("archived", 1L);
+    assertThat(wire.call("EV.GAPS", 1, 0, LAST_EVENT)).isEqualTo(List.of());
   }
 
   @Test

@@ -41,6 +41,7 @@ final class ModelCluster {
   private final int nodes;
   final Set<Integer> down = new HashSet<>();
   final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
+  final Map<Integer, SalvageState> salvage = new HashMap<>();
 
   /** By group, members that its logs have and the map hasn't. */
   final Map<Integer, Membership> logged = new HashMap<>();
@@ -273,7 +274,7 @@ final class ModelCluster {
         group,
         1,
         1,
-        SalvageState.NONE,
+        salvage.getOrDefault(node, SalvageState.NONE),
         owner,
         whole,
         whole,

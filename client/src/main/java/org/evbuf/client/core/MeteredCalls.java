@@ -9,6 +9,7 @@ import org.evbuf.client.Span;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
 import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Selection;
@@ -41,5 +42,10 @@ record MeteredCalls(ClientContext context, Reads reads, Bookkeeping bookkeeping,
   @Override
   public CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
     return context.call(() -> bookkeeping.ledger(run, firstEvent, lastEvent));
+  }
+
+  @Override
+  public CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {
+    return context.call(() -> bookkeeping.gaps(run, firstEvent, lastEvent));
   }
 }

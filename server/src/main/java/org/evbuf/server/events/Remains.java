@@ -2,8 +2,12 @@ package org.evbuf.server.events;
 
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Decision;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +21,27 @@ public final class Remains {
   }
 
   /**
-   * Takes in the fragments of the next unapplied entry, which may have been acknowledged. Other
-   * commands are left out, since a delete that never committed must free nothing.
+   * Takes in the fragments and keeps of the next unapplied entry, which may have been acknowledged.
+   * The rest is left out, since a delete that never committed must free nothing.
    */
-  public void keepPutsOf(byte[] entry, long valuesPosition) {
+  public void takeIn(byte[] entry, long valuesPosition) {
     Command command = entry.length == 0 ? null : Stamped.commandOf(entry);
     if (command instanceof Command.Put || command instanceof Command.Configure) {
       machine.apply(entry, valuesPosition);
+    } else if (command instanceof Command.Act act) {
+      takeInKeeps(act.actions(), action -> Decision.NO_RESULT);
+    } else if (command instanceof Command.ActWithResults act) {
+      takeInKeeps(act.actions(), act.results()::get);
+    }
+  }
+
+  private void takeInKeeps(List<Action> actions, IntFunction<byte[]> resultOf) {
+    for (int i = 0; i < actions.size(); i++) {
+      if (actions.get(i).kind() == Action.Kind.KEEP) {
+        Command keep =
+            new Command.ActWithResults(List.of(actions.get(i)), List.of(resultOf.apply(i)));
+        machine.apply(Stamped.CODEC.encode(Stamped.of(logTimeMs(), keep)), EventMachine.NO_VALUES);
+      }
     }
   }
 

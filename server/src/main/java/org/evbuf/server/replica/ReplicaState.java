@@ -53,11 +53,14 @@ public final class ReplicaState<M extends StateMachine> {
         () -> new EventMachine(group, segments, clockMs));
   }
 
-  /** Adds the fragments of the log's unapplied entries to the events. The log is of no more use. */
+  /**
+   * Adds the fragments and keeps of the log's unapplied entries to the events. The log is of no
+   * more use.
+   */
   static Remains remainsOf(EventMachine events, RaftLog<StoredEntry> log) {
     Remains remains = new Remains(events);
     for (StoredEntry entry : log.between(log.commit(), log.lastIndex())) {
-      remains.keepPutsOf(entry.command, entry.valuesPosition());
+      remains.takeIn(entry.command, entry.valuesPosition());
     }
     return remains;
   }

@@ -20,6 +20,7 @@ import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Nodes take turns to miss puts, and then most are lost. The rest crash at any moment after the
  * salvage, and the lost return with their disks or without.
  */
+@Tag("slow")
 class RandomSalvageScenarioTest {
   private final Map<Key, byte[]> saved = new LinkedHashMap<>();
   private Random random;

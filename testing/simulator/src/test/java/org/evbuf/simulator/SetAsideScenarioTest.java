@@ -17,11 +17,13 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that was away at a salvage returns with its disk. */
+@Tag("slow")
 public class SetAsideScenarioTest {
   private static final int KNOWN = 5;
   private static final int SAVED = 9;

@@ -54,6 +54,7 @@ class SecuredClusterTest {
                   "DescribeDelays",
                   "CountEvents",
                   "CountSpan",
+                  "FindGaps",
                   "ListEvents",
                   "FindClaim",
                   "Read"));

@@ -1,0 +1,52 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.protocol.SalvageState;
+import org.evbuf.protocol.SalvageState.Stage;
+import org.junit.jupiter.api.Test;
+
+class SalvageFindingsTest {
+  @Test
+  void aFullHeirIsNamed() {
+    assertFinding(
+        findings(Stage.FULL),
+        "only one voter until node buffer3:7400 has room",
+        "filtered or archived");
+  }
+
+  @Test
+  void soIsASurvivorThatItWaitsFor() {
+    assertFinding(
+        findings(Stage.GATHERING, 2L),
+        "payloads that node buffer2:7400 may have",
+        "evbuf node declare-lost buffer2:7400");
+  }
+
+  @Test
+  void aReplicaThatIsSetAsideIsToBeDumped() {
+    assertFinding(
+        findings(Stage.SET_ASIDE),
+        "node buffer3:7400 has set aside events that salvaged groups 1, 2 and 3 may lack",
+        "evbuf dump DIR --out FOLDER --release");
+  }
+
+  @Test
+  void whatEndsUnaidedIsNoFinding() {
+    assertThat(findings(Stage.GATHERING)).isEmpty();
+    assertThat(findings(Stage.OUTDATED)).isEmpty();
+  }
+
+  private static void assertFinding(List<Finding> found, String text, String advice) {
+    assertThat(found).hasSize(1);
+    assertThat(found.get(0).text()).contains(text);
+    assertThat(found.get(0).advice()).contains(advice);
+  }
+
+  private static List<Finding> findings(Stage stage, Long... silent) {
+    ModelCluster cluster = new ModelCluster(5);
+    cluster.salvage.put(3, new SalvageState(stage, List.of(silent), 0));
+    return cluster.diagnose().findings();
+  }
+}
