@@ -318,6 +318,7 @@ void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds 
 void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& settings) {
   Command command("EV.ORDER", "EV.OPEN", run, subdetectors);
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
+  if (settings.full_after) command.add("FULL-AFTER", settings.full_after->count());
   link_->order(with_settings(command, settings));
 }
 

@@ -102,6 +102,10 @@ void a_run_is_opened_changed_and_discarded(evbuf::Client& client, evbuf::Run run
   settings.event_spacing = 5'000'000'000;
   settings.max_stopped_percent = 25;
   client.open_run_with(other, 2, settings);
+  settings.full_after = std::chrono::seconds(30);
+  CHECK(refusal_of([&] { client.open_run_with(other, 2, settings); }) == Answer::invalid);
+  settings.full_after = std::chrono::seconds(0);
+  client.open_run_with(other, 2, settings);
   settings.event_spacing = 1;
   CHECK(refusal_of([&] { client.open_run_with(other, 2, settings); }) == Answer::invalid);
   client.put(other, {1, 0, "half"});

@@ -68,6 +68,13 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(StaleTokenError, self.client.delete, claim)
         self.assertEqual(self.client.summary(run).event_spacing, 5_000_000_000)
 
+    def test_a_run_is_opened_with_a_timeout_for_a_full_buffer(self) -> None:
+        run = next(RUNS)
+        self.client.open_run(run, 2, full_after_ms=30_000)
+        self.client.open_run(run, 2, full_after_ms=30_000)
+        self.assertRaises(RefusedError, self.client.open_run, run, 2)
+        self.client.close_run(run)
+
     def test_a_worker_of_one_run_keeps_a_result_in_two_streams(self) -> None:
         run, other = self.run_number, next(RUNS)
         self.client.open_run(other, 1)

@@ -16,6 +16,8 @@ struct RunChange {
 // What a run is opened with. Those left empty get their defaults.
 struct RunSettings : RunChange {
   std::optional<std::uint64_t> event_spacing;  // How far apart its numbers are, on average.
+  // As incomplete_after, but only while the buffer is nearly full. 0 is for ever.
+  std::optional<std::chrono::milliseconds> full_after;
 };
 
 }  // namespace evbuf

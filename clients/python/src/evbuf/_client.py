@@ -278,11 +278,13 @@ class Client:
         *,
         event_spacing: int | None = None,
         incomplete_after_ms: int = 0,
+        full_after_ms: int = 0,
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
         """`event_spacing` is how far apart its event numbers are, on average."""
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
+        settings += ["FULL-AFTER", index(full_after_ms)]
         if event_spacing is not None:
             settings += ["EVENT-SPACING", index(event_spacing)]
         self._link.order("EV.OPEN", index(run), index(subdetectors), *settings)

@@ -64,7 +64,7 @@ public final class RunPlan {
   public RunSettings settings() {
     return RunSettings.of(subdetectors())
         .withEventSpacing(spec.eventSpacing())
-        .withIncompleteAfterMs(spec.flaws().incompleteAfterMs());
+        .withIncompleteAfterMs(spec.flaws().incompleteAfterMs()).withFullAfterMs(spec.flaws().fullAfterMs());
   }
 
   public int subdetectorOf(int readout) {
