@@ -66,11 +66,17 @@ public record Holdup(
     if (!unoffered.contains(subdetector)) {
       return Optional.empty();
     }
+    // It may lack only events that have yet to begin, which come before the half-built ones.
+    long lastUnbegun =
+        suspects.isEmpty() || suspects.get(0).firstEvent == event
+            ? event
+            : suspects.get(0).firstEvent - 1;
     long last =
         suspects.stream()
             .filter(each -> each.subdetector == subdetector)
-            .reduce(new Suspect(subdetector, event, event), Suspect::plus)
-            .lastEvent;
+            .mapToLong(Suspect::lastEvent)
+            .findFirst()
+            .orElse(lastUnbegun);
     long offered = lowestOfferOf(subdetector);
     return Optional.of(
         new Suspect(subdetector, event, isOffering(subdetector) ? offered - 1 : last));

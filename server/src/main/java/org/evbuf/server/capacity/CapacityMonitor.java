@@ -268,6 +268,7 @@ public final class CapacityMonitor {
   }
 
   private void tellWhatIsFree(RoomLedger ledger, long lateBytes) {
+
     long heapBytes = indexRoomBytes - space.index.grownSinceSurveyBytes();
     // Saved data gets what archivers free before new events do, and none begins without heap.
     long grantableHeapBytes = repairAwaitsArchivers ? 0 : heapBytes + space.index.overdraftBytes();

@@ -2,21 +2,29 @@ package org.evbuf.server.events;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Holdup;
 
 /** Finds what a run's unbuilt events wait for in one group. */
 public final class HoldupSurvey {
-  /** The suspects are those of so many of the oldest half-built events, and of the newest. */
+  /** The suspects are those of so many of the oldest half-built events. */
   private static final int SAMPLE = 64;
+
+  /** For so many that the lowest lacks, all events are searched for the end of the span. */
+  private static final int SEARCHED_SUSPECTS = 4;
+
+  private static final Comparator<Event> BY_NUMBER =
+      (a, b) -> Long.compareUnsigned(a.number, b.number);
 
   private HoldupSurvey() {}
 
   /** Nothing is listed by subdetector if the run has more than {@code maxCounts}. */
   public static Optional<Holdup> describe(Offers offers, int maxCounts) {
-    List<Long> sample = sampleOfHalfBuilt(offers.run);
+    List<Long> sample = sampleOfHalfBuilt(offers);
     long[] lowestOffered = offers.lowestOffered();
     Stream<Long> offered =
         Arrays.stream(lowestOffered).filter(event -> event != Holdup.NO_OFFER).boxed();
@@ -38,23 +46,26 @@ public final class HoldupSurvey {
         .mapToObj(subdetector -> new Holdup.Suspect(subdetector, event, event));
   }
 
-  /** It includes the lowest and the highest. */
-  private static List<Long> sampleOfHalfBuilt(Run run) {
-    List<Long> sample = new ArrayList<>();
-    int atEachEnd = run.fewerIfWide(SAMPLE);
-    long lowest = -1;
-    long highest = 0;
-    int place = 0;
-    for (Event event = run.filling.first; event != null; event = event.next, place++) {
-      lowest = Long.compareUnsigned(event.number, lowest) < 0 ? event.number : lowest;
-      highest = Long.compareUnsigned(event.number, highest) > 0 ? event.number : highest;
-      if (place < atEachEnd || place >= run.filling.size - atEachEnd) {
-        sample.add(event.number);
-      }
+  private static List<Long> sampleOfHalfBuilt(Offers offers) {
+    Run run = offers.run;
+    if (run.filling.size == 0) {
+      return List.of();
     }
-    if (place > 0) {
-      sample.addAll(List.of(lowest, highest));
-    }
+    long lowest = halfBuilt(run).min(BY_NUMBER).orElseThrow().number;
+    List<Long> sample = new ArrayList<>(List.of(lowest, highest(halfBuilt(run))));
+    halfBuilt(run).limit(run.fewerIfWide(SAMPLE)).forEach(event -> sample.add(event.number));
+    offers.unoffered(lowest).stream()
+        .limit(SEARCHED_SUSPECTS)
+        .forEach(
+            suspect -> sample.add(highest(halfBuilt(run).filter(event -> !event.has(suspect)))));
     return sample;
+  }
+
+  private static Stream<Event> halfBuilt(Run run) {
+    return Stream.iterate(run.filling.first, Objects::nonNull, event -> event.next);
+  }
+
+  private static long highest(Stream<Event> events) {
+    return events.max(BY_NUMBER).orElseThrow().number;
   }
 }

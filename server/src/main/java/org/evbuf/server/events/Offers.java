@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -21,19 +22,37 @@ import org.evbuf.server.store.Space;
  * offered, so that nothing but room keeps it from being built.
  */
 public final class Offers {
+  /** Some fragments of an event, by subdetector, and what they take on disk. */
+  private static final class Sum {
+    final BitSet subdetectors = new BitSet(0);
+    long bytes;
+
+    void set(int subdetector, boolean included, long itsBytes) {
+      if (subdetectors.get(subdetector) != included) {
+        subdetectors.flip(subdetector);
+        bytes += included ? itsBytes : -itsBytes;
+      }
+    }
+  }
+
   private static final class OfEvent {
     final BitSet refused = new BitSet(0);
-    final BitSet offered = new BitSet(0);
+    Sum offered = new Sum();
 
-    /** What the offered fragments take on disk. */
-    long bytes;
+    // Since offers last lapsed.
+    Sum renewed = new Sum();
+    boolean sent;
 
     /** If so, it takes no further offers, as its room is fixed. */
     boolean granted;
+
+    void setOffered(int subdetector, boolean isOffered, long bytes) {
+      offered.set(subdetector, isOffered, bytes);
+      renewed.set(subdetector, isOffered, bytes);
+    }
   }
 
   final Run run;
-  private final EventIndex index;
   private final IntToLongFunction diskBytesOfLength;
   private final int maxUnbegun;
   private final NavigableMap<Long, OfEvent> byEvent = new TreeMap<>(Long::compareUnsigned);
@@ -45,8 +64,7 @@ public final class Offers {
   /** The run must be {@link Queries#active}. */
   public Offers(
       EventMachine machine, long run, IntToLongFunction diskBytesOfLength, int stepEvents) {
-    index = machine.index;
-    this.run = Objects.requireNonNull(index.runs.active(run));
+    this.run = Objects.requireNonNull(machine.index.runs.active(run));
     this.diskBytesOfLength = diskBytesOfLength;
     maxUnbegun = this.run.fewerIfWide(stepEvents);
   }
@@ -55,12 +73,12 @@ public final class Offers {
   public boolean onRefused(long event, int subdetector, int length) {
     run.leftOutWait.onRefused(event);
     OfEvent offers = byEvent.computeIfAbsent(event, first -> new OfEvent());
+    offers.sent = true;
+    if (offers.granted ? isOffered(event, subdetector) : offers.refused.get(subdetector)) {
+      offers.setOffered(subdetector, true, diskBytesOfLength.applyAsLong(length));
+    }
     if (offers.granted) {
       return false;
-    }
-    if (offers.refused.get(subdetector) && !offers.offered.get(subdetector)) {
-      offers.offered.set(subdetector);
-      offers.bytes += diskBytesOfLength.applyAsLong(length);
     }
     offers.refused.set(subdetector);
     if (isBounded(event) && unbegun.add(event) && unbegun.size() > maxUnbegun) {
@@ -80,8 +98,7 @@ public final class Offers {
   public void onStored(long event, int subdetector, int length) {
     OfEvent offers = byEvent.get(event);
     if (offers != null) {
-      offers.bytes -= offers.offered.get(subdetector) ? diskBytesOfLength.applyAsLong(length) : 0;
-      offers.offered.clear(subdetector);
+      offers.setOffered(subdetector, false, diskBytesOfLength.applyAsLong(length));
       offers.refused.clear(subdetector);
       unbegun.remove(event);
       if (offers.refused.isEmpty()) {
@@ -92,12 +109,12 @@ public final class Offers {
 
   private boolean isCovered(long event) {
     OfEvent offers = byEvent.get(event);
-    if (offers == null || offers.offered.isEmpty() || !isUnbuilt(event)) {
+    if (offers == null || offers.offered.subdetectors.isEmpty() || !isUnbuilt(event)) {
       return false;
     }
     Event begun = run.events.get(event);
     int accounted =
-        offers.offered.cardinality()
+        offers.offered.subdetectors.cardinality()
             + run.leftOut().of(event).cardinality()
             + (begun == null ? 0 : begun.fragments);
     return accounted >= run.subdetectors() && unoffered(event).isEmpty();
@@ -108,7 +125,7 @@ public final class Offers {
     BitSet awaited = run.awaitedBy(event);
     OfEvent offers = byEvent.get(event);
     if (offers != null) {
-      awaited.andNot(offers.offered);
+      awaited.andNot(offers.offered.subdetectors);
     }
     return awaited;
   }
@@ -141,7 +158,7 @@ public final class Offers {
 
   long offeredBytes(long event) {
     OfEvent offers = byEvent.get(event);
-    return offers == null ? 0 : Math.max(0, offers.bytes);
+    return offers == null ? 0 : Math.max(0, offers.offered.bytes);
   }
 
   /** Fixes the event's offers, or lets it take further ones again. */
@@ -161,12 +178,15 @@ public final class Offers {
   /** Whether a granted event has yet to get a fragment that was offered. */
   public boolean awaitsGranted(long event) {
     OfEvent offers = byEvent.get(event);
-    return offers != null && offers.granted && !offers.offered.isEmpty() && isUnbuilt(event);
+    return offers != null
+        && offers.granted
+        && !offers.offered.subdetectors.isEmpty()
+        && isUnbuilt(event);
   }
 
   public boolean isOffered(long event, int subdetector) {
     OfEvent offers = byEvent.get(event);
-    return offers != null && offers.offered.get(subdetector);
+    return offers != null && offers.offered.subdetectors.get(subdetector);
   }
 
   /** Whether the event's offers account for so much on disk. A resend may be longer. */
@@ -180,15 +200,27 @@ public final class Offers {
     unbegun.remove(event);
   }
 
-  /** Forgets the events that have been marked, or built without a left-out fragment. */
-  public void forgetBuilt() {
-    byEvent.keySet().stream().filter(event -> !isUnbuilt(event)).toList().forEach(this::forget);
-  }
-
-  public void forgetAll() {
-    byEvent.clear();
-    covered.clear();
-    unbegun.clear();
+  /**
+   * Forgets the offers that haven't been repeated since the last call, and ends their events'
+   * grants. Returns whether any was of an unbuilt event.
+   */
+  public boolean lapse() {
+    boolean any = false;
+    for (long event : List.copyOf(byEvent.keySet())) {
+      OfEvent offers = Objects.requireNonNull(byEvent.get(event));
+      if (!offers.sent || !offers.renewed.subdetectors.equals(offers.offered.subdetectors)) {
+        any |= isUnbuilt(event);
+        offers.granted = false;
+        covered.remove(event);
+      }
+      if (!offers.sent) {
+        forget(event);
+      }
+      offers.offered = offers.granted ? offers.offered : offers.renewed;
+      offers.renewed = new Sum();
+      offers.sent = false;
+    }
+    return any;
   }
 
   public boolean isEmpty() {
@@ -203,7 +235,7 @@ public final class Offers {
     byEvent.forEach(
         (event, offers) -> {
           if (isUnbuilt(event)) {
-            BitSet first = (BitSet) offers.offered.clone();
+            BitSet first = (BitSet) offers.offered.subdetectors.clone();
             first.andNot(seen);
             first.stream().forEach(subdetector -> lowest[subdetector] = event);
             seen.or(first);

@@ -28,6 +28,9 @@ public final class Timers {
 
   private static final int SETTLED_TICK_MS = 10_000;
 
+  /** A replica that returns looks full until it has caught up on the deletes that it missed. */
+  private static final int STALE_FILL_MS = 3_000;
+
   private final EventIndex index;
   private final Deadlines deadlines;
   private final RetryWindow retryWindow;
@@ -38,6 +41,9 @@ public final class Timers {
 
   /** Whether the group refuses fragments for lack of room. */
   private boolean full;
+
+  /** When the fullest replica was last seen under 85%. */
+  private long roomyMs;
 
   private int nextRun;
 
@@ -51,6 +57,7 @@ public final class Timers {
     index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
     busyMs = startMs;
+    roomyMs = startMs;
     deadlines = new Deadlines(index);
     for (Event event = index.leased.first; event != null; event = event.next) {
       event.deadlineMs =
@@ -88,7 +95,8 @@ public final class Timers {
     if (index.earliestDeadlineMs < nowMs) {
       expire(commands);
     }
-    addSteps(nowMs, fillPermille, commands);
+    roomyMs = fillPermille < BusySignal.FALL_PERMILLE ? nowMs : roomyMs;
+    addSteps(nowMs, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
     retryWindow.addMerges(fillPermille, commands);
     boolean awaitsCommit = deadlines.takeAwaitsCommit();
@@ -99,7 +107,7 @@ public final class Timers {
   }
 
   /** The runs take turns, and together change a few steps' worth of events. */
-  private void addSteps(long nowMs, int fillPermille, List<Command> commands) {
+  private void addSteps(long nowMs, List<Command> commands) {
     double steps = 0;
     List<Run> runs = index.active.inUse();
     for (int visited = 0; visited < runs.size() && steps < MAX_STEPS; visited++) {
@@ -111,7 +119,7 @@ public final class Timers {
         if (!awaitsMap(run)) {
           events += endLeftOutWait(run, nowMs, step, commands);
           events += timeOut(run, nowMs, step, commands);
-          events += markForSpace(run, fillPermille, step, commands);
+          events += markForSpace(run, nowMs, step, commands);
         }
         steps += (double) events / step;
       }
@@ -234,11 +242,12 @@ public final class Timers {
   }
 
   /** Likewise. While the filters have events to take, they can make room. */
-  private int markForSpace(Run run, int fillPermille, int step, List<Command> commands) {
-    if (fillPermille < BusySignal.FALL_PERMILLE || run.ready.size > 0) {
+  private int markForSpace(Run run, long nowMs, int step, List<Command> commands) {
+    int afterMs = run.config().settings().fullAfterMs();
+    if (nowMs - roomyMs <= Math.min(afterMs, STALE_FILL_MS) || run.ready.size > 0) {
       return 0;
     }
-    List<Event> overdue = olderThan(run.config().settings().fullAfterMs(), run, step);
+    List<Event> overdue = olderThan(afterMs, run, step);
     if (!overdue.isEmpty()) {
       CoverageMark.MARKED_FOR_SPACE.reached();
       giveUp(run, overdue, Incomplete.SPACE, commands);

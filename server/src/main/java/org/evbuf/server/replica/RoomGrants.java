@@ -28,13 +28,11 @@ import org.jspecify.annotations.Nullable;
  * event, which so is covered. If it doesn't fit, granted events hold the reserve, and those finish.
  */
 public final class RoomGrants {
-  /** Offers and grants last at least this long without a granted event being built. */
-  private static final long LEAST_PATIENCE_MS = 10_000;
+  /** An offer lapses after a whole period without a resend. None is shorter than this. */
+  private static final long LEAST_PERIOD_MS = 5_000;
 
-  /** An event takes three rounds of resends, of which its grant sees the last. */
-  private static final int PATIENCE_ROUNDS = 4;
-
-  private static final int SWEEP_MS = 1_000;
+  /** A grant takes up to one round of resends, and a period is to have this many. */
+  private static final int PERIOD_ROUNDS = 4;
 
   private static final class Grant {
     final Map<Long, Room> events;
@@ -52,8 +50,8 @@ public final class RoomGrants {
     final Offers offers;
     final List<Grant> grants = new ArrayList<>();
     final Map<Long, Grant> grantByEvent = new HashMap<>();
-    long patienceMs = LEAST_PATIENCE_MS;
-    long waitingSinceMs;
+    long periodMs = LEAST_PERIOD_MS;
+    long periodStartMs;
     long retryAtMs;
 
     OfRun(Offers offers) {
@@ -69,7 +67,6 @@ public final class RoomGrants {
   private final Supplier<NodeHealth.Grantable> grantable;
   private final Map<Long, OfRun> byRun = new TreeMap<>();
   private boolean changed;
-  private long sweptMs;
 
   RoomGrants(
       ReplicaEnvironment node,
@@ -88,7 +85,7 @@ public final class RoomGrants {
   public void onRefused(long run, long event, int subdetector, int length) {
     if (events.queries().active(run)) {
       OfRun state = byRun.computeIfAbsent(run, first -> new OfRun(newOffers(run)));
-      state.waitingSinceMs = state.offers.isEmpty() ? clockMs.getAsLong() : state.waitingSinceMs;
+      state.periodStartMs = state.offers.isEmpty() ? clockMs.getAsLong() : state.periodStartMs;
       changed |= state.offers.onRefused(event, subdetector, length);
     }
   }
@@ -110,11 +107,11 @@ public final class RoomGrants {
       return;
     }
     state.offers.onStored(event, subdetector, length);
+
     Grant grant = state.grantByEvent.get(event);
     if (grant != null && !state.offers.awaitsGranted(event)) {
-      state.waitingSinceMs = clockMs.getAsLong();
-      state.patienceMs =
-          Math.max(LEAST_PATIENCE_MS, PATIENCE_ROUNDS * (state.waitingSinceMs - grant.askedMs));
+      state.periodMs =
+          Math.max(LEAST_PERIOD_MS, PERIOD_ROUNDS * (clockMs.getAsLong() - grant.askedMs));
       revoke(state, event);
     }
   }
@@ -140,6 +137,10 @@ public final class RoomGrants {
 
   private void revoke(OfRun state, long event) {
     state.offers.forget(event);
+    endGrant(state, event);
+  }
+
+  private void endGrant(OfRun state, long event) {
     Grant grant = state.grantByEvent.remove(event);
     if (grant != null) {
       grant.events.remove(event);
@@ -154,20 +155,16 @@ public final class RoomGrants {
   /** Call it a few times in a tenth of a second. {@code full} is whether a replica nearly is. */
   void tick(boolean full) {
     long nowMs = clockMs.getAsLong();
-    boolean sweeps = nowMs - sweptMs >= SWEEP_MS;
-    sweptMs = sweeps ? nowMs : sweptMs;
     for (OfRun state : byRun.values()) {
-      if (!state.offers.isEmpty() && nowMs - state.waitingSinceMs > state.patienceMs) {
+      if (!state.offers.isEmpty() && nowMs - state.periodStartMs > state.periodMs) {
+        state.periodStartMs = nowMs;
         // A readout may have died since it offered. Or it is slow, and needs longer.
-        state.offers.forgetAll();
-        state.patienceMs *= 2;
-      } else if (sweeps) {
-        state.offers.forgetBuilt();
+        state.periodMs *= state.offers.lapse() ? 2 : 1;
       }
       state.grantByEvent.keySet().stream()
           .filter(event -> !state.offers.awaitsGranted(event))
           .toList()
-          .forEach(event -> revoke(state, event));
+          .forEach(event -> endGrant(state, event));
       changed = true;
     }
     flush();

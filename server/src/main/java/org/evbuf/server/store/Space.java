@@ -343,13 +343,9 @@ public final class Space {
   private long inOpenSegmentsBytes() {
     long bytes = openSegmentsRoomBytes();
     if (roomForCompletingBytes() > 0) {
-      bytes += ifWorthwhile(store.log().garbageBytes()) + ifWorthwhile(store.copyGarbageBytes());
+      bytes += (long) store.log().garbageBytes() + store.copyGarbageBytes();
     }
     return bytes;
-  }
-
-  private long ifWorthwhile(long openGarbageBytes) {
-    return openGarbageBytes >= WORTHWHILE * segmentBytes ? openGarbageBytes : 0;
   }
 
   /** How much is left for any fragment of an event that has begun. */

@@ -110,7 +110,8 @@ class RetryWindowTest {
   }
 
   private static RunSettings withWindow(int windowMs) {
-    return new RunSettings(SETTINGS.subdetectors(), WIDTH, 0, SETTINGS.fullAfterMs(), windowMs, 10);
+    return new RunSettings(
+        SETTINGS.subdetectors(), WIDTH, 0, SETTINGS.storedFullAfterMs(), windowMs, 10);
   }
 
   private void pass(int durationMs) {

@@ -98,7 +98,8 @@ class PutRulesTest extends GroupFixture {
     assertThat(marksAfter(29_000, 1000)).isEmpty();
     put(6, 0);
     assertThat(marksAfter(2_000, 849)).isEmpty();
-    marksAfter(0, 850).forEach(this::propose);
+    assertThat(marksAfter(1_000, 850)).as("for a fill that may be stale").isEmpty();
+    marksAfter(2_500, 850).forEach(this::propose);
     assertThat(event(6).stage).isEqualTo(Stage.FILLING);
 
     assertThat(marksAfter(60_000, 1000)).isEmpty();

@@ -127,6 +127,9 @@ public final class Trial {
       operator.startAll();
       simulation.awaitFullCopies();
       simulation.awaitSpace();
+      if (random.chance(0.1)) {
+        new FullBufferDrain(simulation, random.fork()).demand();
+      }
     }
     return faults.holdersLost();
   }

@@ -113,8 +113,10 @@ class BusyScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"1, 200", "2, 60", "3, 60", "4, 60"})
-  void halfBuiltEventsDoNotHoldAnObedientTriggerForEver(long seed, int gapMs) {
-    scenario = new Scenario(new Simulation(seed, Layout.of(3, 1), null), RunSettings.of(2));
+  void withFullAfterHalfBuiltEventsDoNotHoldAnObedientTriggerForEver(long seed, int gapMs) {
+    scenario =
+        new Scenario(
+            new Simulation(seed, Layout.of(3, 1), null), RunSettings.of(2).withFullAfterMs(30_000));
     // A signal that rose under 85%, for fast growth, falls again, and the trigger goes on.
     do {
       putUntilBusy(gapMs);

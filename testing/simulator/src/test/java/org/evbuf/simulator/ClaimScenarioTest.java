@@ -124,8 +124,8 @@ class ClaimScenarioTest {
   }
 
   @Test
-  void bufferFullOfHalfBuiltEventsDrainsUnaided() {
-    Scenario scenario = new Scenario(3, RunSettings.of(2));
+  void bufferFullOfHalfBuiltEventsDrainsWithFullAfter() {
+    Scenario scenario = new Scenario(3, RunSettings.of(2).withFullAfterMs(30_000));
     long refused = 0;
     while (scenario.put(refused, 0, new byte[15_000]) == Answer.SAVED) {
       refused++;

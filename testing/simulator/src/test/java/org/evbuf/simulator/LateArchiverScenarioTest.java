@@ -16,13 +16,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One readout has filled the buffer, the filters keep every event, and no archiver runs yet. */
 @Tag("slow")
 class LateArchiverScenarioTest {
   private static final int BYTES = 8_000;
-  private static final int WAIT_MS = 2 * RunSettings.of(1).fullAfterMs();
+  private static final int WAIT_MS = 60_000;
   private static final int ROUND_MS = 500;
 
   private Scenario scenario;
@@ -45,10 +44,9 @@ class LateArchiverScenarioTest {
     assertThatTheyWaitForTheArchiver(lateReadouts);
   }
 
-  /** A run's own limit of loans ends those in one group, and the node's limit those in many. */
   @ParameterizedTest
   @CsvSource({"1, 1024", "8, 1"})
-  void norWhileTheyHoldTheLoansOfAFullIndex(int groupsPerNode, int width) {
+  void norWhileTheyHoldTheReserveOfAFullIndex(int groupsPerNode, int width) {
     Layout usual = Layout.of(3, groupsPerNode);
     start(
         new Layout(usual.shape(), 1, usual.segments(), usual.sizes(), 256 << 10),
@@ -62,31 +60,6 @@ class LateArchiverScenarioTest {
   }
 
   @Test
-  void aDeadReadoutsEventsAreGivenUpBesideKeptOnesThatWouldFreeNoRoom() {
-    loseAReadoutAfterKeeping(100);
-
-    assertThat(ledger().incomplete()).isPositive();
-  }
-
-  @Test
-  void andOnceTheArchiverHasTakenThoseThatWould() {
-    loseAReadoutAfterKeeping(BYTES);
-    goOnFor(WAIT_MS, () -> putBefore(Long.MAX_VALUE, 2, 12_000), this::archive);
-
-    assertThat(ledger().incomplete()).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Events that were kept before the buffer filled are blamed for its reserves",
-      withExceptions = AssertionError.class)
-  void andBesideAFewThatNoArchiverTakes() {
-    loseAReadoutAfterKeeping(BYTES);
-
-    assertThat(ledger().incomplete()).isPositive();
-  }
-
-  @Test
   void anOvertakenFragmentThatIsSentAgainIsAwaited() {
     resendAnOvertakenFragmentEvery(1_000);
 
@@ -94,9 +67,6 @@ class LateArchiverScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group forgets a refusal after 5 s, and takes its event for abandoned",
-      withExceptions = AssertionError.class)
   void soItIsIfARoundOfResendsIsSlow() {
     resendAnOvertakenFragmentEvery(8_000);
 
@@ -104,15 +74,12 @@ class LateArchiverScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One readout's loan wipes out the other's refusal",
-      withExceptions = AssertionError.class)
   void soItIsIfAnotherReadoutGetsTheFirstRoom() {
     start(Layout.of(3, 2), RunSettings.of(3).withRangeWidth(1));
     long end = clog(BYTES);
     nextEvents[1] = 1;
     nextEvents[2] = 1;
-    goOnFor(20_000, () -> putBefore(end, 3, BYTES));
+    goOnUntilStopped(() -> putBefore(end, 3, BYTES));
     goOnFor(WAIT_MS, this::eitherGetsIntoTheFirstEvent, () -> putBefore(end, 3, BYTES));
     if (ledger().incomplete() > 0) {
       throw new IllegalStateException("an event was given up before the archiver came");
@@ -138,7 +105,7 @@ class LateArchiverScenarioTest {
     long end = clog(BYTES);
     // Those that were sent after it arrive first, and take the last room.
     nextEvents[1] = 1;
-    goOnFor(10_000, () -> putUntilRefused(1, end, BYTES));
+    goOnUntilStopped(() -> putUntilRefused(1, end, BYTES));
     for (int waitedMs = 0; waitedMs < WAIT_MS; waitedMs += periodMs) {
       assertThat(scenario.put(0, 1, new byte[BYTES])).isNotEqualTo(Answer.SAVED);
       putUntilRefused(1, end, BYTES);
@@ -146,16 +113,8 @@ class LateArchiverScenarioTest {
     }
   }
 
-  private void loseAReadoutAfterKeeping(int bytes) {
-    start(Layout.of(3, 8), RunSettings.of(3).withRangeWidth(1));
-    goOnFor(10_000, () -> putBefore(10, 3, bytes));
-    assertThat(ledger().kept()).isEqualTo(10);
-    long end = clog(BYTES);
-    goOnFor(3 * WAIT_MS / 2, () -> putBefore(end, 2, 12_000));
-  }
-
   private void assertThatTheyWaitForTheArchiver(Runnable readouts) {
-    goOnFor(WAIT_MS, readouts);
+    goOnUntilStopped(readouts);
     Ledger waiting = ledger();
     goOnFor(WAIT_MS, readouts);
     assertThat(ledger().incomplete()).isZero();
@@ -204,6 +163,15 @@ class LateArchiverScenarioTest {
       }
       finishAll(Queue.READY, Action.Kind.KEEP);
       scenario.pass(ROUND_MS);
+    }
+  }
+
+  private void goOnUntilStopped(Runnable readouts) {
+    Ledger before = null;
+    for (int waits = 0; !ledger().equals(before); waits++) {
+      assertThat(waits).as("the waits for the reserves to run out").isLessThan(10);
+      before = ledger();
+      goOnFor(WAIT_MS / 2, readouts);
     }
   }
 

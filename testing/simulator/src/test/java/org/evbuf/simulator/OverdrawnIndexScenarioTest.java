@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Deleted events fill the index, and the disks are nearly empty. One stray fragment has a high
- * number, so every new event comes before a half-built one, and may borrow.
+ * number, so every new event comes before a half-built one.
  */
 class OverdrawnIndexScenarioTest {
   private static final long INDEX_BYTES = 64 << 10;
@@ -31,7 +31,7 @@ class OverdrawnIndexScenarioTest {
   }
 
   @Test
-  void eventsThatAreFinishedAtOnceDontBorrowBeyondTheHeap() {
+  void eventsThatAreFinishedAtOnceAreGrantedNoMoreThanTheHeapHolds() {
     assertThat(put(STRAY, 0)).isEqualTo(Answer.SAVED);
     for (int attempt = 0; attempt < 500; attempt++) {
       if (!buildAndFinishNext()) {
@@ -60,10 +60,13 @@ class OverdrawnIndexScenarioTest {
   }
 
   private boolean buildAndFinishNext() {
-    if (put(next, 0) == Answer.FULL) {
+    Answer first = put(next, 0);
+    Answer second = put(next, 1);
+    if (first == Answer.FULL) {
       return false;
     }
-    assertThat(put(next++, 1)).isEqualTo(Answer.SAVED);
+    assertThat(second).isEqualTo(Answer.SAVED);
+    next++;
     scenario
         .claim(Scenario.options(Queue.READY))
         .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));

@@ -200,6 +200,72 @@ class PlantedBugTest {
         new Patch("raft.PayloadHolders", "mayHaveLost", "if ($1 != 0L) return false;")),
     ANSWERING_MISSING_FOR_AN_UNFETCHED_PAYLOAD(
         new Patch("events.FragmentSet", "add", "if ($1.lacks($2)) return true;")),
+    SETTING_NO_ROOM_ASIDE(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "twoOwnersAreNotGivenTheSameRoom",
+            RoomGrantScenarioTest.KEPT_OUT),
+        new Patch("replica.RoomLedger", "fits", "if ($2) return true;")),
+    COUNTING_THE_FIRST_REFUSAL(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "aFragmentThatWasSentOnceIsNoOffer",
+            RoomGrantScenarioTest.BUILT),
+        new Patch("events.Offers$OfEvent", END_OF_CONSTRUCTOR, "refused.set(0, 9);")),
+    LETTING_ORDINARY_PUTS_OVERSHOOT(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "aBurstIntoAllGroupsLeavesTheReserve",
+            RoomGrantScenarioTest.BUILT),
+        new Patch("replica.OrdinaryRoom", "covers", "if ($1 != null) return true;")),
+    FREEING_ROOM_BEFORE_ITS_ENTRIES_ARRIVE(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "roomStaysSetAsideUntilItsEntriesHaveArrived",
+            RoomGrantScenarioTest.KEPT_OUT),
+        new Patch("replica.RoomLedger", "hasArrived", "if ($1 != null) return true;")),
+    FORGETTING_GRANTS_IN_A_RESTART(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "aRestartedNodeFirstLearnsWhatItHadSetAside",
+            RoomGrantScenarioTest.KEPT_OUT),
+        new Patch("replica.RoomLedger", "onRestartWith", "if ($1 > 0) return;")),
+    WAITING_FOR_AN_EVENT_THAT_DOES_NOT_FIT(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "anEventThatDoesNotFitIsSkipped",
+            RoomGrantScenarioTest.BUILT),
+        new Patch("replica.RoomGrants", "isTooLarge", "if ($1 != null) return false;")),
+    BOUNDING_THE_OFFERS_OF_BEGUN_EVENTS(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "everyBegunEventKeepsItsOffers",
+            RoomGrantScenarioTest.BUILT),
+        new Patch("events.Offers", "isBounded", "if ($0 != null) return true;")),
+    GRANTING_BEYOND_A_GROUPS_SHARE(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "oneGroupIsGrantedOnlyItsShare",
+            RoomGrantScenarioTest.BUILT),
+        new Patch("replica.RoomGrants", "fitsShare", "if ($1 != null) return true;")),
+    TAKING_MORE_THAN_WAS_GRANTED(
+        new Catcher(
+            RoomGrantScenarioTest.class,
+            "aResendThatIsLongerThanItsOfferMustBeOfferedAnew",
+            "the longer fragment"),
+        new Patch("events.Offers", "accountFor", "if ($0 != null) return true;")),
+    GIVING_EVENTS_UP_BY_DEFAULT(
+        new Catcher(
+            StoppedBufferScenarioTest.class,
+            "aDeadReadoutStopsItUntilThatIsLeftOut",
+            "nothing explains SPACE"),
+        new Patch(
+            "events.Timers",
+            "markForSpace",
+"""
+java.util.List old = olderThan(30000, $1, $3);
+if (!old.isEmpty()) return giveUp($1, old, org.evbuf.protocol.Incomplete.SPACE, $4);
+""")),
     FREEING_A_SEGMENT_EARLY(
         new Patch(
             "store.Segments",

@@ -20,6 +20,9 @@ import org.evbuf.protocol.RunSettings;
 
 /** A history sorted by event, and the violations found in it so far. */
 final class IndexedHistory {
+  /** For how long before its first refusal the buffer may be 85% full. */
+  private static final long NEARLY_FULL_US = 5_000_000;
+
   private static final int SHORTEST_WINDOW_MS = 15_000;
   private static final int DEFAULT_WINDOW_MS = 300_000;
 
@@ -103,18 +106,23 @@ final class IndexedHistory {
 
   /** Whether the event can have been marked incomplete for this reason when a call ended. */
   boolean mayBeIncomplete(EventHistory eventHistory, Incomplete reason, Interval when) {
-    int afterMs = settingsOf(eventHistory).incompleteAfterMs();
+    RunSettings run = settingsOf(eventHistory);
     return switch (reason) {
       case MARKED -> eventHistory.marks.stream().anyMatch(mark -> mark.when().mayAffect(when));
       case RUN_CLOSED ->
           closesOf(eventHistory.event.run()).stream()
               .anyMatch(close -> close.when().mayAffect(when));
-      case TIMED_OUT ->
-          afterMs > 0
-              && eventHistory.puts.stream().anyMatch(put -> put.when().mayBeOlder(afterMs, when));
-      case SPACE -> settingsOf(eventHistory).fullAfterMs() > 0 && firstFullUs <= when.endUs();
+      case TIMED_OUT -> mayHaveOutlasted(eventHistory, run.incompleteAfterMs(), when);
+      case SPACE ->
+          mayHaveOutlasted(eventHistory, run.fullAfterMs(), when)
+              && firstFullUs - NEARLY_FULL_US <= when.endUs();
       case NO, LEFT_OUT, SALVAGED, REPLAYED -> false;
     };
+  }
+
+  private static boolean mayHaveOutlasted(EventHistory eventHistory, int timeoutMs, Interval when) {
+    return timeoutMs > 0
+        && eventHistory.puts.stream().anyMatch(put -> put.when().mayBeOlder(timeoutMs, when));
   }
 
   /**

@@ -254,6 +254,11 @@ public final class Load implements AutoCloseable {
     return ownReadout.flood(halfBuilt);
   }
 
+  /** Completes some of the half-built floods. True once all are. */
+  public boolean catchUp() {
+    return ownReadout.catchUp();
+  }
+
   /** Starts a run that nobody marks, times out or closes; says whether that worked. */
   public boolean sendOperatorAway() {
     return operator.leave();

@@ -19,6 +19,11 @@ import org.evbuf.protocol.RunSettings;
  * events.
  */
 final class Operator {
+  private static final int FULL_AFTER_MS = 2000;
+
+  /** The default as it is stored, since the audit also runs on releases without its setter. */
+  private static final int NO_FULL_AFTER = 30_000;
+
   private static final long RUN_US = 10_000_000;
   private static final int LONG_WINDOW_MS = 60_000;
   private static final int WIDE_SUBDETECTORS = 40;
@@ -45,14 +50,14 @@ final class Operator {
 
   /** Opens a run whose half-built events nothing marks, and does nothing more until it returns. */
   synchronized boolean leave() {
-    away = open(EventSource.SUBDETECTORS, 0, nextRetryWindowMs());
+    away = open(EventSource.SUBDETECTORS, 0, NO_FULL_AFTER, nextRetryWindowMs());
     return away;
   }
 
   /** The same, with events of many fragments and the default retry window or the long one. */
   synchronized boolean leaveWideRun(boolean defaultWindow) {
     int windowMs = defaultWindow ? RunSettings.of(1).retryWindowMs() : LONG_WINDOW_MS;
-    away = open(WIDE_SUBDETECTORS, 0, windowMs);
+    away = open(WIDE_SUBDETECTORS, 0, FULL_AFTER_MS, windowMs);
     return away;
   }
 
@@ -75,19 +80,26 @@ final class Operator {
   }
 
   synchronized boolean openNext() {
-    return open(EventSource.SUBDETECTORS, lastRun % 3 == 2 ? 0 : 1500, nextRetryWindowMs());
+    return open(
+        EventSource.SUBDETECTORS, lastRun % 3 == 2 ? 0 : 1500, FULL_AFTER_MS, nextRetryWindowMs());
   }
 
   private int nextRetryWindowMs() {
     return lastRun % 2 == 1 ? LONG_WINDOW_MS : 3000;
   }
 
-  private boolean open(int subdetectors, int incompleteAfterMs, int retryWindowMs) {
+  private boolean open(
+      int subdetectors, int incompleteAfterMs, int fullAfterMs, int retryWindowMs) {
     // A number whose opening was in doubt may be taken, with other settings.
     long run = ++lastRun;
     RunSettings settings =
         new RunSettings(
-            subdetectors, EventSource.RANGE_WIDTH, incompleteAfterMs, 2000, retryWindowMs, 3);
+            subdetectors,
+            EventSource.RANGE_WIDTH,
+            incompleteAfterMs,
+            fullAfterMs,
+            retryWindowMs,
+            3);
     long startUs = history.nowUs();
     if (Recorder.answerOf(() -> JavaDriver.await(admin.openRun(run, settings))) != Answer.OK) {
       return false;

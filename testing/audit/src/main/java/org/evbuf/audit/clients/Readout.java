@@ -1,7 +1,9 @@
 package org.evbuf.audit.clients;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -10,6 +12,7 @@ import org.evbuf.protocol.Answer;
 
 /** Puts new events, with some fragments late or never. */
 final class Readout {
+  private static final int CATCH_UP_WINDOW = 32;
   private static final int EVENTS = 5;
   private static final int BURST_EVENTS = 64;
   private static final int CHURN_EVENTS = 16;
@@ -23,6 +26,7 @@ final class Readout {
   private final Recorder calls;
   private final EventSource eventSource;
   private final SplittableRandom random;
+  private final Set<PlannedFragment> unsettled = new LinkedHashSet<>();
   private List<PlannedFragment> again = List.of();
   private List<PlannedFragment> lastFlood = List.of();
 
@@ -79,12 +83,28 @@ final class Readout {
    */
   boolean flood(boolean halfBuilt) {
     List<PlannedFragment> pieces = draw(16, BULK_BYTES);
+    if (halfBuilt) {
+      unsettled.addAll(pieces);
+    }
     pieces.removeIf(piece -> halfBuilt && piece.key().subdetector() == 0);
     long run = pieces.get(0).key().event().run();
     lastFlood.stream().filter(p -> p.key().event().run() == run).limit(2).forEach(pieces::add);
     List<Answer> answers = calls.put(pieces);
     lastFlood = savedOf(pieces, answers);
+    lastFlood.forEach(unsettled::remove);
     return answers.contains(Answer.FULL);
+  }
+
+  /** Puts the first of the fragments that floods have left half built. True once none is left. */
+  boolean catchUp() {
+    List<PlannedFragment> pieces = unsettled.stream().limit(CATCH_UP_WINDOW).toList();
+    List<Answer> answers = calls.put(pieces);
+    for (int i = 0; i < pieces.size(); i++) {
+      if (!Recorder.worthRepeating(answers.get(i))) {
+        unsettled.remove(pieces.get(i));
+      }
+    }
+    return unsettled.isEmpty();
   }
 
   /** Puts tiny events, of which every filter will release one in so many. */

@@ -16,7 +16,9 @@ public enum Fault {
   FLIP_BITS,
   /** The workers stop until the buffer is full. */
   FILL,
-  /** A subdetector falls silent until half-built events fill the buffer. */
+  /**
+   * A subdetector falls silent until half-built events fill the buffer, and then completes them.
+   */
   CLOG,
   /** An operator drains a node, and takes it back. */
   DRAIN,

@@ -9,6 +9,8 @@ import org.evbuf.audit.clients.Traffic;
 
 /** Clients that strain the cluster, some with a crash at the worst moment. */
 record LoadFaults(Testbed bed) {
+  private static final int CLOG_MS = 5_000;
+
   /** More than a group marks in one step. */
   private static final int HALF_BUILT_PER_GROUP = 5000;
 
@@ -25,6 +27,8 @@ record LoadFaults(Testbed bed) {
   void clog() throws InterruptedException, Stalled {
     bed.sendOperatorAway();
     bed.await("a refusal for lack of space", () -> bed.load().flood(true));
+    Thread.sleep(CLOG_MS);
+    bed.await("room for the late subdetector", bed.load()::catchUp);
     bed.awaitService();
     bed.load().recallOperator();
   }

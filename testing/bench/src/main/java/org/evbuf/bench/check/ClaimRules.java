@@ -28,7 +28,8 @@ final class ClaimRules {
   private final int leaseMs;
   private final HistoryClock clock;
   private final Rules rules;
-  private final long closedOrFullUs;
+  private final long closedUs;
+  private final long firstFullUs;
   private final Violations found;
 
   ClaimRules(JoinedRun run, int leaseMs, long firstFullUs, HistoryClock clock, Violations found) {
@@ -37,8 +38,9 @@ final class ClaimRules {
     this.leaseMs = leaseMs;
     this.clock = clock;
     this.rules = new Rules(clock);
-    this.closedOrFullUs =
-        run.shares().stream().mapToLong(RunHistory::closeSentUs).reduce(firstFullUs, Math::min);
+    this.firstFullUs = firstFullUs;
+    this.closedUs =
+        run.shares().stream().mapToLong(RunHistory::closeSentUs).reduce(Long.MAX_VALUE, Math::min);
     this.found = found;
   }
 
@@ -122,17 +124,25 @@ final class ClaimRules {
     }
   }
 
+  /** A timeout of 0 never ends. */
+  private long endUs(ClaimRecord claim, int timeoutMs) {
+    return timeoutMs == 0
+        ? Long.MAX_VALUE
+        : plan.trigger().dueUs(claim.index()) + timeoutMs * 1000L;
+  }
+
   private void checkCause(ClaimRecord claim) {
-    int timeoutMs = plan.spec().flaws().incompleteAfterMs();
     long timedOutUs =
-        timeoutMs == 0 ? Long.MAX_VALUE : plan.trigger().dueUs(claim.index()) + timeoutMs * 1000L;
+        Math.min(
+            endUs(claim, plan.spec().flaws().incompleteAfterMs()),
+            Math.max(firstFullUs, endUs(claim, plan.spec().flaws().fullAfterMs())));
     if (claim.missing().length > 0
-        && clock.surelyBefore(claim.arrivedUs(), Math.min(closedOrFullUs, timedOutUs))) {
+        && clock.surelyBefore(claim.arrivedUs(), Math.min(closedUs, timedOutUs))) {
       found.add(
           Kind.CLAIM,
           plan,
           claim.index(),
-          "was claimed at %.3f s without subdetectors %s, before any close, timeout or full buffer",
+          "was claimed at %.3f s without subdetectors %s, before any close or timeout",
           seconds(claim.arrivedUs()),
           Arrays.toString(claim.missing()));
     }

@@ -15,10 +15,10 @@ import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 
 /** Gathers {@link Totals}. Any thread may use it, and no put waits for another. */
 public final class Tally {
-  private static final int FULL_PERMILLE = 1000;
 
   /** Up to this many shares, each second's waits are kept to 1%; past it, to 6%, to stay small. */
   private static final int FEW_SHARES = 16;
@@ -72,7 +72,7 @@ public final class Tally {
       add(Count.REFUSED_PUTS, 1);
       firstRefusalUs.accumulate(nowUs);
     }
-    if (answer == Answer.FULL || fillPermille >= FULL_PERMILLE) {
+    if (answer == Answer.FULL || fillPermille >= BusySignal.FALL_PERMILLE) {
       firstFullUs.accumulate(dueUs);
     }
   }

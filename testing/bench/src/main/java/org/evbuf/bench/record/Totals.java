@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param sendLags the load generator's own part of the waits, for a sample of the puts
  * @param putWaitsBySecond by the second in which the put was due
- * @param firstFullUs when the first put was due that found the buffer full, or {@link
+ * @param firstFullUs when the first put was due that found the buffer 85% full, or {@link
  *     Long#MAX_VALUE}
  * @param firstRefusalUs when the first refusal arrived, or {@link Long#MAX_VALUE}
  */

@@ -64,7 +64,8 @@ public final class RunPlan {
   public RunSettings settings() {
     return RunSettings.of(subdetectors())
         .withEventSpacing(spec.eventSpacing())
-        .withIncompleteAfterMs(spec.flaws().incompleteAfterMs()).withFullAfterMs(spec.flaws().fullAfterMs());
+        .withIncompleteAfterMs(spec.flaws().incompleteAfterMs())
+        .withFullAfterMs(spec.flaws().fullAfterMs());
   }
 
   public int subdetectorOf(int readout) {

@@ -53,7 +53,8 @@ public record Workload(
   /** Fragments that never come, or come twice. */
   public record Flaws(
       double missingFraction,
-      int incompleteAfterMs, int fullAfterMs,
+      int incompleteAfterMs,
+      int fullAfterMs,
       double retryFraction,
       double conflictFraction,
       int retryDelayMs) {}
@@ -211,7 +212,9 @@ public record Workload(
             like.size,
             new Flaws(
                 0,
-                WARM_UP_INCOMPLETE_MS, 0, like.flaws.retryFraction,
+                WARM_UP_INCOMPLETE_MS,
+                0,
+                like.flaws.retryFraction,
                 like.flaws.conflictFraction,
                 0));
     Workers prompt =

@@ -107,7 +107,8 @@ public final class WorkloadReader {
         new Workload.Flaws(
             run.fraction("missing_fraction", 0),
             run.integer("incomplete_after_ms", 0, 0, Integer.MAX_VALUE),
-            run.integer("full_after_ms", 0, 0, Integer.MAX_VALUE), run.fraction("retry_fraction", 0),
+            run.integer("full_after_ms", 0, 0, Integer.MAX_VALUE),
+            run.fraction("retry_fraction", 0),
             run.fraction("conflict_fraction", 0),
             run.integer("retry_delay_ms", 0, 0, MAX_MS));
     return new Workload.Run(

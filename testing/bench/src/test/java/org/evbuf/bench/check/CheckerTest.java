@@ -165,7 +165,7 @@ class CheckerTest {
     void anIncompleteEventIsClaimedBeforeItsTimeout() {
       script = Script.exact(", 'missing_fraction': 1, 'incomplete_after_ms': 500");
       script.claim(1, 490).missing(script.neverSent()).deleted(600);
-      finds(Kind.CLAIM, "before any close, timeout or full buffer");
+      finds(Kind.CLAIM, "before any close or timeout");
     }
 
     @Test
@@ -176,7 +176,15 @@ class CheckerTest {
     }
 
     @Test
-    void aFullBufferIsACause() {
+    void aFullBufferAloneIsNoCause() {
+      script.put(1, Answer.FULL, 10);
+      script.claim(1, 30).missing(1).deleted(40);
+      finds(Kind.CLAIM, "before any close or timeout");
+    }
+
+    @Test
+    void aFullBufferIsACauseAfterItsTimeout() {
+      script = Script.exact(", 'full_after_ms': 20");
       script.put(1, Answer.FULL, 10);
       script.claim(1, 30).missing(1).deleted(40);
       findsNothing();

@@ -231,6 +231,11 @@ public final class CheckedClient {
         "expect " + expected, admin -> admin.expect(run, subdetector, fromEvent, expected));
   }
 
+  public Pending<RunRecord> leaveOut(long run, int subdetector, long first, long last) {
+    checker.leaveOut(run, subdetector);
+    return admin("leave out", admin -> admin.expect(run, List.of(subdetector), first, last, false));
+  }
+
   public Pending<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
     Consumer<Optional<HeldEvent.Holder>> check = checker.takeBack(run, event);
     return admin("take back " + run + "/" + event, admin -> admin.takeBack(run, event))

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -14,10 +15,12 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Half-built events fill an index that has too little to lend for four events in every group. */
-class LoansInOtherGroupsScenarioTest {
+/**
+ * Half-built events fill an index whose reserve holds far fewer than the early readout still
+ * offers.
+ */
+class FullIndexScenarioTest {
   private static final int SUBDETECTORS = 40;
   private static final int OVERTAKEN = 48;
 
@@ -31,22 +34,19 @@ class LoansInOtherGroupsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group doesn't know that a lower event waits in another",
-      withExceptions = AssertionError.class)
-  void theyLeaveRoomForTheLowestEvent() {
+  void theLowestEventGetsRoom() {
     for (long event = OVERTAKEN; saves(event, 0); event++) {
       scenario.pass(10);
     }
     List<Long> early = new ArrayList<>(LongStream.range(0, OVERTAKEN).boxed().toList());
-    int others = SUBDETECTORS - 1;
+
     int late = 0;
     List<Incomplete> marks = new ArrayList<>();
 
     for (int round = 0; round < 240 && marks.size() < OVERTAKEN; round++) {
       early.removeIf(event -> saves(event, 0));
       Collections.rotate(early, 7);
-      while (late < OVERTAKEN * others && saves(late / others, 1 + late % others)) {
+      while (late < OVERTAKEN && savesTheOthers(late)) {
         late++;
       }
       for (var claim :
@@ -58,6 +58,14 @@ class LoansInOtherGroupsScenarioTest {
     }
 
     assertThat(marks).containsOnly(Incomplete.NO).hasSize(OVERTAKEN);
+  }
+
+  private boolean savesTheOthers(long event) {
+    return IntStream.range(1, SUBDETECTORS)
+        .mapToObj(each -> scenario.readout.put(Scenario.key(event, each), new byte[10]))
+        .toList()
+        .stream()
+        .allMatch(put -> scenario.simulation.await(put).answer() == Answer.SAVED);
   }
 
   private boolean saves(long event, int subdetector) {

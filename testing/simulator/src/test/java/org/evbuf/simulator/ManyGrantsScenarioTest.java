@@ -9,8 +9,11 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Test;
 
-/** Half-built events of many runs fill the index, and each run has a late readout that borrows. */
-class ManyBorrowersScenarioTest {
+/**
+ * Half-built events of many runs fill the index, and each run has late readouts that offer earlier
+ * ones.
+ */
+class ManyGrantsScenarioTest {
   private static final long INDEX_BYTES = 256 << 10;
   private static final int RUNS = 24;
   private static final long FIRST_HALF_BUILT = 1_000;
@@ -24,30 +27,36 @@ class ManyBorrowersScenarioTest {
   }
 
   @Test
-  void allRunsTogetherBorrowNoMoreThanTheHeapHolds() {
+  void allRunsTogetherAreGrantedNoMoreThanTheHeapHolds() {
     for (int i = 1; i < RUNS; i++) {
       long run = Scenario.RUN + i;
       scenario.simulation.insist(() -> scenario.simulation.operator().openRun(run, SETTINGS));
     }
-    for (long event = FIRST_HALF_BUILT; savedInAllRuns(event, 0) == RUNS; event++) {
+    for (long event = FIRST_HALF_BUILT; savedInAllRuns(event, 1) == RUNS; event++) {
       scenario.pass(100);
     }
 
-    int lent = 0;
+    int granted = 0;
     for (long event = 0; event < 20; event++) {
-      lent += savedInAllRuns(event, 1);
+      for (int round = 0; round < 3; round++) {
+        granted += savedInAllRuns(event, SETTINGS.subdetectors());
+      }
     }
 
-    assertThat(lent).isPositive();
+    assertThat(granted).isPositive();
     assertThat(scenario.cluster.upNodes())
         .extracting(node -> node.replicas().stream().mapToLong(Replica::indexBytes).sum())
         .allSatisfy(bytes -> assertThat(bytes).isBetween(INDEX_BYTES / 4, INDEX_BYTES));
   }
 
-  private int savedInAllRuns(long event, int subdetector) {
+  /** Puts so many fragments of the event at once. */
+  private int savedInAllRuns(long event, int fragments) {
     int saved = 0;
     for (int i = 0; i < RUNS; i++) {
-      Key key = new Key(Scenario.RUN + i, event, subdetector);
+      for (int subdetector = 1; subdetector < fragments; subdetector++) {
+        scenario.readout.put(new Key(Scenario.RUN + i, event, subdetector), new byte[10]);
+      }
+      Key key = new Key(Scenario.RUN + i, event, 0);
       Answer answer = scenario.simulation.await(scenario.readout.put(key, new byte[10])).answer();
       saved += answer == Answer.SAVED ? 1 : 0;
     }

@@ -1,0 +1,79 @@
+package org.evbuf.simulator;
+
+import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
+import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.OrderedLoad;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.SeededRandom;
+
+/**
+ * One subdetector fills a healthy buffer with half-built events, and the others come late. The
+ * buffer must never stop, though nodes restart and frames are lost. Its runs have no timeout and
+ * stay open, so the checker accepts only whole events.
+ */
+final class FullBufferDrain {
+  private static final long FIRST_RUN = 2_000;
+
+  private final Simulation simulation;
+  private final SeededRandom random;
+
+  FullBufferDrain(Simulation simulation, SeededRandom random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  void demand() {
+    int subdetectors = random.between(2, 6);
+    // Deleted events hold room for their retry window, which must be within the patience.
+    RunSettings settings =
+        RunSettings.of(subdetectors)
+            .withRangeWidth(random.oneOf(1, 4, 64))
+            .withRetryWindowMs(random.spread(500, 20_000));
+    List<Long> runs =
+        LongStream.range(FIRST_RUN, FIRST_RUN + random.between(1, 3)).boxed().toList();
+    runs.forEach(run -> simulation.insist(() -> simulation.operator().openRun(run, settings)));
+    // With the ends of segments that its fragments may leave unused, an event fits one segment.
+    int eventBytes = simulation.cluster().layout().sizes().segmentBytes() * 5 / 8;
+    OrderedLoad load =
+        new OrderedLoad(random.fork(), simulation::newClient, runs, subdetectors, eventBytes);
+    simulation.demand(load::full, INTERNAL, () -> "the buffer never fills");
+    load.endSoon();
+
+    simulation.network().setWeather(new Network.Weather(0.02, 30, random.oneOf(0, 2) / 100.0));
+    restartNodes(random.oneOf(0, 2, 5));
+    for (int subdetector = 1; subdetector < subdetectors; subdetector++) {
+      simulation.timeline().runFor(random.spread(1, 8_000));
+      load.start(subdetector);
+    }
+    while (!load.done()) {
+      long before = load.settledFragments();
+      simulation.demand(
+          () -> load.settledFragments() > before,
+          EVERY_EVENT_FINISHES,
+          () -> "a full buffer has stopped, though readouts offer " + load.waiting());
+    }
+    simulation.awaitFinished();
+  }
+
+  private void restartNodes(int restarts) {
+    if (restarts == 0) {
+      return;
+    }
+    SimNode node = random.pick(simulation.cluster().upNodes());
+    int upMs = random.between(1_000, 10_000);
+    simulation.timeline().afterMs(upMs, node::kill);
+    simulation
+        .timeline()
+        .afterMs(
+            upMs + random.spread(1, 3_000),
+            () -> {
+              node.start();
+              restartNodes(restarts - 1);
+            });
+  }
+}

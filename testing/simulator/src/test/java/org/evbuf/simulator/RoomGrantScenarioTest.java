@@ -1,0 +1,269 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.FullBuffer.ROUND_MS;
+import static org.evbuf.simulator.FullBuffer.ids;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.simulator.FullBuffer.Id;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The rules of offers and grants, each in a buffer that has only its last reserve left. */
+@Tag("slow")
+public class RoomGrantScenarioTest {
+  static final String BUILT = "the event is built";
+  static final String KEPT_OUT = "the second event is kept out";
+
+  private static final int SUBDETECTORS = 9;
+  private static final int LATE = SUBDETECTORS - 1;
+  private static final RunSettings SETTINGS = RunSettings.of(SUBDETECTORS).withRangeWidth(1);
+
+  private FullBuffer buffer;
+  private Scenario scenario;
+
+  /** The only node that is full. */
+  private SimNode small;
+
+  /** What it tells its peers that it has for grants. */
+  private long reserveBytes;
+
+  @Test
+  public void twoOwnersAreNotGivenTheSameRoom() {
+    fill(SETTINGS);
+    List<Long> events = ofDifferentOwners();
+    int bytes = shareOfReserve(0.6);
+    // Each asks before it can have heard what the other got.
+    scenario.simulation.network().lag(small.host(), 150);
+    events.forEach(event -> offer(event, 2, bytes));
+    for (int round = 0; round < 2; round++) {
+      events.forEach(event -> scenario.readout.put(new Key(RUN, event, 1), new byte[bytes]));
+      scenario.pass(1_000);
+    }
+    assertThat(events.stream().map(event -> put(event, 1, bytes)))
+        .as(KEPT_OUT)
+        .containsExactlyInAnyOrder(Answer.SAVED, Answer.FULL);
+  }
+
+  @Test
+  public void aFragmentThatWasSentOnceIsNoOffer() {
+    fill(SETTINGS);
+    int bytes = shareOfReserve(0.7);
+    // This readout then repeats only its lowest, of event 0.
+    assertThat(put(1, 1, bytes)).isEqualTo(Answer.FULL);
+    offer(1, 2, bytes);
+    offer(1, 2, bytes);
+    assertThatItIsBuilt(0, bytes);
+  }
+
+  @Test
+  public void aBurstIntoAllGroupsLeavesTheReserve() {
+    buffer = new FullBuffer(Layout.of(3, 8), SETTINGS);
+    scenario = buffer.scenario;
+    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 5));
+    buffer.clog(RUN, 0);
+    for (int round = 0; round < 3; round++) {
+      for (long event = 24; event < 48; event++) {
+        scenario.readout.put(new Key(RUN, event, 1), new byte[30_000]);
+      }
+      scenario.pass(5_000);
+    }
+    assertThatItIsBuilt(0, 7_000);
+  }
+
+  @Test
+  public void roomStaysSetAsideUntilItsEntriesHaveArrived() {
+    fill(SETTINGS);
+    List<Long> events = ofDifferentOwners();
+    int bytes = shareOfReserve(0.7);
+    events.forEach(event -> offer(event, 1, bytes));
+    scenario.simulation.network().cutDataLinks((from, to) -> to == small.host());
+    assertThat(send(events.get(0), 1, bytes)).containsOnly(Answer.SAVED);
+    scenario.pass(300);
+    assertThat(put(events.get(1), 1, bytes)).as(KEPT_OUT).isEqualTo(Answer.FULL);
+  }
+
+  @Test
+  public void aRestartedNodeFirstLearnsWhatItHadSetAside() {
+    fill(SETTINGS);
+    List<Long> events = ofDifferentOwners();
+    int bytes = shareOfReserve(0.6);
+    events.forEach(event -> offer(event, 1, bytes));
+    SimNode first = scenario.ownerOf(events.get(0));
+    scenario.simulation.network().cut((from, to) -> from == first.host() && to == small.host());
+    buffer.restart(small);
+    scenario.pass(1_000);
+    assertThat(put(events.get(1), 1, bytes)).as(KEPT_OUT).isEqualTo(Answer.FULL);
+  }
+
+  @Test
+  void butItDoesNotWaitForAnOwnerThatItCannotHear() {
+    fill(SETTINGS);
+    List<Long> events = ofDifferentOwners();
+    int bytes = shareOfReserve(0.4);
+    SimNode first = scenario.ownerOf(events.get(0));
+    scenario.simulation.network().cut((from, to) -> from == first.host() && to == small.host());
+    buffer.restart(small);
+    scenario.pass(3_000);
+    assertThatItIsBuilt(events.get(1), bytes);
+  }
+
+  @Test
+  public void anEventThatDoesNotFitIsSkipped() {
+    fill(SETTINGS.withRangeWidth(64));
+    int bytes = shareOfReserve(0.5);
+    offer(0, 1, 3 * bytes);
+
+    assertThatItIsBuilt(1, bytes);
+  }
+
+  @Test
+  public void everyBegunEventKeepsItsOffers() {
+    fill(SETTINGS.withRangeWidth(64));
+    int bytes = shareOfReserve(0.5);
+    LongStream.range(0, 40).forEach(event -> offer(event, LATE, bytes));
+    assertThatItIsBuilt(40, bytes);
+  }
+
+  @Test
+  void soDoesTheLowestOfManyThatHaveYetToBegin() {
+    fill(SETTINGS.withRangeWidth(1_024));
+    LongStream.range(901, 1_000).forEach(event -> offer(event, LATE, 1_000));
+    buffer.readout(0, ids(RUN, 900, 1), 1, 1_000);
+    assertThatItIsBuilt(900, 1_000);
+  }
+
+  @Test
+  public void oneGroupIsGrantedOnlyItsShare() {
+    fill(SETTINGS.withRangeWidth(16));
+    int bytes = shareOfReserve(0.2);
+    LongStream.range(0, 6).forEach(event -> offer(event, 1, bytes));
+    assertThatItIsBuilt(16, 3 * bytes);
+  }
+
+  @Test
+  void theGrantOfReadoutsThatHaveDiedLapses() {
+    fill(SETTINGS);
+    int bytes = shareOfReserve(0.6);
+    offer(0, 1, bytes);
+    scenario.pass(11_000);
+    assertThatItIsBuilt(1, bytes);
+    assertThat(buffer.holdup(RUN).unoffered()).hasSize(LATE);
+  }
+
+  @Test
+  public void aResendThatIsLongerThanItsOfferMustBeOfferedAnew() {
+    fill(SETTINGS);
+    int bytes = shareOfReserve(0.2);
+    offer(0, 1, bytes);
+    assertThat(put(0, 1, 10 * bytes)).as("the longer fragment").isEqualTo(Answer.FULL);
+    assertThatItIsBuilt(0, 2 * bytes);
+  }
+
+  /** Its readout would otherwise never get to the events that it can complete. */
+  @Test
+  void aLeftOutSubdetectorsOfferIsGrantedToo() {
+    fill(SETTINGS);
+    for (int each = 0; each < SUBDETECTORS; each++) {
+      int subdetector = each;
+      scenario.simulation.insist(
+          () -> scenario.simulation.operator().leaveOut(RUN, subdetector, 900, 900));
+    }
+    offer(900, LATE, 1_000);
+    assertThat(put(900, LATE, 1_000)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void aReplicaThatGetsNothingHoldsUpNoGrant() {
+    buffer = new FullBuffer(3, SETTINGS);
+    scenario = buffer.scenario;
+    buffer.clog(RUN, 1);
+    SimNode deaf = scenario.followersOf(0).get(0);
+    scenario.simulation.network().cut((from, to) -> to == deaf.host());
+    scenario.pass(5_000);
+    buffer.readout(0, ids(RUN, 0, 1), 1, 1_000);
+    assertThatItIsBuilt(0, 1_000);
+  }
+
+  private void fill(RunSettings settings) {
+    Layout layout = Layout.of(3, 1);
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation.cluster().sizeNextDisk((12 << 10) + 28L * layout.sizes().segmentBytes());
+    buffer = new FullBuffer(simulation, settings);
+    scenario = buffer.scenario;
+    small = scenario.cluster.nodes().get(0);
+    buffer.clog(RUN, 0);
+    // The newest events take the room for fragments that complete nothing.
+    int fragments = 0;
+    for (int before = -1; fragments > before; scenario.pass(5_000)) {
+      before = fragments;
+      while (put(buffer.events.size() - 1 - fragments / 4, 1 + fragments % 4, 2_000)
+          == Answer.SAVED) {
+        fragments++;
+      }
+    }
+    simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (from == small.host() && message instanceof Packet packet) {
+                packet
+                    .health()
+                    .shortage()
+                    .ifPresent(
+                        full ->
+                            reserveBytes =
+                                Math.max(reserveBytes, full.grantable().room().diskBytes()));
+              }
+            });
+    scenario.pass(2_000);
+  }
+
+  /** Two begun events, whose owners are the two large nodes. */
+  private List<Long> ofDifferentOwners() {
+    return LongStream.range(0, 3)
+        .filter(event -> scenario.ownerOf(event) != small)
+        .boxed()
+        .toList();
+  }
+
+  /** The length of the fragments of an event that lacks so much of the reserve. */
+  private int shareOfReserve(double share) {
+    return (int) (share * reserveBytes / LATE);
+  }
+
+  private void offer(long event, int firstSubdetector, int bytes) {
+    send(event, firstSubdetector, bytes);
+    send(event, firstSubdetector, bytes);
+    scenario.pass(50);
+  }
+
+  private List<Answer> send(long event, int firstSubdetector, int bytes) {
+    return IntStream.range(firstSubdetector, SUBDETECTORS)
+        .mapToObj(each -> put(event, each, bytes))
+        .toList();
+  }
+
+  private Answer put(long event, int subdetector, int bytes) {
+    return buffer.put(new Key(RUN, event, subdetector), bytes);
+  }
+
+  /** Well before any other offer or grant has lapsed. */
+  private void assertThatItIsBuilt(long event, int bytes) {
+    IntStream.range(1, SUBDETECTORS)
+        .forEach(each -> buffer.readout(each, ids(RUN, event, 1), 1, bytes));
+    for (int round = 0; round < 8; round++) {
+      buffer.goOnFor(1, ROUND_MS);
+    }
+    assertThat(buffer.whole).as(BUILT).contains(new Id(RUN, event));
+  }
+}
