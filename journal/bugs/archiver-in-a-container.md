@@ -8,6 +8,11 @@ Status: fixed
 
 **Cause.** Java took a quarter of the memory for its heap, and the archiver filled files of 128M whatever its heap was.
 
-**Fix.** The file size follows the heap, and the launcher gives an archiver half the memory. With `-XX:MaxRAM` of 1g and of 512m, a backlog of 4,000 events was archived without an exit. No real container was tried.
+**Fix.** The file size follows the heap, and the launcher gives an archiver half the memory. These trials had a backlog of 4,000 events. No real container was tried.
+
+| `-XX:MaxRAM` | Trials with an exit, before | After |
+|---|--:|--:|
+| 1g | 1 of 3 | 0 of 3 |
+| 512m | 2 of 2, with nothing archived | 0 of 3 |
 
 **Test.** `ArchiveOptionsTest`.
