@@ -83,14 +83,14 @@ final class EventFindings {
               : "missing from "
                   + verb(silent.size(), "", "up to ")
                   + count(run.lacking().get(0).events(), "recent event");
-      String culprit = ReadoutFindings.culprit(run, silent);
+
       String text =
           String.format(
               "%s of run %s %s silent (%s)",
               named("subdetector", silent),
               run.run(),
               verb(silent.size(), "is", "are"),
-              culprit.isEmpty() ? detail : culprit + "; " + detail);
+              withCulprit(run, silent, detail));
       String advice =
           String.format(
               "Restart the silent readout, or go on without it: evbuf run leave-out %s %s --from EVENT.",
@@ -104,6 +104,11 @@ final class EventFindings {
     }
   }
 
+  private static String withCulprit(Summary.Run run, List<Integer> subdetectors, String detail) {
+    String culprit = ReadoutFindings.culprit(run, subdetectors);
+    return culprit.isEmpty() ? detail : culprit + "; " + detail;
+  }
+
   private static boolean silenceExplainsStuck(Summary.Run run) {
     List<Integer> silent = notable(run.lacking());
     return !silent.isEmpty() && silent.containsAll(notable(run.stuck().lacking()));
@@ -115,14 +120,14 @@ final class EventFindings {
     if (stuck.events() > 0 && !silenceExplainsStuck(run)) {
       String text =
           String.format(
-              "%s of run %s %s stuck%s (the oldest for %s)",
+              "%s of run %s %s stuck%s (%s)",
               count(stuck.events(), "event"),
               run.run(),
               verb(stuck.events(), "is", "are"),
               awaited.isEmpty() || isMost(awaited, run)
                   ? " half built"
                   : " without " + named("subdetector", awaited),
-              duration(stuck.oldestMs()));
+              withCulprit(run, awaited, "the oldest for " + duration(stuck.oldestMs())));
       found.add(
           standing(
                   "stuck " + run.run(),

@@ -33,14 +33,16 @@ final class ReadoutFindings {
   }
 
   /**
-   * Whether the run has stopped in a buffer that is full of half-built events. While other events
-   * fill it, the farm or the archive can make room, and nothing need be given up. A group without
-   * an owner may have the lowest event, for which the readouts rightly wait.
+   * Whether the run has stopped, or waits for a silent readout, in a buffer that is full of
+   * half-built events. While other events fill it, the farm or the archive can make room, and
+   * nothing need be given up. A group without an owner may have the lowest event, for which the
+   * readouts rightly wait.
    */
   boolean isHeldUp(Summary.Run run) {
     Summary.Holdup holdup = run.holdup();
     return holdup != null
-        && holdup.sinceCompleteMs() >= STOPPED_AFTER_MS
+        && (holdup.sinceCompleteMs() >= STOPPED_AFTER_MS
+            || !ofSilent(run, holdup.unoffered()).isEmpty())
         && facts.groups().allOwned()
         && 2 * facts.ledger().filling() >= facts.ledger().held();
   }
@@ -64,17 +66,14 @@ final class ReadoutFindings {
     String first = culprit.isEmpty() ? "" : "See to that other run first. ";
     culprit = culprit.isEmpty() ? culprit(run, subdetectors) : culprit;
     // A live readout has yet to offer its later fragments too, so a suspect alone is no proof.
-    List<Gap> sure =
-        covered
-            ? gaps.stream()
-                .filter(gap -> !readouts(run, List.of(gap.subdetector()), State.SILENT).isEmpty())
-                .toList()
-            : gaps;
+    List<Gap> sure = covered ? ofSilent(run, gaps) : gaps;
     String advice =
         sure.isEmpty()
             ? "Look for a readout that has skipped events, with evbuf run oldest %s and evbuf readouts %s, or add nodes."
                 .formatted(run.run(), run.run())
-            : "Have the readout send what is missing, or go on without that: " + command(run, sure);
+            : "Have the readout send what is missing, or go on without that"
+                + (facts.controller().isEmpty() ? ": " : " (drop --through if it stays away): ")
+                + command(run, sure);
     found.add(
         acute(
                 "holdup " + run.run(),
@@ -82,6 +81,12 @@ final class ReadoutFindings {
                 text + (culprit.isEmpty() ? "" : " (" + culprit + ")"),
                 first + advice)
             .about(subdetectors));
+  }
+
+  private static List<Gap> ofSilent(Summary.Run run, List<Gap> gaps) {
+    return gaps.stream()
+        .filter(gap -> !readouts(run, List.of(gap.subdetector()), State.SILENT).isEmpty())
+        .toList();
   }
 
   /** It ends its advice, without a full stop, so that it can be copied. */
@@ -124,48 +129,41 @@ final class ReadoutFindings {
     return "";
   }
 
-  /** Which readouts of these subdetectors are silent or else late, or nothing if none is. */
+  /** Which readouts of these subdetectors are silent, or nothing if none is. */
   static String culprit(Summary.Run run, List<Integer> subdetectors) {
     List<Readout> silent =
         readouts(run, subdetectors, State.SILENT).stream()
             .sorted(Comparator.comparingLong(Readout::silentMs).reversed())
             .toList();
-    if (!silent.isEmpty()) {
-      return named("readout", names(silent))
-          + verb(silent.size(), " fell silent", " fell silent, the first")
-          + " after event "
-          + silent.get(0).lastEvent();
-    }
-    List<Readout> late = readouts(run, subdetectors, State.LATE);
-    return late.isEmpty() ? "" : lateness(late, "");
+    return silent.isEmpty()
+        ? ""
+        : named("readout", names(silent))
+            + verb(silent.size(), " fell silent", " fell silent, the first")
+            + " after event "
+            + silent.get(0).lastEvent();
   }
 
   void late(Summary.Run run) {
     List<Readout> late =
         run.readouts().stream()
             .filter(each -> each.state() == State.LATE && each.fragmentsPerSecond() > 0)
+            .sorted(Comparator.comparingInt(Readout::lagMs).reversed())
             .toList();
     if (!late.isEmpty()) {
+      String text =
+          String.format(
+              "%s of run %s %s %s late",
+              named("readout", names(late)),
+              run.run(),
+              verb(late.size(), "is", "are up to"),
+              duration(late.get(0).lagMs()));
+      String advice =
+          "Check the late readout and its network. evbuf readouts "
+              + run.run()
+              + " lists them all.";
       found.add(
-          standing(
-                  "late readout " + run.run(),
-                  late.size(),
-                  lateness(late, " of run " + run.run()),
-                  "Check the late readout and its network. evbuf readouts "
-                      + run.run()
-                      + " lists them all.")
-              .about(names(late)));
+          standing("late readout " + run.run(), late.size(), text, advice).about(names(late)));
     }
-  }
-
-  private static String lateness(List<Readout> late, String ofRun) {
-    List<Readout> worstFirst =
-        late.stream().sorted(Comparator.comparingInt(Readout::lagMs).reversed()).toList();
-    return named("readout", names(worstFirst))
-        + ofRun
-        + verb(late.size(), " is ", " are up to ")
-        + duration(worstFirst.get(0).lagMs())
-        + " late";
   }
 
   private static List<Readout> readouts(Summary.Run run, List<Integer> subdetectors, State state) {

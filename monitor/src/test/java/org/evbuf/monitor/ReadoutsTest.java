@@ -97,6 +97,17 @@ class ReadoutsTest {
   }
 
   @Test
+  void aDeadReadoutIsNamedThoughAFlickeringSignalLetsSomeEventsComplete() {
+    stopForLackOf(17);
+    cluster.sinceCompleteMs = 500;
+    assertThat(status()).doesNotContain("--through");
+    readouts.all.get(173).silentMs = 20_000;
+    assertThat(status()).contains("--from 100 --through 900");
+    cluster.holdup = Optional.empty();
+    assertThat(status()).contains("stuck without subdetector 17 (readout crate173:1 fell silent");
+  }
+
+  @Test
   void aReadoutThatAnotherRunHoldsUpIsNotCalledDead() {
     stopForLackOf(17);
     cluster.otherRuns = List.of(6L);
