@@ -41,6 +41,8 @@ final class ReadoutFindings {
   boolean isHeldUp(Summary.Run run) {
     Summary.Holdup holdup = run.holdup();
     return holdup != null
+        // Otherwise it lacks only a left-out subdetector, and that wait ends by itself.
+        && (!holdup.unoffered().isEmpty() || holdup.offeredBytes() > 0)
         && (holdup.sinceCompleteMs() >= STOPPED_AFTER_MS
             || !ofSilent(run, holdup.unoffered()).isEmpty())
         && facts.groups().allOwned()

@@ -8,10 +8,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evbuf.monitor.Readout.State;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.ReadoutReport.Counts;
+import org.evbuf.protocol.ReadoutReport.Progress;
 
 /**
  * Adds up what the nodes have seen of one run's readouts. Each is judged against the others, so a
@@ -20,7 +22,7 @@ import org.evbuf.protocol.ReadoutReport.Counts;
 final class ReadoutTotals {
   private static final long SILENT_AFTER_MS = 1_000;
 
-  /** A readout that sends seldom is silent only after so many of its usual pauses more. */
+  /** A readout that sends seldom is silent only once it has missed so many turns. */
   private static final int MISSED_TURNS = 3;
 
   private static final int LATE_AFTER_MS = 500;
@@ -37,17 +39,16 @@ final class ReadoutTotals {
     // A late readout goes on for a while after the trigger has stopped.
     long sinceTriggerMs =
         all.stream().mapToLong(each -> each.silentMs() + each.lagMs()).min().orElse(0);
-    int usualLagMs =
-        median(
-            all.stream()
-                .filter(each -> !isSilent(each, sinceTriggerMs))
-                .mapToInt(ReadoutReport::lagMs));
-    Set<String> replaced =
-        replaced(all, all.stream().filter(each -> isSilent(each, sinceTriggerMs)).toList());
+    long newestEvent =
+        all.stream().mapToLong(each -> each.progress().last()).reduce(0, Progress::higher);
+    Predicate<ReadoutReport> isSilent =
+        each -> hasPaused(each, sinceTriggerMs) && isBehind(each, newestEvent);
+    int usualLagMs = median(all.stream().filter(isSilent.negate()).mapToInt(ReadoutReport::lagMs));
+    Set<String> replaced = replaced(all, all.stream().filter(isSilent).toList());
     List<Readout> readouts = new ArrayList<>();
     for (ReadoutReport each : all) {
       State state;
-      if (isSilent(each, sinceTriggerMs)) {
+      if (isSilent.test(each)) {
         state = replaced.contains(each.name()) ? State.REPLACED : State.SILENT;
       } else if (each.recent().refused() > 0) {
         state = State.REFUSED;
@@ -68,15 +69,14 @@ final class ReadoutTotals {
 
   private static ReadoutReport sum(List<ReadoutReport> byNode) {
     BitSet subdetectors = new BitSet();
-    long lastEvent = 0;
+    Progress progress = byNode.get(0).progress();
     long knownMs = 0;
     long silentMs = Long.MAX_VALUE;
     Counts total = Counts.NONE;
     Counts recent = Counts.NONE;
     for (ReadoutReport each : byNode) {
       subdetectors.or(BitSet.valueOf(each.subdetectors()));
-      lastEvent =
-          Long.compareUnsigned(each.lastEvent(), lastEvent) > 0 ? each.lastEvent() : lastEvent;
+      progress = progress.plus(each.progress());
       knownMs = Math.max(knownMs, each.knownMs());
       silentMs = Math.min(silentMs, each.silentMs());
       total = total.plus(each.total());
@@ -93,7 +93,7 @@ final class ReadoutTotals {
         any.run(),
         any.name(),
         subdetectors.toByteArray(),
-        lastEvent,
+        progress,
         knownMs,
         silentMs,
         lagMs,
@@ -101,9 +101,21 @@ final class ReadoutTotals {
         recent);
   }
 
-  private static boolean isSilent(ReadoutReport readout, long sinceTriggerMs) {
+  private static boolean hasPaused(ReadoutReport readout, long sinceTriggerMs) {
     long usualPauseMs = activeMs(readout) / Math.max(1, readout.total().messages() - 1);
     return readout.silentMs() - sinceTriggerMs > SILENT_AFTER_MS + MISSED_TURNS * usualPauseMs;
+  }
+
+  /** One that is not has sent all there is, though others may still be resending. */
+  private static boolean isBehind(ReadoutReport readout, long newestEvent) {
+    Progress progress = readout.progress();
+    long turns =
+        readout.total().saved() / Math.max(1, BitSet.valueOf(readout.subdetectors()).cardinality());
+    long usualStep =
+        turns < 2 ? 0 : Long.divideUnsigned(progress.settled() - progress.first(), turns - 1);
+    return Long.compareUnsigned(
+            Long.divideUnsigned(newestEvent - progress.settled(), MISSED_TURNS), usualStep)
+        > 0;
   }
 
   private static long activeMs(ReadoutReport readout) {
@@ -153,7 +165,7 @@ final class ReadoutTotals {
         BitSet.valueOf(sum.subdetectors()).stream().boxed().toList(),
         sum.recent().saved() / seconds,
         sum.recent().bytes() / seconds,
-        Long.toUnsignedString(sum.lastEvent()),
+        Long.toUnsignedString(sum.progress().last()),
         sum.silentMs(),
         sum.lagMs(),
         sum.total().saved(),

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.ReadoutReport.Counts;
+import org.evbuf.protocol.ReadoutReport.Progress;
 
 /**
  * Ten readouts for each subdetector of a {@link ModelCluster}. Readout 173 is "crate173:1", of 17.
@@ -20,6 +21,7 @@ final class ModelReadouts {
     long messages = 60_000;
     int lagMs = 5;
     long refused;
+    boolean finished;
 
     Seen(String name, int subdetector) {
       this.name = name;
@@ -31,7 +33,10 @@ final class ModelReadouts {
           run,
           name,
           subdetectors.toByteArray(),
-          600_000 - silentMs,
+          new Progress(
+              0,
+              finished ? 600_000 : 600_000 - silentMs,
+              finished || refused > 0 ? 600_000 : 600_000 - silentMs),
           knownMs,
           silentMs,
           lagMs,

@@ -71,6 +71,23 @@ class ReadoutsTest {
   }
 
   @Test
+  void whileOthersResendOneThatHasFinishedIsNotSilentButOneThatDiedRefusedIs() {
+    cluster.lacking[17] = 60;
+    readouts.all.get(171).silentMs = 20_000;
+    readouts.all.get(171).finished = true;
+    readouts.all.get(173).silentMs = 20_000;
+    readouts.all.get(173).refused = 50;
+    assertThat(status()).contains("(readout crate173:1 fell silent", "1 silent, 399 ok");
+  }
+
+  @Test
+  void anEventThatOnlyAwaitsALeftOutSubdetectorIsNoHoldup() {
+    stopForLackOf();
+    cluster.holdup = Optional.of(new Holdup(100, List.of(), 0, List.of(), new long[0]));
+    assertThat(status()).doesNotContain("event 100");
+  }
+
+  @Test
   void aRestartedReadoutsFormerNameIsNotBlamedForAnothersDeath() {
     cluster.lacking[17] = 60;
     readouts.all.get(171).silentMs = 90_000;

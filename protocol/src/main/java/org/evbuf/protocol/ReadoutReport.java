@@ -4,7 +4,6 @@ package org.evbuf.protocol;
  * What one node has seen of a readout in a run, since the node started.
  *
  * @param subdetectors the bytes of a {@link java.util.BitSet}
- * @param lastEvent the highest that it has sent
  * @param knownMs since its first message
  * @param silentMs since its last
  * @param lagMs how long after their events' first fragments its own have lately come
@@ -14,7 +13,7 @@ public record ReadoutReport(
     long run,
     String name,
     byte[] subdetectors,
-    long lastEvent,
+    Progress progress,
     long knownMs,
     long silentMs,
     int lagMs,
@@ -24,6 +23,28 @@ public record ReadoutReport(
 
   /** A node keeps no more, over all runs. */
   public static final int MOST_KEPT = 4096;
+
+  /**
+   * How far it has come, in unsigned event numbers.
+   *
+   * @param first the lowest that it has sent
+   * @param settled the highest that it need not send again, or 0
+   * @param last the highest that it has sent
+   */
+  public record Progress(long first, long settled, long last) {
+    public Progress plus(Progress other) {
+      return new Progress(
+          lower(first, other.first), higher(settled, other.settled), higher(last, other.last));
+    }
+
+    public static long lower(long a, long b) {
+      return Long.compareUnsigned(a, b) < 0 ? a : b;
+    }
+
+    public static long higher(long a, long b) {
+      return Long.compareUnsigned(a, b) > 0 ? a : b;
+    }
+  }
 
   /**
    * @param saved fragments, and {@code bytes} their length

@@ -8,6 +8,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.ReadoutReport.Counts;
+import org.evbuf.protocol.ReadoutReport.Progress;
 import org.evbuf.protocol.Reply;
 
 /** One row of the {@link ReadoutTable}. */
@@ -33,6 +34,8 @@ final class ReadoutMeter {
 
   private Counts total = Counts.NONE;
   private long lastMs;
+  private long firstEvent = -1;
+  private long settledEvent;
   private long lastEvent;
 
   ReadoutMeter(long run, String name, long nowMs) {
@@ -47,9 +50,8 @@ final class ReadoutMeter {
       if (rows.subdetector(row) < Limits.MAX_SUBDETECTORS) {
         subdetectors.set(rows.subdetector(row));
       }
-      if (Long.compareUnsigned(rows.event(row), lastEvent) > 0) {
-        lastEvent = rows.event(row);
-      }
+      firstEvent = Progress.lower(firstEvent, rows.event(row));
+      lastEvent = Progress.higher(lastEvent, rows.event(row));
     }
     if (lagMs >= 0) {
       Second second = secondAt(nowMs);
@@ -68,6 +70,9 @@ final class ReadoutMeter {
         bytes += rows.length(row);
       } else if (codes[row] != Reply.Answers.AGAIN) {
         refused++;
+      }
+      if (codes[row] != Reply.Answers.AGAIN && codes[row] != Answer.FULL.code()) {
+        settledEvent = Progress.higher(settledEvent, rows.event(row));
       }
     }
     Counts counts = new Counts(1, saved, bytes, refused);
@@ -99,7 +104,7 @@ final class ReadoutMeter {
         run,
         name,
         subdetectors.toByteArray(),
-        lastEvent,
+        new Progress(firstEvent, settledEvent, lastEvent),
         nowMs - firstMs,
         nowMs - lastMs,
         lagMs(),

@@ -14,6 +14,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.ReadoutReport.Counts;
+import org.evbuf.protocol.ReadoutReport.Progress;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Sender;
@@ -55,13 +56,14 @@ class ReadoutTableTest {
         0,
         SAVED,
         SAVED,
+        SAVED,
         Answer.FULL.code(),
-        Reply.Answers.AGAIN,
-        SAVED);
+        Reply.Answers.AGAIN);
     assertThat(listed())
-        .map(ReadoutReport::name, ReadoutReport::lastEvent, ReadoutReport::total)
+        .map(ReadoutReport::name, ReadoutReport::progress, ReadoutReport::total)
         .containsExactly(
-            tuple("a", 1L, new Counts(1, 2, 20, 0)), tuple("b", 4L, new Counts(1, 1, 10, 1)));
+            tuple("a", new Progress(0, 1, 1), new Counts(1, 2, 20, 0)),
+            tuple("b", new Progress(2, 2, 4), new Counts(1, 1, 10, 1)));
     assertThat(table.list(List.of(8L))).isEmpty();
   }
 
