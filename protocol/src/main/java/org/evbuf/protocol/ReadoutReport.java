@@ -47,6 +47,8 @@ public record ReadoutReport(
   }
 
   /**
+   * Its messages, and their answers.
+   *
    * @param saved fragments, and {@code bytes} their length
    * @param refused fragments, each time that one got any other answer
    */
