@@ -73,6 +73,8 @@ class LateOrdersTest {
       Object[] held;
       try (Driver operator = Driver.start(language, "operator", environment, run, 4);
           Wire fromLibrary = new Wire(proxy.accept())) {
+        assertThat(fromLibrary.read()).asString().contains("SETNAME");
+        fromLibrary.write("+OK\r\n");
         held = ((List<?>) fromLibrary.read()).toArray();
         for (int i = 0; i < passedCommands; i++) {
           assertThat(toGateway.call(held)).isEqualTo("READY");
