@@ -12,7 +12,7 @@
   <properties>
     <!-- Pauses take no simulated time, so only the collector's throughput counts. -->
     <!-- Each planted bug compiles its own copy of the classes. -->
-    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ReservedCodeCacheSize=256m</argLine>
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ReservedCodeCacheSize=512m</argLine>
     <!-- The tests run side by side as threads. -->
     <forkCount>1</forkCount>
   </properties>

@@ -18,10 +18,11 @@ class TrialTest {
   /** The rarest paths come up in one seed of a hundred, so the first may miss one by chance. */
   private static final int MOST_SEEDS = 1_000;
 
+  private static final int MORE_SEEDS = 25;
+
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
-    List<Trial.Result> results =
-        LongStream.range(0, SEEDS).parallel().mapToObj(seed -> Trial.run(seed, null)).toList();
+    List<Trial.Result> results = run(0, SEEDS);
 
     assertThat(results.stream().mapToLong(Trial.Result::savedEvents).sum())
         .isGreaterThan(50L * SEEDS);
@@ -29,10 +30,17 @@ class TrialTest {
         .isGreaterThan(SEEDS / 10);
     Set<CoverageMark> missed = EnumSet.complementOf(EnumSet.of(CoverageMark.SALVAGED));
     results.forEach(result -> missed.removeAll(result.reached()));
-    for (long seed = SEEDS; seed < MOST_SEEDS && !missed.isEmpty(); seed++) {
-      missed.removeAll(Trial.run(seed, null).reached());
+    for (long seed = SEEDS; seed < MOST_SEEDS && !missed.isEmpty(); seed += MORE_SEEDS) {
+      run(seed, MORE_SEEDS).forEach(result -> missed.removeAll(result.reached()));
     }
     assertThat(missed).isEmpty();
+  }
+
+  private static List<Trial.Result> run(long firstSeed, int seeds) {
+    return LongStream.range(firstSeed, firstSeed + seeds)
+        .parallel()
+        .mapToObj(seed -> Trial.run(seed, null))
+        .toList();
   }
 
   @Test
