@@ -46,6 +46,7 @@ public final class RunRecorder {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private long updatedMs;
   private long surveyedMs;
+  private long begunAtUpdate;
 
   public RunRecorder(LongSupplier clockMs, Space space, BusyGossip gossip) {
     this.clockMs = clockMs;
@@ -85,8 +86,17 @@ public final class RunRecorder {
       return false;
     }
     surveyedMs = clockMs.getAsLong();
+    List<Reply.Heard> heard = reports.get();
     return (sinceMs >= IDLE_SAVE_MS && RunSummaries.needsUpdates(records.map()))
-        || !spacings(records, reports.get()).isEmpty();
+        || begun(heard) != begunAtUpdate
+        || !spacings(records, heard).isEmpty();
+  }
+
+  private static long begun(List<Reply.Heard> reports) {
+    return reports.stream()
+        .flatMap(heard -> heard.report().runs().stream())
+        .mapToLong(run -> run.ledger().begun())
+        .sum();
   }
 
   /** Of the runs that aren't closed, and have gained events. */
@@ -113,6 +123,7 @@ public final class RunRecorder {
   /** Proposes an update now. The replica must be serving. */
   void update(ControllerReplica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();
+    begunAtUpdate = begun(reports);
     List<Waiting> taken = new ArrayList<>();
     List<WriterNews> writers = new ArrayList<>();
     while (!waiting.isEmpty()
