@@ -1,6 +1,6 @@
 # Refused puts of a Java shutdown hook are missing from the summary
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model.
 
@@ -9,6 +9,6 @@ The same puts just before the exit were all counted. No saved fragment is lost.
 
 **Cause.** `ExitHook` [reports refusals](terminated-gateway-drops-counts.md) once, at the end of its own wait. A later put waits for its result, but for no report.
 
-**Not fixed,** as it was found too late for an attempt. Each late put would have to wait for the controller too, which must not use up the time that the next puts need to be saved.
+**Fix.** A late put also waits until the controller has heard of the refusals so far. Those waits have one second in all, apart from the deadline that the next puts need.
 
-**Test.** `MainJobIT.aShutdownHooksRefusalsAreReported` is expected to fail.
+**Test.** `MainJobIT.aShutdownHooksRefusalsAreReported`.

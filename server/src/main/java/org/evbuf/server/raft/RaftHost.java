@@ -60,7 +60,10 @@ public interface RaftHost<E extends LogEntry> {
   /** The entry left this log unapplied. It may yet commit elsewhere. */
   void abandon(E entry);
 
-  /** The sequence of the node's latest entry or vote, in whichever group. */
+  /**
+   * The sequence of the node's latest entry or vote, in whichever group. The controller's count
+   * only for itself, since it writes while all else is idle.
+   */
   long latestSequence();
 
   /** Whether this node has ever held the group's state. */

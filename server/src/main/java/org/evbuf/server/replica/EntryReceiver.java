@@ -95,6 +95,6 @@ final class EntryReceiver {
     } else {
       groupCommit.onGathered(clockMs.getAsLong());
     }
-    return new StoredEntry(head, frame, position, log.promise(), store.segments());
+    return new StoredEntry(head, frame, position, log.promiseFor(head.group()), store.segments());
   }
 }

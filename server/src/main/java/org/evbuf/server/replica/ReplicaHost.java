@@ -3,6 +3,7 @@ package org.evbuf.server.replica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
@@ -69,7 +70,7 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
     store
         .log()
         .append(LogRecord.CODEC, new LogRecord.Vote(group, term, votedFor), Unpooled.EMPTY_BUFFER);
-    return store.log().promise();
+    return store.log().promiseFor(group);
   }
 
   @Override
@@ -87,7 +88,8 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
     }
     LogWriter log = store.log();
     long position = log.append(LogRecord.CODEC, head, values);
-    return new StoredEntry(head, log.lastFrame(), position, log.promise(), store.segments());
+    return new StoredEntry(
+        head, log.lastFrame(), position, log.promiseFor(group), store.segments());
   }
 
   @Override
@@ -97,7 +99,7 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
 
   @Override
   public long latestSequence() {
-    return store.log().sequence();
+    return group == ClusterMap.CONTROLLER ? store.log().sequence() : store.log().eventSequence();
   }
 
   @Override

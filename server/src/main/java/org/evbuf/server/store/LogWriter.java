@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.support.Invariant;
 
@@ -23,6 +24,7 @@ public final class LogWriter {
   private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER, 0);
   private long chain;
   private long sequence;
+  private long eventSequence;
   private LogPosition sealed;
   private LogPosition durable;
 
@@ -78,6 +80,18 @@ public final class LogWriter {
    */
   public long promise() {
     return ++sequence;
+  }
+
+  /** As {@link #promise}, for a group's entry or vote. */
+  public long promiseFor(int group) {
+    long promised = promise();
+    eventSequence = group == ClusterMap.CONTROLLER ? eventSequence : promised;
+    return promised;
+  }
+
+  /** The sequence of this start's latest promise in a group of events. */
+  public long eventSequence() {
+    return eventSequence;
   }
 
   public long sequence() {
