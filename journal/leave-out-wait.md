@@ -16,7 +16,8 @@ The 2 s are above a readout's usual lag, and below the 3 s after which late copi
 **In a full buffer** time says little, since a live readout may be refused here, or be held up at another group.
 
 - To wait for as long as a fragment is refused can deadlock. A grant doesn't include a left-out fragment that nobody has offered yet, so such events may hold the whole reserve.
-- It would also miss a readout that waits at another group. So the wait starts again for as long as workers can make room.
+- It would also miss a readout that waits at another group. So the wait starts again for as long as most of the group's events are built, and workers can make room.
+  At first any ready or claimed event of the run did that. Under a trigger that ignored the busy signal, events that trickled through the reserve then put the wait off for 30 to 45 s.
 - When they can't, all waits end together, also those of the newest events, where the live readouts are. So only the older half goes at a time.
 - A group may have only such new events, while others are about to free the room. So one whose fragment was refused gets 30 s.
 

@@ -137,7 +137,7 @@ public final class Timers {
     // Live readouts may be held up here or at another group. So events go on without them only if
     // nothing else makes room, and then not the newest, where those readouts are.
     int most = Math.min(step, (wait.size() + 1) / 2);
-    boolean roomComes = workersMakeRoom(run);
+    boolean roomComes = workersMakeRoom();
     int marked = roomComes ? 0 : markLeftOut(run, wait.overdue(deadlines, most), commands);
     if (roomComes || marked > 0) {
       wait.restart(nowMs);
@@ -145,11 +145,10 @@ public final class Timers {
     return marked;
   }
 
-  /** A few events that are kept, or of another run, may stay for long and free next to nothing. */
-  private boolean workersMakeRoom(Run run) {
+  /** A few built events free next to nothing: they may only be passing through the reserve. */
+  private boolean workersMakeRoom() {
     Queries group = new Queries(index);
-    return run.ledger().ready() + run.ledger().claimed() > 0
-        || group.heldEvents() > 2 * group.fillingEvents();
+    return group.heldEvents() > 2 * group.fillingEvents();
   }
 
   private static int markLeftOut(Run run, List<Long> events, List<Command> commands) {

@@ -88,7 +88,8 @@ public class LeaveOutScenarioTest {
   public void aLiveReadoutThatAFullBufferHoldsUpLosesNothing() {
     leaveOut();
     Readouts readouts = new Readouts();
-    readouts.putUntilRefused();
+    readouts.putUntilRefused(1);
+    assertThat(readouts.next[1]).as("the readout that is behind").isLessThan(readouts.next[0]);
     scenario.pass(60_000);
 
     readouts.goOnWithAFarm();
@@ -99,11 +100,30 @@ public class LeaveOutScenarioTest {
     Readouts readouts = new Readouts();
     for (long before = -1; before < readouts.next[0]; filter()) {
       before = readouts.next[0];
-      readouts.putUntilRefused();
+      readouts.putUntilRefused(5);
     }
     leaveOut();
 
     readouts.goOnWithAFarm();
+  }
+
+  @Test
+  void eventsThatTrickleThroughAFullBufferPutNoWaitOff() {
+    long next = 0;
+    while (scenario.put(next, 0, VALUE) == Answer.SAVED) {
+      next++;
+    }
+    long halfBuilt = next;
+    leaveOut();
+
+    for (int round = 0; round < 200; round++) {
+      boolean saved = scenario.put(next, 0, VALUE) == Answer.SAVED;
+      next += scenario.put(next, 1, VALUE) == Answer.SAVED && saved ? 1 : 0;
+      scenario.pass(20);
+    }
+
+    assertThat(next).isGreaterThan(halfBuilt);
+    assertThat(ledger().incomplete()).isGreaterThanOrEqualTo(halfBuilt / 2);
   }
 
   /** They put in order, and repeat what is refused. The dead one had every other event. */
@@ -112,10 +132,10 @@ public class LeaveOutScenarioTest {
 
     final long[] next = new long[2];
 
-    void putUntilRefused() {
-      for (int refusals = 0; refusals < 5; ) {
+    void putUntilRefused(int times) {
+      for (int refusals = 0; refusals < times; ) {
         boolean saved = put(0);
-        if (next[1] < next[0] - (saved ? LAG : 0)) {
+        if (next[1] < next[0] - (saved || times == 1 ? LAG : 0)) {
           saved |= put(1);
         }
         refusals = saved ? 0 : refusals + 1;
@@ -129,7 +149,7 @@ public class LeaveOutScenarioTest {
         assertThat(rounds).as("rounds until all is filtered").isLessThan(200);
         filter();
         if (next[0] < end) {
-          putUntilRefused();
+          putUntilRefused(5);
         }
         while (next[1] < next[0] && put(1)) {}
       }
