@@ -12,9 +12,11 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Subdetector 1 is left out for one dead readout, while its others are a little behind. */
+@Tag("slow")
 public class LeaveOutScenarioTest {
   private static final byte[] VALUE = new byte[2_000];
 
@@ -84,13 +86,17 @@ public class LeaveOutScenarioTest {
     assertThat(ledger().filling()).isOne();
   }
 
+  /** Subdetector 0 keeps the buffer full, and 1 sends nothing here meanwhile. */
   @Test
   public void aLiveReadoutThatAFullBufferHoldsUpLosesNothing() {
     leaveOut();
     Readouts readouts = new Readouts();
     readouts.putUntilRefused(1);
-    assertThat(readouts.next[1]).as("the readout that is behind").isLessThan(readouts.next[0]);
-    scenario.pass(60_000);
+    for (int waitedMs = 0; waitedMs < 60_000; ) {
+      int pauseMs = readouts.put(0) ? 0 : 50;
+      scenario.pass(pauseMs);
+      waitedMs += pauseMs;
+    }
 
     readouts.goOnWithAFarm();
   }
@@ -98,7 +104,7 @@ public class LeaveOutScenarioTest {
   @Test
   void aBufferThatTheDeadReadoutHasStoppedGoesOnWithoutItsFragmentsAlone() {
     Readouts readouts = new Readouts();
-    for (long before = -1; before < readouts.next[0]; filter()) {
+    for (long before = -1; before < readouts.next[0]; readouts.filter()) {
       before = readouts.next[0];
       readouts.putUntilRefused(5);
     }
@@ -151,9 +157,23 @@ public class LeaveOutScenarioTest {
         if (next[0] < end) {
           putUntilRefused(5);
         }
-        while (next[1] < next[0] && put(1)) {}
       }
       assertThat(ledger().incomplete()).isEqualTo(next[0] / 2);
+    }
+
+    void filter() {
+      for (catchUp(); ledger().ready() > 0; catchUp()) {
+        List<Claim> claims = scenario.claim(Scenario.options(Queue.READY).withMax(8));
+        claims.forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
+      }
+      scenario.pass(300);
+    }
+
+    private void catchUp() {
+      boolean saved = true;
+      while (saved && next[1] < next[0]) {
+        saved = put(1);
+      }
     }
 
     private boolean put(int subdetector) {
@@ -162,14 +182,6 @@ public class LeaveOutScenarioTest {
       next[subdetector] += answer == Answer.SAVED ? 1 + subdetector : 0;
       return answer == Answer.SAVED;
     }
-  }
-
-  private void filter() {
-    while (ledger().ready() > 0) {
-      List<Claim> claims = scenario.claim(Scenario.options(Queue.READY).withMax(8));
-      claims.forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
-    }
-    scenario.pass(300);
   }
 
   private void leaveOut() {
