@@ -19,12 +19,14 @@ import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.StoreSizes;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group finishes far more events than it has the memory to remember one by one. */
+@Tag("slow")
 class SpanMergerTest {
   private static final StoreSizes SIZES = new StoreSizes(1 << 20, 4, 4096, 4, 1 << 20, 4096);
   private static final long RUN = 1;

@@ -18,11 +18,13 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The busy signal while groups have no owner. */
+@Tag("slow")
 class StoppedGroupsScenarioTest {
   private static final RunSettings SETTINGS = RunSettings.of(2).withRangeWidth(1);
 
