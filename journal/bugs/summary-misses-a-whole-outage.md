@@ -19,7 +19,9 @@ That covers a freeze of all nodes too. It is decided as the entry is applied, so
 **Cost.** An outage is dated by the last update before it, so the controller now commits one each second while events come, and each 10 s while an open run is idle.
 If the controller was down before the other nodes, that time counts as stopped too: no other node stores the clock.
 
-**Two wrong guesses.** Updates first followed the measured spacing, which a group has only from its 17th event, and 18.8 s were counted as 22.9. Now they follow the count of events.
+**Measured** on three real nodes, once: no put was saved for 22.7 s, and the summary had 23.2 s.
+
+**Two wrong guesses.** The tester's trigger paused for 4 s less than the summary said. The guess was that updates came too seldom, but more of them changed nothing. That trigger doesn't count the time in which a put waits.
 And 10 s was thought to leave idle groups time to quiesce, but `FaultScenarioTest` then saw none do so. The controller's writes no longer keep other groups awake.
 
 **Test.** `WholeOutageScenarioTest`, and `RunSummariesTest` for an upgrade.
