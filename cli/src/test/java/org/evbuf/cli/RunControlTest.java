@@ -81,6 +81,22 @@ class RunControlTest {
   }
 
   @Test
+  void readoutsAreListedByName() {
+    evbuf("run open 1 --subdetectors 1");
+    assertThat(evbuf("readouts 1")).contains("no node knows of a readout");
+    put(1, 300, 1);
+    assertThat(evbuf("readouts 1"))
+        .containsPattern(":" + ProcessHandle.current().pid() + " +ok +0 .* 1800000000000000299 ");
+    assertThat(evbuf("readouts 1 --json"))
+        .contains("\"last_event\":\"1800000000000000299\"", "\"saved\":300", "\"unanswered\":[]");
+    assertThat(output("readouts 2", "")).contains("has not been opened").endsWith("exit 1");
+    cluster.stop(2);
+    assertThat(output("readouts 1", ""))
+        .contains("didn't answer: " + cluster.address(2))
+        .endsWith("exit 0");
+  }
+
+  @Test
   void aRunIsChangedWhileOpenAndDiscardedOnceClosed() {
     evbuf("run open 1 --subdetectors 2");
     put(1, 300, 1);

@@ -259,10 +259,8 @@ class LiveClusterTest {
     int events = 24;
     for (int event = 0; event < events; event++) {
       client.put(8, event, 0, new byte[1]).get();
-      client
-          .claim(8, event, ClaimOptions.of(Queue.READY).withName("farm17:88"))
-          .get()
-          .orElseThrow();
+      assertThat(client.claim(8, event, ClaimOptions.of(Queue.READY).withName("farm17:88")).get())
+          .isPresent();
     }
     cluster.stop(2);
     assertThat(client.admin().oldestClaimed(8, events).get())

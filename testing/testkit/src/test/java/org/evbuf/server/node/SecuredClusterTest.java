@@ -52,6 +52,7 @@ class SecuredClusterTest {
                   "Status",
                   "Describe",
                   "DescribeDelays",
+                  "ListReadouts",
                   "CountEvents",
                   "CountSpan",
                   "FindGaps",
