@@ -19,4 +19,6 @@ Status: fixed
 
 **Replaced** by [a rule that loses no put](salvage-picks-a-stale-voter.md).
 
-**Test.** `LossesTest.aFullLearnerGivesWayToAVoterThatHasEveryPutOnlyIfTheRestDoesNotFit`.
+**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+
+**Tests.** `FullHeirScenarioTest.anHeirServesWhatItCannotStore`.

@@ -11,4 +11,6 @@ It had just inherited four groups, which emptying it stopped again. They lost no
 
 **Fix.** The warning names the exception.
 
-**Test.** `NodeCommandsTest.salvageDoesNotSayToEmptyAStoppedSurvivor`.
+**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+
+**Tests.** `NodeCommandsTest.salvageDoesNotSayToEmptyAnyDisk`.

@@ -85,7 +85,7 @@ final class DrainCommand extends ClientCommand {
     for (long stuckMs = 0; stuckMs < PATIENCE_MS; Thread.sleep(POLL_MS)) {
       ClusterStatus status = admin.status().join();
       long left = replicasLeft(status, ids);
-      requireNothingSetAside(status, ids);
+      requireNothingSetAside(up(status), ids);
       if (left == 0) {
         return 0;
       }
@@ -106,14 +106,15 @@ final class DrainCommand extends ClientCommand {
             .formatted(Values.count(shown, "replica"), name()));
   }
 
-  private void requireNothingSetAside(ClusterStatus status, Set<Long> ids) {
-    if (up(status).stream()
-        .filter(node -> ids.contains(node.id()))
-        .flatMap(node -> node.replicas().stream())
-        .anyMatch(replica -> replica.salvage().stage() == SalvageState.Stage.SET_ASIDE)) {
-      throw new Failure(
-          "don't empty %s: no drain moves the events that a salvage has set aside there. Dump them as `evbuf status` says. The drain stays ordered"
-              .formatted(name()));
+  static void requireNothingSetAside(List<NodeReport> up, Set<Long> ids) {
+    for (NodeReport node : up) {
+      if (ids.contains(node.id())
+          && node.replicas().stream()
+              .anyMatch(replica -> replica.salvage().stage() == SalvageState.Stage.SET_ASIDE)) {
+        throw new Failure(
+            "don't empty %s: no drain moves the events that a salvage has set aside there. Dump them as `evbuf status` says. The drain stays ordered"
+                .formatted(node.address()));
+      }
     }
   }
 

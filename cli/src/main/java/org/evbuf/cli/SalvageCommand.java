@@ -171,7 +171,7 @@ final class SalvageCommand extends ClientCommand {
           - fragments that were acknowledged as SAVED may be missing;
           - events that were deleted or kept may be claimed again;
           - for the controller, the latest changes to runs and nodes may be undone.
-        Start no node that is gone while it can't reach the others: it may serve the old data.
+        Start none that is gone if it can't reach the others, or carried on from an earlier salvage.
         If one of their disks turns up, `evbuf dump` writes its events to archive files."""
         .formatted(table);
   }

@@ -82,8 +82,8 @@ class LossesTest {
     assertThat(heirOf(outdated(1, 900), whole(2, 3, 9))).isEqualTo("n2");
   }
 
-  private static NodeReport outdated(long id, long logTimeMs) {
-    SalvageState state = new SalvageState(SalvageState.Stage.OUTDATED, List.of(), logTimeMs);
+  static NodeReport outdated(long id, long logTimeMs) {
+    SalvageState state = new SalvageState(SalvageState.Stage.SET_ASIDE, List.of(), logTimeMs);
     return node(id, 1, partial(0, 0, state, Membership.NONE, 0, 4_096));
   }
 

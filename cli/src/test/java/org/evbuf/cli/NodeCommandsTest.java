@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -107,6 +108,14 @@ class NodeCommandsTest {
             loss -> CompletableFuture.completedFuture(List.of(gap)));
 
     assertThat(outcome.text()).contains("event 69", "70-127, 128-191");
+  }
+
+  @Test
+  void aDrainDoesNotCallANodeEmptyThatHasEventsSetAside() {
+    List<NodeReport> up = List.of(LossesTest.outdated(1, 0), LossesTest.outdated(2, 0));
+
+    assertThatThrownBy(() -> DrainCommand.requireNothingSetAside(up, Set.of(2L)))
+        .hasMessageContaining("don't empty n2");
   }
 
   /** A survivor that is merely stopped is listed as gone. */

@@ -127,8 +127,6 @@ class RecoveryIT {
       await()
           .atMost(Shell.PATIENCE)
           .until(() -> cluster.evbuf("status").out().contains("set aside"));
-      cluster.evbuf("node drain " + cluster.address(0)).exits(Exit.FAILED, "don't empty");
-      cluster.evbuf("node drain --undo " + cluster.address(0)).ok();
 
       cluster.kill(0);
       assertThat(cluster.shell.evbuf("dump c/node0 --out dumped --release").ok().out())

@@ -1,0 +1,62 @@
+# A salvage changes the members, and discards nothing
+
+## The problem
+
+A salvage made one replica the whole group, and every other discarded itself. So all that was to be kept had to fit the heir first.
+Each fix added a rule: a search for holders, a fetch into the reserves, a second choice of heir. Five bugs stayed open:
+[two survivors](bugs/salvage-cannot-join-two-survivors.md), [undone verdicts](bugs/salvage-undoes-a-full-survivors-verdicts.md), [the second choice](bugs/salvage-skips-its-second-choice.md),
+[unnoticed rot](bugs/salvage-discards-the-intact-copy.md) and [spent reserves](bugs/half-built-events-given-up-after-a-salvage.md). And on 12 nodes, 20 events left the ledger with no word of it.
+
+Now the newest log always carries on, the other survivors become learners, and ordinary repair does the rest. [Inside a node](../server/README.md#salvage) has the rules.
+The options below were weighed by reading the code. Only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is a replica of an older generation? | One with a log that may not vote, lead or acknowledge. That needs a new test in elections, in following and in the wait after a restart | It gives up its log, as before, and keeps its events. Raft sees a blank replica, which it knows already |
+| What becomes of its unapplied entries? | Applying all: a delete that never committed would free a payload that the heir still lists | Only puts, keeps and runs' terms are applied |
+| How does the heir know what to drop? | A new mark on each payload | As the only voter it has every later put, so it is whatever it lacks |
+| How does a survivor deny a payload? | By an empty answer to a fetch. But a full heir fetches only what claims wait for, and an empty answer doesn't tell a damaged copy from none | A question of its own, which needs no room. So two messages came where four went |
+| Who must deny it? | Every member. The dead nodes are in the target, and would become learners that never answer | Every survivor. Nobody else joins meanwhile, so nobody else can have fetched a copy |
+| And if a survivor's copy is damaged? | Waiting: one bad sector would stop the group's claims | It is marked as lost, like any unreadable payload, and its holder stays |
+| When does a state show an event finished? | Whenever it remembers the number. A latecomer may have the very fragment that the event went on without | That does for a survivor. For a latecomer it does only if none of the run's events in that group was incomplete |
+
+**The cost.** While a survivor is silent, or the heir is full, the group has one voter and gets no new copies. A silent survivor also holds up its claims, until it is declared lost.
+A survivor whose log ends in puts that were never committed is set aside, though nothing that was `SAVED` depends on them. The code grew rather than shrank.
+
+## The account
+
+An heir can't know what it never received. It can know where that would be: in its own ranges of each run that its log hasn't closed.
+It stores one *gap* for each such run, with the highest event that it knew. There is no upper end, since no survivor need know how far the run had come.
+A span has no gap if the group counts every number that it could have there, so asking for one event gives an exact answer.
+
+On 12 real nodes, one was down for the last 100 of 700 events, and seven others were then killed. Two groups had no survivor.
+The ledger counted 572 events, and the gaps named just the other 128. Twelve of the 572 had lost their payload.
+The seven nodes were then started on their disks, set replicas aside, and were dumped. The dumps had all 140.
+
+## One generation, twice
+
+The next generation was the last known plus one. So a salvage in doubt, repeated on a survivor that hadn't heard of it, started the same one again.
+The two logs then agree in indexes and terms, and differ in content. With that rule put back, `SetAsideScenarioTest.aSalvageThatIsRepeatedElsewhereOutranksTheFirst`
+ends with replicas that differ at the same index, in one of its two cases.
+
+| Option | Why not |
+|---|---|
+| A random step, as for eras | It fails once in 64 times |
+| The heir's id in the term | Indexes and tokens have only 15 bits for the generation, and would still collide |
+| The heir's rank among all nodes | On 1,000 nodes it leaves about 32 salvages |
+
+Generations now come in rounds of 64, with a place for each member, and a salvage skips a round for each absent member. So the repeat outranks the first.
+A group of three can be salvaged 127 times at least, and one of five 85 times.
+
+**What it can't do.** If neither heir ran at the other's salvage, they get different generations, but either may be the higher. Should the earlier heir return, it may then displace the later,
+whose events are set aside. Only a clock could order the two. The manual and the command say not to start such a node.
+
+## The checks
+
+`MajorityRule` used to forget a payload that a salvage had left unsafe. Now no disk may give up its copy until the voters have it again. Five planted bugs are caught:
+discarding on a later generation's word, installing a state that lacks a copy, taking silence for a denial, dropping a survivor early, and dropping a learner that has the last copy.
+The third fails its scenario's own assertion, and the others fail the rule.
+
+`RandomSalvageScenarioTest` loses most of 3 to 7 nodes, crashes the rest after the salvage, and brings the lost back with their disks or without.
+
+**A wrong test.** The expected failure for two survivors could never have passed. Its small heir had no room to fetch the last puts, so 32 of those 40 fragments were on neither survivor.
