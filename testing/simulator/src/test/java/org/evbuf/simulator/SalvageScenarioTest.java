@@ -27,6 +27,7 @@ import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
@@ -194,6 +195,38 @@ class SalvageScenarioTest {
     scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
     scenario.simulation.awaitFullCopies();
     scenario.drain();
+  }
+
+  @Test
+  void aControllerWithNoReplicaLeftKeepsTheRunsOfASurvivorsMap() {
+    assertThat(runsAfterLosingTheController(10_000)).contains(RUN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/salvage-forgets-a-young-run.md",
+      withExceptions = AssertionError.class)
+  void alsoOneThatWasOpenedJustBefore() {
+    assertThat(runsAfterLosingTheController(500)).contains(RUN);
+  }
+
+  private static List<Long> runsAfterLosingTheController(int afterMs) {
+    Scenario scenario = new Scenario(6, RunSettings.of(1).withRangeWidth(1));
+    LongStream.range(0, 6).forEach(scenario::save);
+    scenario.pass(afterMs);
+    List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    SimNode survivor =
+        scenario.cluster.nodes().stream()
+            .filter(node -> !controller.contains(node))
+            .findFirst()
+            .orElseThrow();
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    survivor.start();
+    scenario.pass(3_000);
+    assertThat(survivor.report().replicas()).anyMatch(replica -> replica.heldEvents() > 0);
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
+    scenario.pass(3_000);
+    return survivor.map().runs().stream().map(RunRecord::run).toList();
   }
 
   @Test
