@@ -9,6 +9,7 @@ import static org.evbuf.monitor.Words.duration;
 import static org.evbuf.monitor.Words.named;
 import static org.evbuf.monitor.Words.verb;
 
+import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -71,8 +72,7 @@ final class ReadoutFindings {
     List<Gap> sure = covered ? ofSilent(run, gaps) : gaps;
     String advice =
         sure.isEmpty()
-            ? "Look for a readout that has skipped events, with evbuf run oldest %s and evbuf readouts %s, or add nodes."
-                .formatted(run.run(), run.run())
+            ? makeRoom(run, holdup)
             : "Have the readout send what is missing, or go on without that"
                 + (facts.controller().isEmpty() ? ": " : " (drop --through if it stays away): ")
                 + command(run, sure);
@@ -83,6 +83,18 @@ final class ReadoutFindings {
                 text + (culprit.isEmpty() ? "" : " (" + culprit + ")"),
                 first + advice)
             .about(subdetectors));
+  }
+
+  /** The highest half-built event is the one whose room is needed last. */
+  private static String makeRoom(Summary.Run run, Summary.Holdup holdup) {
+    String highest =
+        holdup.suspects().stream()
+            .map(Gap::lastEvent)
+            .max(Comparator.comparing(BigInteger::new))
+            .orElse(holdup.event());
+    return String.format(
+        "The event needs more than the reserve has left. Add nodes, or let half-built events go on incomplete until it fits: evbuf mark-incomplete %s %s %s",
+        run.run(), highest, highest);
   }
 
   private static List<Gap> ofSilent(Summary.Run run, List<Gap> gaps) {

@@ -140,6 +140,7 @@ class ReadoutsTest {
     assertThat(status())
         .contains(
             "event 100 of run 7 waits for 9 MB of room, and later ones lack subdetectors 17 and 2")
+        .contains(": evbuf mark-incomplete 7 950 950\n")
         .doesNotContain("leave-out");
     readouts.all.get(20).silentMs = 20_000;
     assertThat(status()).contains(": evbuf run leave-out 7 2 --from 800 --through 950\n");
