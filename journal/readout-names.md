@@ -35,6 +35,7 @@ Each advised command was run as printed. The buffer drained each time, and no li
 | A stopped buffer completes nothing for 3 s | The busy signal flickers near its threshold, and the advice came 15 s late | A silent readout is proof enough |
 | A readout is silent if others have sent since | Six that had finished were blamed, while two still resent | It must also be three turns behind in event numbers |
 | An event that lacks nothing unoffered waits for room | After the leave-out, it "waits for 0 B" | That is no finding |
+| An event that waits for room means that a readout has skipped | One of 20 MB exceeded the reserve, and the status gave no way out | It advises marking the highest half-built event. That cost 1 of 40, and the rest drained |
 
 **Left.** Only groups with a replica at 85% say what they lack. Twice the advised span missed a few events, which a later command must take.
 With a trigger that ignores the signal, the left-out events took 30 to 45 s to go, against 4 s. After a restart of all nodes, nobody knows the dead readout's name.
