@@ -16,6 +16,7 @@ import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A run's summary lists the writers that ended without a close, and no others. */
 @Timeout(300)
+@Tag("slow")
 class UnclosedWritersTest {
   private static final AtomicInteger NUMBERS = new AtomicInteger();
   private static Site site;
