@@ -6,6 +6,8 @@ import io.jhdf.exceptions.HdfException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 
@@ -89,6 +91,22 @@ final class ArchiveFile implements AutoCloseable {
       if (file != null) {
         file.close();
       }
+    }
+  }
+
+  /** Reads only the header, so it takes any version, any compression, and damaged events. */
+  static void requireFullLength(Path path) throws IOException {
+    long bytes = Files.size(path);
+    try (HdfFile file = new HdfFile(path)) {
+      if (file.getAttribute("format_version") == null) {
+        throw new IOException("it is no archiver's file");
+      } else if (bytes < file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress()) {
+        throw new IOException("it is still being written, or was cut short");
+      }
+    } catch (RuntimeException e) {
+      throw Files.notExists(path)
+          ? new NoSuchFileException(path.toString())
+          : new IOException("it is still being written, is damaged, or is no archiver's file", e);
     }
   }
 

@@ -142,6 +142,11 @@ public final class Mover {
   }
 
   private void move(Path file) throws IOException {
+    if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) {
+      throw new IOException("a link leads to it, and it is in the other folder already");
+    }
+    // Only an archiver's files appear whole. Whoever still writes to another would lose the rest.
+    ArchiveFile.requireFullLength(file);
     long bytes = Files.size(file);
     Path copy = copy(file);
     if (remove(file, copy)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -112,6 +113,30 @@ class MovingFilesTest {
     assertThat(eventsOnTape()).containsExactly(1L);
     assertThatThrownBy(() -> Mover.between(tape, kept.resolve("run-7/new")))
         .hasMessageContaining("one folder holds the other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 99})
+  void aFileThatIsStillBeingCopiedInStaysUntilItIsWhole(int percent) throws Exception {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    byte[] whole = Files.readAllBytes(file);
+    int part = whole.length * percent / 100;
+    Mover mover = Mover.between(kept, tape);
+    try (OutputStream copying = Files.newOutputStream(file)) {
+      copying.write(whole, 0, part);
+      mover.moveAll();
+      copying.write(whole, part, whole.length - part);
+    }
+    mover.moveAll();
+    assertThat(tape.resolve(kept.relativize(file))).hasBinaryContent(whole);
+  }
+
+  @Test
+  void filesThatALinkShowsAgainStayWhereTheyWereMovedTo() throws Exception {
+    Path moved = Events.store(tape, "muons", LongStream.of(1), 1);
+    Files.createSymbolicLink(kept.resolve("older"), tape);
+    Mover.between(kept, tape).moveAll();
+    assertThat(moved).exists();
   }
 
   @Test
