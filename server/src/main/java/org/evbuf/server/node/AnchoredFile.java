@@ -10,6 +10,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,6 +24,10 @@ final class AnchoredFile implements DataFile {
    */
   static final long UNWATCHED_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** For 5 s in all, a path may lead astray: as while a link is made anew. */
+  private static final int PAUSES = 500;
+
+  private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int SUPERBLOCKS = 3;
 
   private final ChannelFile file;
@@ -31,6 +36,7 @@ final class AnchoredFile implements DataFile {
   private final Path path;
 
   private final LongSupplier clockNs;
+  private final LongConsumer pauseNs;
 
   /** As they were last written, by position. */
   private final Map<Long, ByteBuffer> superblocks = new HashMap<>();
@@ -38,10 +44,11 @@ final class AnchoredFile implements DataFile {
   private final ByteBuffer readBack = ChannelFile.allocate(BLOCK_BYTES);
   private long checkedNs;
 
-  AnchoredFile(ChannelFile file, Path path, LongSupplier clockNs) {
+  AnchoredFile(ChannelFile file, Path path, LongSupplier clockNs, LongConsumer pauseNs) {
     this.file = file;
     this.path = path.toAbsolutePath();
     this.clockNs = clockNs;
+    this.pauseNs = pauseNs;
     checkedNs = clockNs.getAsLong();
   }
 
@@ -85,6 +92,26 @@ final class AnchoredFile implements DataFile {
   }
 
   private void checkPath() throws IOException {
+    if (awaitFile().size() < sizeBytes()) {
+      throw new IOException(path + " was truncated while the node ran");
+    }
+  }
+
+  /** No sync ends meanwhile, as on a slow disk. A deleted file can't come back. */
+  private BasicFileAttributes awaitFile() throws IOException {
+    for (int pauses = 0; ; pauses++) {
+      try {
+        return findFile();
+      } catch (IOException gone) {
+        if (gone instanceof DeletedDataException || pauses == PAUSES) {
+          throw gone;
+        }
+        pauseNs.accept(PAUSE_NS);
+      }
+    }
+  }
+
+  private BasicFileAttributes findFile() throws IOException {
     BasicFileAttributes found;
     try {
       found = Files.readAttributes(path, BasicFileAttributes.class);
@@ -93,9 +120,8 @@ final class AnchoredFile implements DataFile {
     }
     if (!file.key().equals(found.fileKey())) {
       throw gone("another file is in its place");
-    } else if (found.size() < sizeBytes()) {
-      throw new IOException(path + " was truncated while the node ran");
     }
+    return found;
   }
 
   private IOException gone(String evidence) {

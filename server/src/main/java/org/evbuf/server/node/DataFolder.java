@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.StoreSizes;
 import org.slf4j.Logger;
@@ -82,7 +83,10 @@ public final class DataFolder {
       // Every time, since an earlier start may have died between the rename and its sync.
       syncNames(folder);
       return new AnchoredFile(
-          new ChannelFile(file, Set.of(READ, WRITE), lock), file, System::nanoTime);
+          new ChannelFile(file, Set.of(READ, WRITE), lock),
+          file,
+          System::nanoTime,
+          LockSupport::parkNanos);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;

@@ -3,9 +3,11 @@ package org.evbuf.server.node;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.evbuf.server.store.Disk.BLOCK_BYTES;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AnchoredFileTest {
   private static final int SIZE_BYTES = 8 * BLOCK_BYTES;
@@ -25,6 +28,7 @@ class AnchoredFileTest {
   private Path data;
   private DataFile file;
   private long nowNs;
+  private Runnable duringPause = () -> {};
 
   @BeforeEach
   void openThroughALink() throws IOException {
@@ -32,7 +36,11 @@ class AnchoredFileTest {
     data = Files.createSymbolicLink(root.resolve("link"), volume).resolve("data");
     Files.write(data, new byte[SIZE_BYTES]);
     file =
-        new AnchoredFile(new ChannelFile(data, Set.of(READ, WRITE), () -> {}), data, () -> nowNs);
+        new AnchoredFile(
+            new ChannelFile(data, Set.of(READ, WRITE), () -> {}),
+            data,
+            () -> nowNs,
+            ns -> duringPause.run());
     for (long position : new long[] {0, BLOCK_BYTES, SIZE_BYTES - BLOCK_BYTES}) {
       write(position);
     }
@@ -63,7 +71,16 @@ class AnchoredFileTest {
   }
 
   @Test
-  void soDoesOneWhosePathLeadsToAnotherVolume() throws IOException {
+  void aSyncWaitsForALinkToItsRenamedFolder() throws IOException {
+    Path renamed = Files.move(root.resolve("volume"), root.resolve("elsewhere"));
+    duringPause =
+        () -> assertDoesNotThrow(() -> Files.createSymbolicLink(root.resolve("volume"), renamed));
+    assertThatNoException().isThrownBy(file::force);
+    assertThat(data).exists();
+  }
+
+  @Test
+  void aSyncFailsIfItsPathLeadsToAnotherVolume() throws IOException {
     Path other = Files.createDirectory(root.resolve("other"));
     Files.copy(data, other.resolve("data"));
     Files.delete(root.resolve("link"));
@@ -84,6 +101,26 @@ class AnchoredFileTest {
     nowNs += AnchoredFile.UNWATCHED_NS;
     write(3 * BLOCK_BYTES);
     assertThatIOException().isThrownBy(file::force).withMessageContaining("overwritten");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/busy-node-misses-an-overwrite.md",
+      withExceptions = AssertionError.class)
+  void soIsAnOverwriteInPlaceBetweenTwoRounds() throws IOException {
+    write(3 * BLOCK_BYTES);
+    file.force();
+    Files.write(data, new byte[SIZE_BYTES], WRITE);
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int round = 0; round < 100; round++) {
+                nowNs += AnchoredFile.UNWATCHED_NS / 2;
+                write(0);
+                write(BLOCK_BYTES);
+                file.force();
+              }
+            });
   }
 
   @Test
