@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that runs out of memory, or loses a thread or a connection, on a real cluster. */
 @Timeout(120)
@@ -116,6 +117,28 @@ class OwnTroubleTest {
       assertThat(large.read()).isEqualTo(Collections.nCopies(4096, "+SAVED"));
       assertThat(silent.isAtEnd()).isTrue();
       awaitHeldBytes(gateway, allButOneBatch);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/headers-hold-batches-up.md",
+      withExceptions = AssertionError.class)
+  void aWholeBatchDoesNotWaitForHeadersToBeClosedInTurn() throws Exception {
+    saveEvent(1, 10);
+    String header = "*12290\r\n$7\r\nEV.MPUT\r\n";
+    try (Gateway gateway = Gateway.start(options);
+        Wire first = Wire.to(gateway);
+        Wire second = Wire.to(gateway);
+        Wire third = Wire.to(gateway);
+        Wire whole = Wire.to(gateway)) {
+      gateway.memory.take(options.memoryBytes() + (2L << 20));
+      deliver(gateway, first, header);
+      deliver(gateway, second, header);
+      deliver(gateway, third, header);
+      whole.send((Object[]) ("EV.MPUT " + run + " 2 0 x".repeat(9)).split(" "));
+      assertThat(whole.read()).isEqualTo(Collections.nCopies(9, "+SAVED"));
+      assertThat(gateway.counts().droppedConnections.sum()).as("closed first").isLessThan(2);
     }
   }
 
