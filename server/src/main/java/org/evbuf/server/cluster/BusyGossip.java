@@ -129,9 +129,10 @@ public final class BusyGossip {
     return busyTime;
   }
 
+  /** An owner in doubt may be cut off from nodes that run, so it must find no outage yet. */
   Uptime uptime() {
     countToNow();
-    return new Uptime(clusterUptimeMs, ownUptimeMs);
+    return new Uptime(clusterUptimeMs, isLeftInDoubt() ? Long.MAX_VALUE : ownUptimeMs);
   }
 
   /** Counts up to now first, or the time since the last tick would be counted twice. */
@@ -141,17 +142,22 @@ public final class BusyGossip {
     clusterUptimeMs = Math.max(clusterUptimeMs, otherUptimeMs);
   }
 
+  private boolean isLeftInDoubt() {
+    return doubtful() && clockMs.getAsLong() >= believedUntilMs;
+  }
+
+  /** Time that this node can't judge is no uptime, so that the controller finds it missing. */
   private void countToNow() {
     long nowMs = clockMs.getAsLong();
     long stepMs = nowMs - countedMs;
     countedMs = nowMs;
-    if (stepMs < 0 || stepMs > MAX_STEP_MS) {
+    if (stepMs < 0 || stepMs > MAX_STEP_MS || isLeftInDoubt()) {
       ownUptimeMs = 0;
       return;
     }
     ownUptimeMs += stepMs;
     clusterUptimeMs += stepMs;
-    if (stepMs > 0 && (!doubtful() || nowMs < believedUntilMs)) {
+    if (stepMs > 0) {
       busyTime = busyTime.plus(signal.cause(), stepMs);
     }
   }

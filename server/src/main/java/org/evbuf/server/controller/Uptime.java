@@ -1,11 +1,12 @@
 package org.evbuf.server.controller;
 
 /**
- * The clocks by which the controller finds out that no node was running, and so none counted busy
- * time. Stored: don't change its components.
+ * The clocks by which the controller finds out that no node counted busy time, as none was running,
+ * or none in touch with most others. Stored: don't change its components.
  *
  * @param clusterMs for how long any node has run since the cluster was formed; 0 if unknown
- * @param ownerMs for how long the controller's owner has run since its start or its last pause
+ * @param ownerMs for how long the controller's owner has run since its start or its last pause, or
+ *     the most there is if it may be cut off
  */
 public record Uptime(long clusterMs, long ownerMs) {
   static final Uptime UNKNOWN = new Uptime(0, 0);

@@ -7,15 +7,17 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A run's summary counts the time in which no node ran as stopped, and no other time. */
+/** A run's summary counts the time in which most nodes were down as stopped, and no other time. */
 class WholeOutageScenarioTest {
   private static final int OUTAGE_MS = 20_000;
 
-  private final Scenario scenario = new Scenario(3, RunSettings.of(1));
+  private Scenario scenario = new Scenario(3, RunSettings.of(1));
   private final List<SimNode> nodes = scenario.cluster.nodes();
   private long nextEvent;
 
@@ -30,6 +32,19 @@ class WholeOutageScenarioTest {
       scenario.pass(10_000);
       assertThat(stoppedMs() / outages).isBetween(OUTAGE_MS - 500L, OUTAGE_MS + 3_000L);
     }
+  }
+
+  /** The signal would rise after 3 s, but nobody asks for it. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,false", "0,true", "1,true", "2,true"})
+  void soDoesOneThatASingleNodeOutlives(int survivor, boolean frozen) {
+    List<SimNode> most = nodes.stream().filter(node -> node != nodes.get(survivor)).toList();
+    takeData();
+    most.forEach(frozen ? node -> node.host().program().pause() : SimNode::kill);
+    scenario.pass(OUTAGE_MS);
+    most.forEach(frozen ? node -> node.host().program().resume() : SimNode::start);
+    scenario.pass(10_000);
+    assertThat(stoppedMs()).isBetween(OUTAGE_MS - 6_000L, OUTAGE_MS + 3_000L);
   }
 
   @Test
@@ -55,6 +70,24 @@ class WholeOutageScenarioTest {
     scenario.pass(OUTAGE_MS);
     owner.host().program().resume();
     scenario.pass(60_000);
+    assertThat(stoppedMs()).isZero();
+  }
+
+  @Test
+  void norDoesAControllerThatIsCutOffFromMostNodes() {
+    scenario = new Scenario(16, RunSettings.of(1).withMaxStoppedPercent(50));
+    takeData();
+    List<Host> all = scenario.cluster.nodes().stream().map(SimNode::host).toList();
+    List<Host> few =
+        scenario.cluster.holdersOf(ClusterMap.CONTROLLER).stream().map(SimNode::host).toList();
+    Runnable heal =
+        scenario
+            .simulation
+            .network()
+            .cut((a, b) -> all.containsAll(List.of(a, b)) && few.contains(a) != few.contains(b));
+    scenario.pass(OUTAGE_MS);
+    heal.run();
+    scenario.pass(20_000);
     assertThat(stoppedMs()).isZero();
   }
 
