@@ -33,12 +33,19 @@ void settle_all() {
   all_settled = true;
 }
 
+void leave_all_to_parent() {
+  for (Slot* slot = slots; slot; slot = slot->next) {
+    if (Sender* sender = slot->sender) sender->leave_to_parent();
+  }
+}
+
 void hook_endings_once() {
   static const std::terminate_handler earlier = [] {
     for (int i = 0; i < kNestedExits; i++) {
       std::atexit(settle_all);
       std::at_quick_exit(settle_all);
     }
+    pthread_atfork(nullptr, nullptr, leave_all_to_parent);
     return std::set_terminate([] {
       settle_all();
       earlier ? earlier() : std::abort();
@@ -61,7 +68,10 @@ std::atomic<Sender*>& take_slot(Sender& sender) {
 
 bool exit_has_begun() { return exit_began.load() != Deadline::max(); }
 
-ExitListing::ExitListing(Sender& sender) : slot_(take_slot(sender)) { hook_endings_once(); }
+ExitListing::ExitListing(Sender& sender) : slot_(take_slot(sender)) {
+  hook_endings_once();
+  if (exit_has_begun()) sender.settle_at_exit(Clock::now());
+}
 
 bool ExitListing::remove() {
   slot_ = nullptr;

@@ -165,6 +165,10 @@ std::int64_t Link::worker() {
   return worker_;
 }
 
+void Link::leave_to_parent() {
+  if (const int descriptor = descriptor_.exchange(-1); descriptor >= 0) ::close(descriptor);
+}
+
 bool Link::inherited() const { return process_ != 0 && process_ != getpid(); }
 
 std::unique_lock<std::timed_mutex> Link::take_turn(Deadline deadline) {
@@ -198,6 +202,7 @@ const std::string& Link::newest_password() {
 
 void Link::replace_socket(std::unique_ptr<Socket> socket) {
   const std::lock_guard lock(socket_mutex_);
+  descriptor_ = socket ? socket->descriptor() : -1;
   socket_.swap(socket);
 }
 

@@ -50,6 +50,9 @@ class Link {
   // Lifts `silence` from the present connection.
   void outlast_silence();
 
+  // In a forked child that will never destroy it: closes the child's copy of the connection.
+  void leave_to_parent();
+
   // Whether another process used it, before a fork.
   bool inherited() const;
 
@@ -69,6 +72,7 @@ class Link {
   const std::function<Deadline()> latest_;
   const std::chrono::milliseconds silence_;
   std::atomic<std::int64_t> worker_{0};
+  std::atomic<int> descriptor_{-1};  // That of socket_, without a lock.
   std::atomic<pid_t> process_{0};
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.
 

@@ -54,6 +54,9 @@ class Sender {
   // costs.
   bool may_wait();
 
+  // In a forked child, whose copy of the connection would hide its parent's death from the gateway.
+  void leave_to_parent() { link_.leave_to_parent(); }
+
   // Why the latest fragment that has to wait does so.
   std::string trouble();
 

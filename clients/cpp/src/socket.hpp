@@ -61,6 +61,8 @@ class Socket {
 
   void outlast_silence();
 
+  int descriptor() const { return descriptor_.number; }
+
   // Any thread may call it.
   void interrupt() const;
 

@@ -111,6 +111,25 @@ void what_is_given_up_after_a_lost_connection_is_in_doubt() {
   CHECK(refusal_of([&] { writer.close(); }) == Answer::unknown);
 }
 
+void a_forked_child_does_not_keep_the_connection_open() {
+  ScriptedGateway gateway({saying("")});
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+  const auto connections = [&] {
+    int count = 0;
+    for (int descriptor = 0; descriptor < 256; descriptor++) {
+      sockaddr_in peer{};
+      socklen_t size = sizeof peer;
+      getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size);
+      count += ntohs(peer.sin_port) == gateway.options.port;
+    }
+    return count;
+  };
+  const pid_t child = fork();
+  if (child == 0) _exit(connections());
+  int status = 1;
+  CHECK(waitpid(child, &status, 0) == child && status == 0 && connections() == 1);
+}
+
 void a_forked_child_is_refused() {
   ScriptedGateway gateway({});
   std::optional<evbuf::Writer> writer = evbuf::Client(gateway.options).writer(1);
@@ -133,6 +152,7 @@ int main() try {
   a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt();
   a_group_that_is_failing_over_gets_only_back_pressure();
   what_is_given_up_after_a_lost_connection_is_in_doubt();
+  a_forked_child_does_not_keep_the_connection_open();
   a_forked_child_is_refused();
   std::cout << "passed\n";
 } catch (const std::exception& error) {

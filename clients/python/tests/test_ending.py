@@ -153,15 +153,27 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
         )
 
     def test_a_child_whose_thread_puts_after_its_target_has_returned(self) -> None:
-        self.assert_loss_is_printed(
-            """
-import multiprocessing, threading
+        for writer in ("new_writer()", "None"):
+            program = f"""
+import evbuf, multiprocessing, threading
 def read_out():
-    threading.Timer(0.3, put, [new_writer()]).start()
+    threading.Timer(0.3, put, [{writer}]).start()
 multiprocessing.get_context("fork").Process(target=read_out).start()
-""",
-            delay_s=1,
-        )
+"""
+            with self.subTest(writer):
+                self.assert_loss_is_printed(program, delay_s=1)
+
+    def test_a_child_that_puts_after_the_default_action_was_restored(self) -> None:
+        self.assert_child_closes("""
+def read_out():
+    writer = new_writer()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # As asyncio does, with the next line.
+    signal.set_wakeup_fd(-1)
+    put(writer)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
 
     def test_a_childs_interpreter_and_c_library_stay_as_they_were(self) -> None:
         self.assert_child_closes("""

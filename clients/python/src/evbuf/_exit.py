@@ -20,6 +20,7 @@ from evbuf._threads import on_main_thread, start_daemon
 from evbuf._wakeup import Wakeup
 
 _AFTER_PROGRAMS_FINALIZERS = -1000
+_EXIT_THREAD = "evbuf-exit"
 
 _PASSED = threading.Event()
 
@@ -38,10 +39,11 @@ class Closer:
         _CLOSERS.add(self)
         if not _BACKSTOPS:
             atexit.register(id, _Backstop())  # Any function will do that holds it.
-        if _is_child():
+        if is_child():
             _register_finalizer(os.getpid())
-            if on_main_thread() and _termination.has_default_action():
-                _termination.precede_with(_close_all)
+            guard_child()
+            if multiprocessing.util.is_exiting() and _programs_threads():  # Finalizers are over.
+                _close_after_threads()
 
     def dismiss(self) -> None:
         """The writer has been closed."""
@@ -102,12 +104,18 @@ def has_passed() -> bool:
     return _PASSED.is_set()
 
 
+def guard_child() -> None:
+    """Has SIGTERM close the writers first, if it would kill at once and this thread can."""
+    if on_main_thread() and _termination.has_default_action():
+        _termination.precede_with(_close_all)
+
+
 def will_be_killed() -> bool:
     """Whether `multiprocessing` will end this process by SIGTERM, with nothing closed first."""
     return multiprocessing.current_process().daemon and _termination.has_default_action()
 
 
-def _is_child() -> bool:
+def is_child() -> bool:
     """While it imports its modules, a child has its name but no parent yet."""
     named = multiprocessing.current_process().name != "MainProcess"
     return named or multiprocessing.parent_process() is not None
@@ -126,22 +134,27 @@ def _register_finalizer(process: int) -> None:
 
 def _end_child() -> None:
     """Up to Python 3.12 it comes before the wait for the child's threads, which may still put."""
-
-    def close_after_threads() -> None:
-        while others := _other_threads():
-            others[0].join()
-        _close_all()
-
-    if threading.main_thread().is_alive() and _other_threads():
-        threading.Thread(target=close_after_threads, name="evbuf-exit", daemon=False).start()
+    if threading.main_thread().is_alive() and _programs_threads():
+        _close_after_threads()
     else:
         _close_all()
 
 
-def _other_threads() -> list[threading.Thread]:
-    ours = (threading.main_thread(), threading.current_thread())
-    others = [each for each in threading.enumerate() if each not in ours]
-    return [each for each in others if each.is_alive() and not each.daemon]
+def _close_after_threads() -> None:
+    def close() -> None:
+        while others := _programs_threads():
+            others[0].join()
+        _close_all()
+
+    threading.Thread(target=close, name=_EXIT_THREAD, daemon=False).start()
+
+
+def _programs_threads() -> list[threading.Thread]:
+    """Those that the main thread waits for at its end."""
+    others = [each for each in threading.enumerate() if each is not threading.main_thread()]
+    return [
+        each for each in others if each.is_alive() and not each.daemon and each.name != _EXIT_THREAD
+    ]
 
 
 @atexit.register

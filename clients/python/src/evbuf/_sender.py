@@ -94,11 +94,13 @@ class Sender:
         self._given_up = self._given_up_in_doubt = 0
         self._writer = secrets.randbelow(2**63 - 1) + 1
         self._connections = 0
-        self._greeted = False
+        self._greeted = self._counts_as_closed = False
         self._greet_at = 0.0
         self._highest_saved = -1
 
-    def run(self) -> None:
+    def run(self, puts_wait: bool) -> None:
+        """A writer whose puts wait for their outcomes needs no close."""
+        self._counts_as_closed = puts_wait
         try:
             self._exchange([])
             self.has_dialed = True
@@ -133,12 +135,13 @@ class Sender:
                 self._log.warn(f"the writer of run {self._run} keeps its fragments: {error}")
         self._greet_at = time.monotonic() + _IDLE_GREETING_S
 
-    def _greet(self, latest: float, *last_words: str) -> None:
+    def _greet(self, latest: float) -> None:
         """If it is refused, each fragment will hear why."""
         self._connections += not self._greeted
         self._greeted = True
         saved = ("AFTER", self._highest_saved) if self._highest_saved >= 0 else ()
-        command = ("EV.WRITER", self._run, self._writer, self._connections, *saved, *last_words)
+        closed = ("CLOSED",) if self._counts_as_closed else ()
+        command = ("EV.WRITER", self._run, self._writer, self._connections, *saved, *closed)
         self._link.call_encoded(encode([command]), 1, latest=latest)
 
     def _disconnect(self) -> None:
@@ -307,12 +310,13 @@ class Sender:
 
     def _sign_off(self) -> None:
         """Tries twice, as the connection may have broken unnoticed."""
+        self._counts_as_closed = True
         if self._in_flight:
             self._disconnect()
         latest = time.monotonic() + _LAST_REPORT_S
         for _ in range(2):
             with contextlib.suppress(ConnectionError, RefusedError):
-                self._greet(latest, "CLOSED")
+                self._greet(latest)
                 if self._given_up or self._given_up_in_doubt:
                     self._offer([], latest)
                     self._link.receive_outcomes(latest)

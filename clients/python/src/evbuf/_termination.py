@@ -23,18 +23,20 @@ _MAIN_THREAD_S = 1.0
 
 def has_default_action() -> bool:
     """Only the kernel knows of a handler that native code or `faulthandler` has set."""
+    if signal.getsignal(SIGTERM) != SIG_DFL:
+        return False
     with contextlib.suppress(OSError):
         masks = re.findall(rb"\nSig(?:Ign|Cgt):\s*(\w+)", Path("/proc/self/status").read_bytes())
         if any(int(mask, 16) >> (SIGTERM - 1) & 1 for mask in masks):
             return False
-    return signal.getsignal(SIGTERM) == SIG_DFL
+    return True
 
 
 def precede_with(step: Callable[[], None]) -> None:
     """Call it on the main thread. The step must end with `die_if_terminated`."""
     global _guard
     _guard = _guard or _Guard(step)
-    signal.signal(SIGTERM, _guard.handle)
+    _guard.arm()
 
 
 def die_if_terminated() -> None:
@@ -47,9 +49,13 @@ class _Guard:
         self.terminated = self._dying = False
         self._signals, self._wakeup = os.pipe()
         os.set_blocking(self._wakeup, False)
-        if (programs := signal.set_wakeup_fd(self._wakeup, warn_on_full_buffer=False)) != -1:
-            signal.set_wakeup_fd(programs)
         start_daemon("sigterm", lambda: self._watch(step))
+
+    def arm(self) -> None:
+        programs = signal.set_wakeup_fd(self._wakeup, warn_on_full_buffer=False)
+        if programs not in (-1, self._wakeup):
+            signal.set_wakeup_fd(programs)
+        signal.signal(SIGTERM, self.handle)
 
     def handle(self, *_: object) -> None:
         self.terminated = True

@@ -56,7 +56,8 @@ class Writer:
         self._taken_bytes = 0
         self._waiting: list[Entry] = []
 
-        self._thread = start_daemon("writer", self._sender.run)
+        self._thread: threading.Thread | None = None
+        self._in_child = _exit.is_child()
         self._closer = _exit.Closer(self._close_at_exit, self._count_unsettled)
         self._unattended = _exit.has_passed()
         if _exit.will_be_killed():
@@ -65,6 +66,7 @@ class Writer:
                 "each put waits for its outcome, as only the main thread can prepare a pool's or"
                 " daemon's process for SIGTERM: make the first writer there"
             )
+        self._thread = start_daemon("writer", lambda: self._sender.run(self._unattended))
         self._sender.progress.wait_for(lambda: self._sender.has_dialed, _FIRST_DIAL_S)
 
     def __enter__(self) -> Writer:
@@ -85,6 +87,8 @@ class Writer:
         if not (0 <= fragment.event < 1 << 64 and 0 <= fragment.subdetector < _SUBDETECTORS):
             raise ValueError(f"no key has event {event} and subdetector {subdetector}")
         sender, account = self._sender, self._failures.own_account()
+        if self._in_child and not sender.inbox:  # Once a batch, as asyncio may have undone it.
+            _exit.guard_child()
         entry = Entry(fragment, len(fragment.data) + _OVERHEAD_BYTES, account)
         if not self._take(entry):
             self._await_room(entry)
@@ -150,7 +154,7 @@ class Writer:
     def _check_caller(self) -> None:
         if self._process != os.getpid():
             raise RuntimeError("this writer was made before the fork: make a new one in the child")
-        if threading.get_ident() == self._thread.ident and not self._sender.ended:
+        if self._thread and threading.get_ident() == self._thread.ident and not self._sender.ended:
             raise RuntimeError("on_outcome can't call its own writer")
 
     def _take(self, entry: Entry) -> bool:
