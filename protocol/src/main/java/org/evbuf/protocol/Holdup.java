@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param unoffered the subdetectors that it lacks and nobody offers. If there are none, it waits
  *     only for room
  * @param offeredBytes what the fragments that are offered for it would take on disk
- * @param suspects what the half-built events lack and nobody offers, the lowest events first
+ * @param suspects what the half-built events lack and nobody offers, going by a sample; the lowest
+ *     events first
  * @param lowestOffered by subdetector, the lowest event with its offer, or {@link #NO_OFFER}; may
  *     be empty
  */
@@ -60,23 +61,13 @@ public record Holdup(
 
   /**
    * If the lowest event lacks the subdetector: the events from that one on that it has skipped, or
-   * that are half built if it offers none.
+   * up to the highest half-built one if it offers none.
    */
   public Optional<Suspect> unofferedSpan(int subdetector) {
     if (!unoffered.contains(subdetector)) {
       return Optional.empty();
     }
-    // It may lack only events that have yet to begin, which come before the half-built ones.
-    long lastUnbegun =
-        suspects.isEmpty() || suspects.get(0).firstEvent == event
-            ? event
-            : suspects.get(0).firstEvent - 1;
-    long last =
-        suspects.stream()
-            .filter(each -> each.subdetector == subdetector)
-            .mapToLong(Suspect::lastEvent)
-            .findFirst()
-            .orElse(lastUnbegun);
+    long last = suspects.stream().map(Suspect::lastEvent).max(Long::compareUnsigned).orElse(event);
     long offered = lowestOfferOf(subdetector);
     return Optional.of(
         new Suspect(subdetector, event, isOffering(subdetector) ? offered - 1 : last));

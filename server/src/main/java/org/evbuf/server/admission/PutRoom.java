@@ -111,7 +111,8 @@ final class PutRoom {
       } else if (completes) {
         last.set(row);
       } else if (health.intake() == Intake.ALL
-          || (begun && health.intake() == Intake.BEGUN_EVENTS)) {
+          || (begun && health.intake() == Intake.BEGUN_EVENTS)
+          || owner.grants.isFirst(run, event)) {
         ordinary.set(row);
         begins |= !begun;
       }

@@ -209,7 +209,8 @@ public final class CapacityMonitor {
     long copiesBytes = space.takenByCopiesBytes(lateBytes);
     if (space.roomForCompletingBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.NONE;
-    } else if (space.roomForBegunBytes() <= copiesBytes) {
+    } else if (space.roomForBegunBytes() <= copiesBytes
+        || space.roomAboveReserveBytes(lateBytes) <= space.keptForFirstEventsBytes()) {
       intake = NodeHealth.Intake.COMPLETING;
     } else if (refusing || space.roomForNewBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.BEGUN_EVENTS;
@@ -242,7 +243,9 @@ public final class CapacityMonitor {
     int groups = Math.max(1, replicas.ofEvents().size());
     // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
     long newIndexBytes =
-        Math.min(ordinary.heapBytes(), Math.min(headroomBytes, diskRoomBytes()) / 2);
+        Math.min(
+            ordinary.heapBytes() - space.index.overdraftBytes() / 2,
+            Math.min(headroomBytes, diskRoomBytes()) / 2);
     long goneLimitBytes = goneBudgetBytes() + lentBytes;
     return new NodeHealth(
         cachedMap.map().version(),
@@ -270,11 +273,14 @@ public final class CapacityMonitor {
   private void tellWhatIsFree(RoomLedger ledger, long lateBytes) {
 
     long heapBytes = indexRoomBytes - space.index.grownSinceSurveyBytes();
-    // Saved data gets what archivers free before new events do, and none begins without heap.
-    long grantableHeapBytes = repairAwaitsArchivers ? 0 : heapBytes + space.index.overdraftBytes();
+    long overdraftBytes = space.index.overdraftBytes();
+    if (repairAwaitsArchivers && intake != NodeHealth.Intake.ALL) {
+      // Saved data gets what archivers free before new events do, and none begins without heap.
+      heapBytes = -overdraftBytes;
+    }
     ledger.setFree(
-        new Room(space.roomAboveReserveBytes(lateBytes), heapBytes),
-        new Room(space.roomWithReserveBytes(lateBytes), grantableHeapBytes));
+        new Room(space.roomAboveReserveBytes(lateBytes), heapBytes + overdraftBytes / 2),
+        new Room(space.roomWithReserveBytes(lateBytes), heapBytes + overdraftBytes));
   }
 
   /** Call it once, as the node starts. Only one that is nearly full can have had grants. */

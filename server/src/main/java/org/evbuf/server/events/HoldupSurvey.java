@@ -11,11 +11,10 @@ import org.evbuf.protocol.Holdup;
 
 /** Finds what a run's unbuilt events wait for in one group. */
 public final class HoldupSurvey {
-  /** The suspects are those of so many of the oldest half-built events. */
+  /**
+   * The suspects are those of so many of the oldest half-built events, the lowest and the highest.
+   */
   private static final int SAMPLE = 64;
-
-  /** For so many that the lowest lacks, all events are searched for the end of the span. */
-  private static final int SEARCHED_SUSPECTS = 4;
 
   private static final Comparator<Event> BY_NUMBER =
       (a, b) -> Long.compareUnsigned(a.number, b.number);
@@ -24,7 +23,7 @@ public final class HoldupSurvey {
 
   /** Nothing is listed by subdetector if the run has more than {@code maxCounts}. */
   public static Optional<Holdup> describe(Offers offers, int maxCounts) {
-    List<Long> sample = sampleOfHalfBuilt(offers);
+    List<Long> sample = sampleOfHalfBuilt(offers.run);
     long[] lowestOffered = offers.lowestOffered();
     Stream<Long> offered =
         Arrays.stream(lowestOffered).filter(event -> event != Holdup.NO_OFFER).boxed();
@@ -46,26 +45,18 @@ public final class HoldupSurvey {
         .mapToObj(subdetector -> new Holdup.Suspect(subdetector, event, event));
   }
 
-  private static List<Long> sampleOfHalfBuilt(Offers offers) {
-    Run run = offers.run;
+  private static List<Long> sampleOfHalfBuilt(Run run) {
     if (run.filling.size == 0) {
       return List.of();
     }
     long lowest = halfBuilt(run).min(BY_NUMBER).orElseThrow().number;
-    List<Long> sample = new ArrayList<>(List.of(lowest, highest(halfBuilt(run))));
+    long highest = halfBuilt(run).max(BY_NUMBER).orElseThrow().number;
+    List<Long> sample = new ArrayList<>(List.of(lowest, highest));
     halfBuilt(run).limit(run.fewerIfWide(SAMPLE)).forEach(event -> sample.add(event.number));
-    offers.unoffered(lowest).stream()
-        .limit(SEARCHED_SUSPECTS)
-        .forEach(
-            suspect -> sample.add(highest(halfBuilt(run).filter(event -> !event.has(suspect)))));
     return sample;
   }
 
   private static Stream<Event> halfBuilt(Run run) {
     return Stream.iterate(run.filling.first, Objects::nonNull, event -> event.next);
-  }
-
-  private static long highest(Stream<Event> events) {
-    return events.max(BY_NUMBER).orElseThrow().number;
   }
 }

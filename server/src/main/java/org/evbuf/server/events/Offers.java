@@ -12,6 +12,7 @@ import java.util.function.IntToLongFunction;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fragments of one run that readouts keep sending to a group without room for them. Only its
@@ -61,6 +62,8 @@ public final class Offers {
   private final NavigableSet<Long> covered = new TreeSet<>(Long::compareUnsigned);
   private final NavigableSet<Long> unbegun = new TreeSet<>(Long::compareUnsigned);
 
+  private @Nullable Long first;
+
   /** The run must be {@link Queries#active}. */
   public Offers(
       EventMachine machine, long run, IntToLongFunction diskBytesOfLength, int stepEvents) {
@@ -72,7 +75,7 @@ public final class Offers {
   /** Returns whether this makes the event covered. */
   public boolean onRefused(long event, int subdetector, int length) {
     run.leftOutWait.onRefused(event);
-    OfEvent offers = byEvent.computeIfAbsent(event, first -> new OfEvent());
+    OfEvent offers = byEvent.computeIfAbsent(event, unknown -> new OfEvent());
     offers.sent = true;
     if (offers.granted ? isOffered(event, subdetector) : offers.refused.get(subdetector)) {
       offers.setOffered(subdetector, true, diskBytesOfLength.applyAsLong(length));
@@ -84,6 +87,9 @@ public final class Offers {
     if (isBounded(event) && unbegun.add(event) && unbegun.size() > maxUnbegun) {
       forget(unbegun.last());
     }
+    if (isOffered(event, subdetector) && event == byEvent.firstKey() && !awaitsFirstBefore(event)) {
+      first = event;
+    }
     return !covered.contains(event) && isCovered(event) && covered.add(event);
   }
 
@@ -92,6 +98,22 @@ public final class Offers {
    */
   private boolean isBounded(long event) {
     return !begun(event);
+  }
+
+  private boolean awaitsFirstBefore(long event) {
+    return first != null
+        && Long.compareUnsigned(first, event) < 0
+        && begun(first)
+        && isUnbuilt(first);
+  }
+
+  /**
+   * Whether it is the lowest event with an offer, which it stays until it is built. It may have
+   * ordinary room to the last, since a readout of several subdetectors may offer its next fragment
+   * only once this one is saved.
+   */
+  public boolean isFirst(long event) {
+    return first != null && first == event && mayHaveRoom(event);
   }
 
   /** The fragment has entered the log. */
@@ -135,12 +157,17 @@ public final class Offers {
     return covered;
   }
 
-  /**
-   * Whether a candidate may have room. No event begins while one is ready: the filters can then
-   * make room, and if they have stopped, it would only be used up.
-   */
+  /** Whether a candidate may have a grant. */
   public boolean qualifies(long event) {
-    return (run.ready.size == 0 || begun(event)) && isCovered(event);
+    return mayHaveRoom(event) && isCovered(event);
+  }
+
+  /**
+   * None begins while one is ready: the filters can then make room, and if they have stopped, it
+   * would only be used up.
+   */
+  private boolean mayHaveRoom(long event) {
+    return run.ready.size == 0 || begun(event);
   }
 
   /** What it takes to build a covered event. */
@@ -235,10 +262,10 @@ public final class Offers {
     byEvent.forEach(
         (event, offers) -> {
           if (isUnbuilt(event)) {
-            BitSet first = (BitSet) offers.offered.subdetectors.clone();
-            first.andNot(seen);
-            first.stream().forEach(subdetector -> lowest[subdetector] = event);
-            seen.or(first);
+            BitSet fresh = (BitSet) offers.offered.subdetectors.clone();
+            fresh.andNot(seen);
+            fresh.stream().forEach(subdetector -> lowest[subdetector] = event);
+            seen.or(fresh);
           }
         });
     return lowest;

@@ -41,7 +41,9 @@ public record NodeHealth(
           false,
           NodeLoad.UNKNOWN);
 
-  /** Which fragments it has room for, besides those that are granted. */
+  /**
+   * Which fragments it has room for, besides those that are granted or of a group's lowest event.
+   */
   public enum Intake {
     ALL,
     /** Those of events that have begun. */

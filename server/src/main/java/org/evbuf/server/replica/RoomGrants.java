@@ -116,6 +116,12 @@ public final class RoomGrants {
     }
   }
 
+  /** See {@link Offers#isFirst}. */
+  public boolean isFirst(long run, long event) {
+    OfRun state = stateOf(run);
+    return state != null && state.offers.isFirst(event);
+  }
+
   public boolean isGranted(long run, long event) {
     OfRun state = stateOf(run);
     Grant grant = state == null ? null : state.grantByEvent.get(event);

@@ -148,12 +148,8 @@ public final class RoomLedger {
     recount();
   }
 
-  /** One ordinary event may cross the heap's limit, or the node would never count as full. */
   private boolean fits(Room more, boolean granted) {
-    Room ordinary = ordinaryRoom();
-    return granted
-        ? more.fitsIn(grantableRoom())
-        : new Room(more.diskBytes(), Math.min(1, more.heapBytes())).fitsIn(ordinary);
+    return more.fitsIn(granted ? grantableRoom() : ordinaryRoom());
   }
 
   public void tick() {

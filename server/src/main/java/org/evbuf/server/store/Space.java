@@ -339,6 +339,11 @@ public final class Space {
     return roomForBegunBytes() + inOpenSegmentsBytes() - lateBytes;
   }
 
+  /** The last of that is for each group's lowest event. */
+  public long keptForFirstEventsBytes() {
+    return stepBytes() / 2;
+  }
+
   /** Their garbage counts if it will be collected, which takes a segment to go on in. */
   private long inOpenSegmentsBytes() {
     long bytes = openSegmentsRoomBytes();

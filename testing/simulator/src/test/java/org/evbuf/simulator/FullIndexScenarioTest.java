@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -40,13 +39,14 @@ class FullIndexScenarioTest {
     }
     List<Long> early = new ArrayList<>(LongStream.range(0, OVERTAKEN).boxed().toList());
 
+    int others = SUBDETECTORS - 1;
     int late = 0;
     List<Incomplete> marks = new ArrayList<>();
 
     for (int round = 0; round < 240 && marks.size() < OVERTAKEN; round++) {
       early.removeIf(event -> saves(event, 0));
       Collections.rotate(early, 7);
-      while (late < OVERTAKEN && savesTheOthers(late)) {
+      while (late < OVERTAKEN * others && saves(late / others, 1 + late % others)) {
         late++;
       }
       for (var claim :
@@ -58,14 +58,6 @@ class FullIndexScenarioTest {
     }
 
     assertThat(marks).containsOnly(Incomplete.NO).hasSize(OVERTAKEN);
-  }
-
-  private boolean savesTheOthers(long event) {
-    return IntStream.range(1, SUBDETECTORS)
-        .mapToObj(each -> scenario.readout.put(Scenario.key(event, each), new byte[10]))
-        .toList()
-        .stream()
-        .allMatch(put -> scenario.simulation.await(put).answer() == Answer.SAVED);
   }
 
   private boolean saves(long event, int subdetector) {

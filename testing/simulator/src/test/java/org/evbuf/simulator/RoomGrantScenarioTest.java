@@ -28,6 +28,9 @@ public class RoomGrantScenarioTest {
   private static final int LATE = SUBDETECTORS - 1;
   private static final RunSettings SETTINGS = RunSettings.of(SUBDETECTORS).withRangeWidth(1);
 
+  /** The tests number their events from here. */
+  private static final long BASE = 3 * 1_024;
+
   private FullBuffer buffer;
   private Scenario scenario;
 
@@ -46,7 +49,7 @@ public class RoomGrantScenarioTest {
     scenario.simulation.network().lag(small.host(), 150);
     events.forEach(event -> offer(event, 2, bytes));
     for (int round = 0; round < 2; round++) {
-      events.forEach(event -> scenario.readout.put(new Key(RUN, event, 1), new byte[bytes]));
+      events.forEach(event -> scenario.readout.put(new Key(RUN, BASE + event, 1), new byte[bytes]));
       scenario.pass(1_000);
     }
     assertThat(events.stream().map(event -> put(event, 1, bytes)))
@@ -70,10 +73,10 @@ public class RoomGrantScenarioTest {
     buffer = new FullBuffer(Layout.of(3, 8), SETTINGS);
     scenario = buffer.scenario;
     scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 5));
-    buffer.clog(RUN, 0);
+    buffer.clog(RUN, BASE);
     for (int round = 0; round < 3; round++) {
       for (long event = 24; event < 48; event++) {
-        scenario.readout.put(new Key(RUN, event, 1), new byte[30_000]);
+        scenario.readout.put(new Key(RUN, BASE + event, 1), new byte[30_000]);
       }
       scenario.pass(5_000);
     }
@@ -98,7 +101,7 @@ public class RoomGrantScenarioTest {
     List<Long> events = ofDifferentOwners();
     int bytes = shareOfReserve(0.6);
     events.forEach(event -> offer(event, 1, bytes));
-    SimNode first = scenario.ownerOf(events.get(0));
+    SimNode first = scenario.ownerOf(BASE + events.get(0));
     scenario.simulation.network().cut((from, to) -> from == first.host() && to == small.host());
     buffer.restart(small);
     scenario.pass(1_000);
@@ -110,7 +113,7 @@ public class RoomGrantScenarioTest {
     fill(SETTINGS);
     List<Long> events = ofDifferentOwners();
     int bytes = shareOfReserve(0.4);
-    SimNode first = scenario.ownerOf(events.get(0));
+    SimNode first = scenario.ownerOf(BASE + events.get(0));
     scenario.simulation.network().cut((from, to) -> from == first.host() && to == small.host());
     buffer.restart(small);
     scenario.pass(3_000);
@@ -138,7 +141,7 @@ public class RoomGrantScenarioTest {
   void soDoesTheLowestOfManyThatHaveYetToBegin() {
     fill(SETTINGS.withRangeWidth(1_024));
     LongStream.range(901, 1_000).forEach(event -> offer(event, LATE, 1_000));
-    buffer.readout(0, ids(RUN, 900, 1), 1, 1_000);
+    buffer.readout(0, ids(RUN, BASE + 900, 1), 1, 1_000);
     assertThatItIsBuilt(900, 1_000);
   }
 
@@ -157,7 +160,7 @@ public class RoomGrantScenarioTest {
     offer(0, 1, bytes);
     scenario.pass(11_000);
     assertThatItIsBuilt(1, bytes);
-    assertThat(buffer.holdup(RUN).unoffered()).hasSize(LATE);
+    assertThat(buffer.holdup(RUN).isOffering(LATE)).isFalse();
   }
 
   @Test
@@ -176,7 +179,7 @@ public class RoomGrantScenarioTest {
     for (int each = 0; each < SUBDETECTORS; each++) {
       int subdetector = each;
       scenario.simulation.insist(
-          () -> scenario.simulation.operator().leaveOut(RUN, subdetector, 900, 900));
+          () -> scenario.simulation.operator().leaveOut(RUN, subdetector, BASE + 900, BASE + 900));
     }
     offer(900, LATE, 1_000);
     assertThat(put(900, LATE, 1_000)).isEqualTo(Answer.SAVED);
@@ -186,11 +189,12 @@ public class RoomGrantScenarioTest {
   void aReplicaThatGetsNothingHoldsUpNoGrant() {
     buffer = new FullBuffer(3, SETTINGS);
     scenario = buffer.scenario;
-    buffer.clog(RUN, 1);
-    SimNode deaf = scenario.followersOf(0).get(0);
+    buffer.clog(RUN, BASE + 1);
+    takeTheFirstPlaces(SETTINGS);
+    SimNode deaf = scenario.followersOf(BASE).get(0);
     scenario.simulation.network().cut((from, to) -> to == deaf.host());
     scenario.pass(5_000);
-    buffer.readout(0, ids(RUN, 0, 1), 1, 1_000);
+    buffer.readout(0, ids(RUN, BASE, 1), 1, 1_000);
     assertThatItIsBuilt(0, 1_000);
   }
 
@@ -201,7 +205,8 @@ public class RoomGrantScenarioTest {
     buffer = new FullBuffer(simulation, settings);
     scenario = buffer.scenario;
     small = scenario.cluster.nodes().get(0);
-    buffer.clog(RUN, 0);
+    buffer.clog(RUN, BASE);
+    takeTheFirstPlaces(settings);
     // The newest events take the room for fragments that complete nothing.
     int fragments = 0;
     for (int before = -1; fragments > before; scenario.pass(5_000)) {
@@ -228,10 +233,18 @@ public class RoomGrantScenarioTest {
     scenario.pass(2_000);
   }
 
+  /** Gives each group a lowest event that is never completed, so that all others need grants. */
+  private void takeTheFirstPlaces(RunSettings settings) {
+    for (long range = 0; range < 3; range++) {
+      Key key = new Key(RUN, range * settings.rangeWidth(), 0);
+      scenario.simulation.insist(() -> scenario.readout.put(key, new byte[1]));
+    }
+  }
+
   /** Two begun events, whose owners are the two large nodes. */
   private List<Long> ofDifferentOwners() {
     return LongStream.range(0, 3)
-        .filter(event -> scenario.ownerOf(event) != small)
+        .filter(event -> scenario.ownerOf(BASE + event) != small)
         .boxed()
         .toList();
   }
@@ -254,16 +267,16 @@ public class RoomGrantScenarioTest {
   }
 
   private Answer put(long event, int subdetector, int bytes) {
-    return buffer.put(new Key(RUN, event, subdetector), bytes);
+    return buffer.put(new Key(RUN, BASE + event, subdetector), bytes);
   }
 
   /** Well before any other offer or grant has lapsed. */
   private void assertThatItIsBuilt(long event, int bytes) {
     IntStream.range(1, SUBDETECTORS)
-        .forEach(each -> buffer.readout(each, ids(RUN, event, 1), 1, bytes));
+        .forEach(each -> buffer.readout(each, ids(RUN, BASE + event, 1), 1, bytes));
     for (int round = 0; round < 8; round++) {
       buffer.goOnFor(1, ROUND_MS);
     }
-    assertThat(buffer.whole).as(BUILT).contains(new Id(RUN, event));
+    assertThat(buffer.whole).as(BUILT).contains(new Id(RUN, BASE + event));
   }
 }

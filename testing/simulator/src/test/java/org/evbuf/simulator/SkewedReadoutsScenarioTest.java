@@ -66,6 +66,21 @@ class SkewedReadoutsScenarioTest {
     assertThatTheLargeOnesAreCompleted(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void alsoIfOneOfThemPutsSeveralSubdetectorsOneByOne(int width) {
+    buffer = new FullBuffer(3, RunSettings.of(5).withRangeWidth(width));
+    buffer.readout(0, overtake(), OVERTAKEN, 1_000);
+    buffer.readout(1, buffer.events, 120, 4_000);
+    buffer.goOnFor(10_000, ROUND_MS);
+    Readout late = buffer.readout(2, List.of(), 1, 500);
+    for (Id id : buffer.events) {
+      IntStream.range(2, 5).forEach(each -> late.unsent.add(new Key(RUN, id.event(), each)));
+    }
+    buffer.goOnUntilAllAreDone(10, 25_000);
+    assertThat(buffer.whole).hasSameElementsAs(buffer.events);
+  }
+
   @Test
   void alsoIfOneOfTheirReadoutsComesVeryLate() {
     clogManyGroupsWithLargeEvents(0, 24);
