@@ -69,7 +69,10 @@ final class ReadoutFindings {
     String first = culprit.isEmpty() ? "" : "See to that other run first. ";
     culprit = culprit.isEmpty() ? culprit(run, subdetectors) : culprit;
     // A live readout has yet to offer its later fragments too, so a suspect alone is no proof.
-    List<Gap> sure = covered ? ofSilent(run, gaps) : gaps;
+    List<Gap> sure =
+        covered
+            ? ofSilent(run, gaps)
+            : gaps.stream().map(gap -> widenedIfSilent(run, holdup, gap)).toList();
     String advice =
         sure.isEmpty()
             ? makeRoom(run, holdup)
@@ -85,13 +88,27 @@ final class ReadoutFindings {
             .about(subdetectors));
   }
 
+  private static String highestHalfBuilt(Summary.Holdup holdup) {
+    return holdup.suspects().stream()
+        .map(Gap::lastEvent)
+        .max(Comparator.comparing(BigInteger::new))
+        .orElse(holdup.event());
+  }
+
+  /**
+   * A gap ends at the subdetector's lowest offer, but a silent readout's goes on past its
+   * siblings'.
+   */
+  private static Gap widenedIfSilent(Summary.Run run, Summary.Holdup holdup, Gap gap) {
+    BigInteger last = new BigInteger(highestHalfBuilt(holdup)).max(new BigInteger(gap.lastEvent()));
+    return ofSilent(run, List.of(gap)).isEmpty()
+        ? gap
+        : new Gap(gap.subdetector(), gap.firstEvent(), last.toString());
+  }
+
   /** The highest half-built event is the one whose room is needed last. */
   private static String makeRoom(Summary.Run run, Summary.Holdup holdup) {
-    String highest =
-        holdup.suspects().stream()
-            .map(Gap::lastEvent)
-            .max(Comparator.comparing(BigInteger::new))
-            .orElse(holdup.event());
+    String highest = highestHalfBuilt(holdup);
     return String.format(
         "The event needs more than the reserve has left. Add nodes, or let half-built events go on incomplete until it fits: evbuf mark-incomplete %s %s %s",
         run.run(), highest, highest);

@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What a run's unbuilt events wait for in a full buffer. A fragment is <em>offered</em> if a
- * readout has sent it again after a refusal. Those of left-out subdetectors aren't waited for.
+ * What a run's unbuilt events wait for in a full buffer. A fragment counts as <em>offered</em> if
+ * it has lately been refused. Those of left-out subdetectors aren't waited for.
  *
  * @param event the lowest that is half built, or has yet to begin and has an offer
  * @param unoffered the subdetectors that it lacks and nobody offers. If there are none, it waits

@@ -139,7 +139,7 @@ final class PutRoom {
 
   /** The condition of the replicas that must be able to write its entry at once. */
   NodeHealth writers() {
-    return granted.isEmpty() ? health : owner.healthOfFollowing();
+    return health.intake() == Intake.ALL ? health : owner.healthOfFollowing();
   }
 
   /** Whether it has ordinary fragments for which room would have to be set aside. */

@@ -56,6 +56,7 @@ public final class CapacityMonitor {
   private int shownPermille;
 
   private boolean outgrown;
+  private boolean overfull;
   private long storedBeforeBytes;
   private long changedMs;
 
@@ -110,6 +111,7 @@ public final class CapacityMonitor {
     long cleanBytes = records.snapshot().cleanBytes();
     storedBytes = 0;
     long keptBytes = 0;
+    long builtEvents = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
 
@@ -117,6 +119,7 @@ public final class CapacityMonitor {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       keptBytes += replica.queries().keptBytes();
+      builtEvents += replica.queries().heldEvents() - replica.queries().fillingEvents();
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -182,6 +185,7 @@ public final class CapacityMonitor {
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing, lateBytes());
+    overfull = !space.hasLastReserve(lateBytes()) && (overfull || (builtEvents == 0 && rests()));
   }
 
   /** The payloads of which the late copy has yet to come. */
@@ -238,7 +242,7 @@ public final class CapacityMonitor {
     RoomLedger ledger = replicas.ledger;
     tellWhatIsFree(ledger, lateBytes);
     Room ordinary = ledger.ordinaryRoom();
-    Room grantable = ledger.grantableRoom();
+
     long headroomBytes = space.headroomBytes();
     int groups = Math.max(1, replicas.ofEvents().size());
     // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
@@ -255,7 +259,8 @@ public final class CapacityMonitor {
                 new NodeHealth.Shortage(
                     intake,
                     space.entryRoomBytes(),
-                    new NodeHealth.Grantable(grantable, grantable.dividedBy(2 * groups)))),
+                    new NodeHealth.Grantable(ledger.grantableRoom(), ledger.shareOfGroup()),
+                    overfull)),
         // To everyone else, a node that refuses is full until it stops refusing.
         intake == NodeHealth.Intake.ALL ? shownPermille : 1000,
         headroomBytes / groups,
@@ -266,6 +271,7 @@ public final class CapacityMonitor {
         // The other half is for the puts that ask.
         ordinary.diskBytes() / 2 / groups,
         syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
+            || overfull
             || settings.warming().getAsBoolean(),
         load.get());
   }

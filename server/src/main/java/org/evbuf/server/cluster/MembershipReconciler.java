@@ -88,7 +88,7 @@ public final class MembershipReconciler {
   private void handOver(
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId());
-    boolean yielding = leaving || peers.badlyLinked();
+    boolean yielding = leaving || peers.badlyLinked() || peers.healthOf(peers.selfId()).overfull();
     if (handedOver
         || (!yielding && (group == ClusterMap.CONTROLLER || !isReturning(group, target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {

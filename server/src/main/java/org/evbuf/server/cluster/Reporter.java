@@ -295,6 +295,7 @@ public final class Reporter {
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {
     long quietMs = tickedMs - lastFragmentMs;
+    int fillPermille = gossip.signal().fillPermille();
     NavigableMap<Long, List<OwnerState>> surveys = new TreeMap<>();
     for (OwnerState owner : owned) {
       for (long run : owner.survey.usedRuns(owner.grants.refusedRuns())) {
@@ -308,7 +309,7 @@ public final class Reporter {
       int maxCounts = countsLeft;
       NodeReport.Run run =
           each.getValue().stream()
-              .map(owner -> owner.describe(each.getKey(), quietMs, maxCounts))
+              .map(owner -> owner.describe(each.getKey(), quietMs, maxCounts, fillPermille))
               .reduce(NodeReport.Run::plus)
               .orElseThrow();
       int stuckCounts = run.stuck().map(stuck -> stuck.lacking().length).orElse(0);

@@ -42,7 +42,7 @@ public final class Offers {
 
     // Since offers last lapsed.
     Sum renewed = new Sum();
-    boolean sent;
+    final BitSet sent = new BitSet(0);
 
     /** If so, it takes no further offers, as its room is fixed. */
     boolean granted;
@@ -76,14 +76,14 @@ public final class Offers {
   public boolean onRefused(long event, int subdetector, int length) {
     run.leftOutWait.onRefused(event);
     OfEvent offers = byEvent.computeIfAbsent(event, unknown -> new OfEvent());
-    offers.sent = true;
+    offers.sent.set(subdetector);
     if (offers.granted ? isOffered(event, subdetector) : offers.refused.get(subdetector)) {
       offers.setOffered(subdetector, true, diskBytesOfLength.applyAsLong(length));
     }
+    offers.refused.set(subdetector);
     if (offers.granted) {
       return false;
     }
-    offers.refused.set(subdetector);
     if (isBounded(event) && unbegun.add(event) && unbegun.size() > maxUnbegun) {
       forget(unbegun.last());
     }
@@ -122,6 +122,7 @@ public final class Offers {
     if (offers != null) {
       offers.setOffered(subdetector, false, diskBytesOfLength.applyAsLong(length));
       offers.refused.clear(subdetector);
+      offers.sent.clear(subdetector);
       unbegun.remove(event);
       if (offers.refused.isEmpty()) {
         forget(event);
@@ -139,15 +140,16 @@ public final class Offers {
         offers.offered.subdetectors.cardinality()
             + run.leftOut().of(event).cardinality()
             + (begun == null ? 0 : begun.fragments);
-    return accounted >= run.subdetectors() && unoffered(event).isEmpty();
+    return accounted >= run.subdetectors()
+        && run.awaitedBy(event).stream().allMatch(offers.offered.subdetectors::get);
   }
 
-  /** The subdetectors that the event waits for, and nobody offers. */
+  /** What the event waits for, and nobody sends. One refusal clears a readout of blame. */
   BitSet unoffered(long event) {
     BitSet awaited = run.awaitedBy(event);
     OfEvent offers = byEvent.get(event);
     if (offers != null) {
-      awaited.andNot(offers.offered.subdetectors);
+      awaited.andNot(offers.refused);
     }
     return awaited;
   }
@@ -235,17 +237,18 @@ public final class Offers {
     boolean any = false;
     for (long event : List.copyOf(byEvent.keySet())) {
       OfEvent offers = Objects.requireNonNull(byEvent.get(event));
-      if (!offers.sent || !offers.renewed.subdetectors.equals(offers.offered.subdetectors)) {
-        any |= isUnbuilt(event);
+      any |= !offers.sent.equals(offers.refused) && isUnbuilt(event);
+      offers.refused.and(offers.sent);
+      if (!offers.renewed.subdetectors.equals(offers.offered.subdetectors)) {
         offers.granted = false;
         covered.remove(event);
       }
-      if (!offers.sent) {
+      if (offers.sent.isEmpty()) {
         forget(event);
       }
       offers.offered = offers.granted ? offers.offered : offers.renewed;
       offers.renewed = new Sum();
-      offers.sent = false;
+      offers.sent.clear();
     }
     return any;
   }
@@ -262,7 +265,7 @@ public final class Offers {
     byEvent.forEach(
         (event, offers) -> {
           if (isUnbuilt(event)) {
-            BitSet fresh = (BitSet) offers.offered.subdetectors.clone();
+            BitSet fresh = (BitSet) offers.refused.clone();
             fresh.andNot(seen);
             fresh.stream().forEach(subdetector -> lowest[subdetector] = event);
             seen.or(fresh);

@@ -15,7 +15,7 @@ import org.evbuf.server.store.Room;
  * @param ordinaryBytes how much one of its groups may put above its last reserve before hearing
  *     from it again
  * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner, or
- *     most of the data links from or to it have stalled
+ *     it is overfull, or most of the data links from or to it have stalled
  */
 public record NodeHealth(
     long mapVersion,
@@ -53,7 +53,15 @@ public record NodeHealth(
     NONE
   }
 
-  public record Shortage(Intake intake, long entryBytes, Grantable grantable) {}
+  /**
+   * It is {@code overfull} if half-built events have taken its last reserve, as when it was away
+   * while they came.
+   */
+  public record Shortage(Intake intake, long entryBytes, Grantable grantable, boolean overfull) {}
+
+  public boolean overfull() {
+    return shortage.isPresent() && shortage.get().overfull;
+  }
 
   /** What it has left for grants, and how much of that one group may have for several events. */
   public record Grantable(Room room, Room share) {
@@ -86,7 +94,8 @@ public record NodeHealth(
         new Shortage(
             own.intake.compareTo(others.intake) > 0 ? own.intake : others.intake,
             Math.min(entryBytes(), other.entryBytes()),
-            own.grantable.least(others.grantable)));
+            own.grantable.least(others.grantable),
+            own.overfull || others.overfull));
   }
 
   /**

@@ -8,7 +8,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
@@ -36,7 +38,6 @@ import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
-import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,6 @@ public final class OwnerState {
   /** The results and lists of streams of keeps that are not yet applied. */
   public long proposedDecisionBytes;
 
-  private final ByteLimits limits;
   private final Store store;
   private final Space space;
   private final MapMachine cachedMap;
@@ -91,7 +91,7 @@ public final class OwnerState {
   private boolean closedARun;
 
   OwnerState(ReplicaEnvironment node, Stats stats, RoomLedger ledger, EventReplica replica) {
-    limits = node.limits();
+
     store = node.store();
     space = node.space();
     cachedMap = node.cachedMap();
@@ -181,9 +181,9 @@ public final class OwnerState {
     return new Reply.Receipt(Math.max(kept.events(), ownEvents), kept.forgotten());
   }
 
-  /** See {@link RunSurvey#describe}. */
-  public NodeReport.Run describe(long run, long quietMs, int maxCounts) {
-    boolean full = health().nearlyFull() || grants.hasOffers(run);
+  /** See {@link RunSurvey#describe}. {@code fillPermille} is that of the fullest node anywhere. */
+  public NodeReport.Run describe(long run, long quietMs, int maxCounts, int fillPermille) {
+    boolean full = fillPermille >= BusySignal.FALL_PERMILLE || grants.hasOffers(run);
     return survey.describe(
         run, quietMs, maxCounts, full ? grants.holdup(run, maxCounts) : Optional.empty());
   }
@@ -206,17 +206,21 @@ public final class OwnerState {
   }
 
   /**
-   * The members that take entries. One that has stopped doing so needs the group's state, which
-   * fits it only once the group has drained. So it must not hold that up, unless a majority needs
-   * it.
+   * The members that take entries. One that has stopped doing so, or is about to, needs the group's
+   * state, which fits it only once the group has drained. So it must not hold that up, unless a
+   * majority needs it.
    */
   private Stream<Long> followingMembers() {
     Leadership<StoredEntry> leadership = replica.leadership();
     Membership members = replica.members();
     Stream<Long> all = Stream.concat(members.voters().stream(), members.learners().stream());
-    return leadership != null && members.isQuorum(voter -> !leadership.stuck(voter))
-        ? all.filter(member -> !leadership.stuck(member))
-        : all;
+    LongPredicate follows =
+        member ->
+            member == peers.selfId()
+                || (leadership != null
+                    && !leadership.stuck(member)
+                    && !peers.healthOf(member).overfull());
+    return members.isQuorum(follows::test) ? all.filter(follows::test) : all;
   }
 
   /** As {@link #health}, of the members that take entries. */

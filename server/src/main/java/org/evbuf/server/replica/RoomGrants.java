@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoomGrants {
   /** An offer lapses after a whole period without a resend. None is shorter than this. */
-  private static final long LEAST_PERIOD_MS = 5_000;
+  private static final long LEAST_PERIOD_MS = 10_000;
 
   /** A grant takes up to one round of resends, and a period is to have this many. */
   private static final int PERIOD_ROUNDS = 4;

@@ -105,6 +105,11 @@ public final class RoomLedger {
     return unheard.isEmpty() ? withReserve.minus(setAside).minus(setAside.dividedBy(8)) : Room.NONE;
   }
 
+  /** One group's part of that for further events: half of what is left of half the free room. */
+  public Room shareOfGroup() {
+    return withReserve.dividedBy(2).minus(setAside).dividedBy(2);
+  }
+
   public void onMessage(long from, PeerMessage.HoldRoom message) {
     PeerMessage.RoomHeld answer = answer(message);
     if (answer != null) {

@@ -334,6 +334,11 @@ public final class Space {
     return roomForCompletingBytes() + inOpenSegmentsBytes() - lateBytes - segmentBytes;
   }
 
+  /** Ordinary puts leave at least a segment of that. */
+  public boolean hasLastReserve(long lateBytes) {
+    return roomWithReserveBytes(lateBytes) >= segmentBytes;
+  }
+
   /** How many of them leave the last reserve whole. */
   public long roomAboveReserveBytes(long lateBytes) {
     return roomForBegunBytes() + inOpenSegmentsBytes() - lateBytes;

@@ -35,15 +35,15 @@ final class FullBuffer {
   private static final List<Answer> UNSETTLED =
       List.of(Answer.FULL, Answer.NO_MAJORITY, Answer.UNKNOWN);
 
-  record Id(long run, long event) {}
+  record EventId(long run, long event) {}
 
   final Scenario scenario;
 
   /** Those that {@link #clog} began, and any that a test adds. */
-  final List<Id> events = new ArrayList<>();
+  final List<EventId> events = new ArrayList<>();
 
-  final List<Id> whole = new ArrayList<>();
-  final List<Id> incomplete = new ArrayList<>();
+  final List<EventId> whole = new ArrayList<>();
+  final List<EventId> incomplete = new ArrayList<>();
   final List<Readout> readouts = new ArrayList<>();
 
   /** It can hold only so many fragments that are refused. */
@@ -102,15 +102,17 @@ final class FullBuffer {
     scenario = new Scenario(simulation, settings);
   }
 
-  static List<Id> ids(long run, long first, int count) {
-    return LongStream.range(first, first + count).mapToObj(event -> new Id(run, event)).toList();
+  static List<EventId> ids(long run, long first, int count) {
+    return LongStream.range(first, first + count)
+        .mapToObj(event -> new EventId(run, event))
+        .toList();
   }
 
   void open(long run, RunSettings settings) {
     scenario.simulation.insist(() -> scenario.simulation.operator().openRun(run, settings));
   }
 
-  Readout readout(int subdetector, List<Id> ids, int window, int bytes) {
+  Readout readout(int subdetector, List<EventId> ids, int window, int bytes) {
     Readout readout = new Readout();
     ids.forEach(id -> readout.unsent.add(new Key(id.run, id.event, subdetector)));
     readout.window = window;
@@ -134,7 +136,7 @@ final class FullBuffer {
   long putUntilRefused(long run, long first, long end) {
     long event = first;
     while (event < end && put(new Key(run, event, 0), EARLY_BYTES) == Answer.SAVED) {
-      events.add(new Id(run, event++));
+      events.add(new EventId(run, event++));
     }
     return event;
   }
@@ -180,7 +182,7 @@ final class FullBuffer {
             .withLease(Duration.ofSeconds(20))
             .withWait(Duration.ZERO);
     for (Claim claim : scenario.simulation.insist(() -> scenario.worker.claim(options)).value()) {
-      Id id = new Id(claim.grant().run(), claim.grant().event());
+      EventId id = new EventId(claim.grant().run(), claim.grant().event());
       (claim.grant().incomplete() == Incomplete.NO ? whole : incomplete).add(id);
       scenario.act(claim, Action.Kind.DELETE);
     }

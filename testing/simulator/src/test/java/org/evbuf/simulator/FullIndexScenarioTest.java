@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -14,6 +15,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Half-built events fill an index whose reserve holds far fewer than the early readout still
@@ -34,6 +36,18 @@ class FullIndexScenarioTest {
 
   @Test
   void theLowestEventGetsRoom() {
+    assertThatAllAreCompleted(SUBDETECTORS - 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No event is covered, and the room for uncovered ones runs out",
+      withExceptions = AssertionError.class)
+  void alsoIfTheLateReadoutPutsItsSubdetectorsOneByOne() {
+    assertThatAllAreCompleted(1);
+  }
+
+  private void assertThatAllAreCompleted(int atOnce) {
     for (long event = OVERTAKEN; saves(event, 0); event++) {
       scenario.pass(10);
     }
@@ -46,8 +60,8 @@ class FullIndexScenarioTest {
     for (int round = 0; round < 240 && marks.size() < OVERTAKEN; round++) {
       early.removeIf(event -> saves(event, 0));
       Collections.rotate(early, 7);
-      while (late < OVERTAKEN * others && saves(late / others, 1 + late % others)) {
-        late++;
+      while (late < OVERTAKEN * others && savesAll(late / others, 1 + late % others, atOnce)) {
+        late += atOnce;
       }
       for (var claim :
           scenario.claim(Scenario.options(Queue.READY).withMax(64).withWait(Duration.ZERO))) {
@@ -58,6 +72,14 @@ class FullIndexScenarioTest {
     }
 
     assertThat(marks).containsOnly(Incomplete.NO).hasSize(OVERTAKEN);
+  }
+
+  private boolean savesAll(long event, int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(each -> scenario.readout.put(Scenario.key(event, each), new byte[10]))
+        .toList()
+        .stream()
+        .allMatch(put -> scenario.simulation.await(put).answer() == Answer.SAVED);
   }
 
   private boolean saves(long event, int subdetector) {

@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
-import org.evbuf.simulator.FullBuffer.Id;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -154,11 +153,23 @@ public class RoomGrantScenarioTest {
   }
 
   @Test
+  void aSlowReadoutIsNeverBlamedBetweenItsResends() {
+    fill(SETTINGS);
+    for (int second = 0; second < 60; second++) {
+      if (second % 12 == 0) {
+        assertThat(put(0, LATE, 30_000)).isEqualTo(Answer.FULL);
+      }
+      scenario.pass(1_000);
+      assertThat(buffer.holdup(RUN).isOffering(LATE)).isTrue();
+    }
+  }
+
+  @Test
   void theGrantOfReadoutsThatHaveDiedLapses() {
     fill(SETTINGS);
     int bytes = shareOfReserve(0.6);
     offer(0, 1, bytes);
-    scenario.pass(11_000);
+    scenario.pass(21_000);
     assertThatItIsBuilt(1, bytes);
     assertThat(buffer.holdup(RUN).isOffering(LATE)).isFalse();
   }
@@ -277,6 +288,6 @@ public class RoomGrantScenarioTest {
     for (int round = 0; round < 8; round++) {
       buffer.goOnFor(1, ROUND_MS);
     }
-    assertThat(buffer.whole).as(BUILT).contains(new Id(RUN, BASE + event));
+    assertThat(buffer.whole).as(BUILT).contains(new FullBuffer.EventId(RUN, BASE + event));
   }
 }

@@ -11,10 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.simulator.FullBuffer.Id;
+import org.evbuf.simulator.FullBuffer.EventId;
 import org.evbuf.simulator.FullBuffer.Readout;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SeededRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,11 +75,30 @@ class SkewedReadoutsScenarioTest {
     buffer.readout(1, buffer.events, 120, 4_000);
     buffer.goOnFor(10_000, ROUND_MS);
     Readout late = buffer.readout(2, List.of(), 1, 500);
-    for (Id id : buffer.events) {
+    for (EventId id : buffer.events) {
       IntStream.range(2, 5).forEach(each -> late.unsent.add(new Key(RUN, id.event(), each)));
     }
     buffer.goOnUntilAllAreDone(10, 25_000);
     assertThat(buffer.whole).hasSameElementsAs(buffer.events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 40, 60})
+  void alsoIfANodeReturnsToMoreThanItHasRoomFor(int missedEvents) {
+    Layout layout = Layout.of(3, 1);
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation.cluster().sizeNextDisk((12 << 10) + 28L * layout.sizes().segmentBytes());
+    buffer = new FullBuffer(simulation, RunSettings.of(4).withRangeWidth(1));
+    buffer.clog(RUN, 0);
+    SimNode small = simulation.cluster().nodes().get(0);
+    small.kill();
+    buffer.scenario.pass(2_000);
+    buffer.putUntilRefused(RUN, buffer.events.size(), (long) buffer.events.size() + missedEvents);
+    small.start();
+    buffer.scenario.pass(10_000);
+    IntStream.range(1, 4).forEach(each -> buffer.readout(each, buffer.events, 4, 12_000));
+    assertThatAllAreCompleted();
+    simulation.awaitFullCopies();
   }
 
   @Test
@@ -218,7 +238,7 @@ class SkewedReadoutsScenarioTest {
   void wholeEventsLeaveRoomToCompleteThoseOfAnotherRun(boolean wildNumber) {
     buffer = new FullBuffer(3, TWO);
     buffer.open(RUN + 1, TWO);
-    List<Id> halfBuilt = ids(RUN + 1, 0, 4);
+    List<EventId> halfBuilt = ids(RUN + 1, 0, 4);
     halfBuilt.forEach(id -> buffer.put(new Key(id.run(), id.event(), 0), EARLY_BYTES));
     if (wildNumber) {
       buffer.put(new Key(RUN, 1L << 40, 0), 1);
@@ -261,7 +281,7 @@ class SkewedReadoutsScenarioTest {
   }
 
   /** Returns the first events, which the early readout hasn't put. */
-  private List<Id> overtake() {
+  private List<EventId> overtake() {
     buffer.events.addAll(ids(RUN, 0, OVERTAKEN));
     buffer.clog(RUN, 64);
     return ids(RUN, 0, OVERTAKEN);

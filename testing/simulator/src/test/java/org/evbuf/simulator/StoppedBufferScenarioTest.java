@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.simulator.FullBuffer.Id;
+import org.evbuf.simulator.FullBuffer.EventId;
 import org.evbuf.simulator.FullBuffer.Readout;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
@@ -104,7 +104,7 @@ public class StoppedBufferScenarioTest {
   @CsvSource({"2, 1", "2, 64", "3, 8"})
   void theCommandCostsOnlyTheEventsThatTheEarlyReadoutGaveUp(int count, int width) {
     buffer = new FullBuffer(3, RunSettings.of(count).withRangeWidth(width));
-    List<Id> overtaken = ids(RUN, 0, 48);
+    List<EventId> overtaken = ids(RUN, 0, 48);
     buffer.events.addAll(overtaken);
     buffer.clog(RUN, 64);
     for (int subdetector = 1; subdetector < count; subdetector++) {
@@ -196,7 +196,7 @@ public class StoppedBufferScenarioTest {
     buffer = new FullBuffer(Layout.of(3, 8), RunSettings.of(subdetectors).withRangeWidth(1));
   }
 
-  private List<Id> from(int first) {
+  private List<EventId> from(int first) {
     return buffer.events.subList(first, buffer.events.size());
   }
 }
