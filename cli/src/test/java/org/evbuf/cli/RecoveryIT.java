@@ -130,7 +130,7 @@ class RecoveryIT {
 
       cluster.kill(0);
       assertThat(cluster.shell.evbuf("dump c/node0 --out dumped --release").ok().out())
-          .contains("1 event");
+          .contains("to 1 file", "RELEASED");
       cluster.start();
       await().atMost(Shell.PATIENCE).until(() -> eventsHeld(client, cluster.address(0)) == 0);
       cluster.evbuf("cluster wait").ok();
