@@ -1,4 +1,56 @@
-# Repairs and retries in a full buffer
+# A full buffer gives nothing up
+
+**The problem.** Half-built events can fill a buffer, and only their missing fragments can free it. Up to 0.9.1 a group lent its reserves to its lowest events,
+and a *last resort* gave up a quarter of a run after 30 s without progress. Both guessed which events readouts would still complete. Each fix added a rule,
+until thirteen classes had eleven open bugs, of which six gave up events that could have been completed.
+
+**The outcome.** A refused put names a fragment that a readout holds, and its length. So an owner can know which events will finish, and the last reserve goes only to those.
+[Inside a node](../server/README.md#a-full-node) has the rules. A dead readout can't be told from a slow one, so it now stops the buffer, and the status names it.
+`--full-after` is a plain timeout, and off.
+
+## Options
+
+A model visited every state of 14 small set-ups, 840,000 in all.
+
+| Rule | Loses | Stalls | Passes |
+|---|--:|--:|--:|
+| Loans, and give up the oldest | 14 | | |
+| Loans, and give up what readouts have passed | 14 | | |
+| Loans, and watermarks that readouts register | 2 | 12 | |
+| Loans alone | | 14 | |
+| Book an event's true size as it begins | | 11 | 3 |
+| **Offers and grants** | | | **14** |
+
+Five of those passes allow an operator's leave-out. `PlantedBugTest` takes each part of the rule out of the real code, and a scenario fails for each.
+
+## The drain
+
+Whole events a second, by `tools/full-drain` with the options shown: three nodes, four Python writers, and fragments of 8 KB.
+The two versions ran in turn on a 32-core AMD EPYC, each row on six cores of its own. The host starved the second run of 0.9.1.
+
+| Options | 0.9.1 | `a2099a50` |
+|---|--:|--:|
+| `--capacity 512M`: one readout has filled it | 3,862; 300; 3,784 | 3,557; 3,322; 3,478 |
+| `--capacity 512M --early 4`: the farm was late | 3,997; 1,114; 4,255 | 3,753; 3,578; 3,901 |
+| `--writer-bytes 1`: each holds one fragment | 224; 226; 261 | 208; 221; 229 |
+| `--fragment-bytes 500000` | 18; 7; 13 | 31; 37; 38 |
+
+So it is up to a tenth slower with small fragments, and twice as fast with large ones. The guess had been a third of the rate, as an event takes three rounds of resends.
+But grants only start a drain: once a segment is free, begun events need none. `workloads/full.json` was `ok` in all six runs. Its nodes took 6.6 to 7.1 ms of CPU an event, against 5.9 to 6.4.
+These runs came before the last four changes below.
+
+## What the model had missed
+
+- **Forgetting all of a run's offers at once** made the status blame live readouts until they had offered again. Now only those lapse that aren't repeated.
+- **A timeout without state** gave events up as a cut-off node returned, still showing the fill that it had left with. The fill must now last 3 s.
+- **The status counted offers as grants do.** Between a slow readout's first refusal and its second, it advised a leave-out that cost two healthy readouts 2,744 fragments. One refusal now clears a readout.
+- **A readout of several subdetectors, which puts one fragment until it is saved,** covers no event. None of 1,500 drained. So each group's lowest offered event may have the room *above* the last reserve,
+  of which half a step is kept for it. That can't harm the grants, but it [can run out](bugs/one-by-one-readout-stops-a-full-buffer.md).
+- **An equal share for each of a node's 24 groups** gave 3 to 6 events a round, since readouts are all in one group at a time. A group now gets half of what is left of half the free room.
+- **A node that was away while the others filled** returned with no reserve, and said no to every grant: 0 of 4,000 drained, and seed 700176 failed. It now hands its groups over,
+  and isn't asked while a majority can do without it. If a majority of a group is overfull, that group still waits for an operator.
+
+## Earlier: repairs and retries
 
 Two rules gave a wrong result when room was short.
 

@@ -1,10 +1,10 @@
 # A full buffer gives up events that lack more than its reserves hold
 
-Status: open
+Status: fixed
 
 **Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules. The space fixer, a model, found the case of many groups, and so did the core's tester, a model.
 
-**How it shows.** One readout fills the buffer with small fragments. The others then offer the rest of the first event, which is larger than the reserves. They take what fits, the event stays half built,
+**How it showed.** One readout fills the buffer with small fragments. The others then offer the rest of the first event, which is larger than the reserves. They take what fits, the event stays half built,
 and after `--full-after` a quarter of the run's events are marked `SPACE`. The reserves are at least two segments, 8.5M, and on large nodes 2.5% of the file.
 
 Far smaller events were enough if the readouts offered those of [many groups at once](groups-together-use-up-the-reserve.md). They still are if a node's lowest half-built event isn't completed
@@ -17,6 +17,6 @@ which is more than a small node has. Any smaller reserve fails for a larger even
 
 **Why no fewer are given up.** A smaller part may free no whole segment, and each further one waits all of `--full-after`. What it does free, the early readout may take.
 
-**What is left to try.** Nothing, for one event that lacks more than the reserves. For many at once: pass the first call on to the next lowest event, where it now lapses, and give it to one run at a time.
+**Fix.** [A full buffer gives nothing up](../full-buffer.md). Replicas set room aside, so the events of many groups take turns. One that is larger than the reserve waits, and the status says how to make room.
 
-**Tests.** `SkewedReadoutsScenarioTest.norIfEachEventLacksMoreThanTheReservesHold` and `norIfOneOfTheirReadoutsComesVeryLate` are expected to fail.
+**Tests.** `SkewedReadoutsScenarioTest.alsoIfOneOfTheirReadoutsComesVeryLate` and `StoppedBufferScenarioTest.eventsThatEachLackMoreThanTheReservesHoldWaitWithoutLoss`.

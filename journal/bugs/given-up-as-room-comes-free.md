@@ -1,10 +1,10 @@
 # Events are given up as abandoned just as an archiver frees room for them
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fix for [kept events that hold the reserves](given-up-while-the-archiver-waits.md), a model.
 
-**How it shows.** Three full nodes of 128M, four Python writers that put in order, and a filter that keeps every event. The archiver starts 45 to 70 s late.
+**How it showed.** Three full nodes of 128M, four Python writers that put in order, and a filter that keeps every event. The archiver starts 45 to 70 s late.
 Nothing is given up while they wait. As its first file freed room, 9 events were marked `SPACE` and 10 fragments got `EVENT_CLOSED`.
 It is a race, seen in two trials of six. In that one a node had restarted; the other had no such fault, and lost 5.
 
@@ -12,6 +12,6 @@ It is a race, seen in two trials of six. In that one a node had restarted; the o
 The others' refusals are then forgotten until they send again. If later fragments of theirs have overtaken it, the event counts as abandoned meanwhile.
 After the long wait `LateReadouts.blocked` still holds, so it goes at once. The same comes of [slow resends](slow-resends-count-as-abandoned.md).
 
-**What is left to try.** No fix was tried. Keep the refusals by subdetector.
+**Fix.** [A full buffer gives nothing up](../full-buffer.md). Nothing counts as abandoned.
 
-**Test.** `LateArchiverScenarioTest.soItIsIfAnotherReadoutGetsTheFirstRoom` is expected to fail.
+**Test.** `LateArchiverScenarioTest.soItIsIfAnotherReadoutGetsTheFirstRoom`.

@@ -1,10 +1,10 @@
 # A full buffer gives up a run's events while their readout is refused in another run
 
-Status: open
+Status: fixed
 
 **Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules. 0.8.0 has it too.
 
-**How it shows.** Two runs are open, and half-built events of one fill the buffer. The late readout must first put events of the other, which are refused.
+**How it showed.** Two runs are open, and half-built events of one fill the buffer. The late readout must first put events of the other, which are refused.
 After `--full-after` the first run's events are marked `SPACE`, though it would have come to them. On three real nodes of 128M, 96 of 288 events were given up so.
 
 **Cause.** The reserves go only to new events that come before half-built ones of their own run. So it is also if that run has under a 64th of a node's half-built events.
@@ -20,7 +20,6 @@ So a node that ever gives up does so too early for some readout that would have 
 - Lending to any run whose filters keep up, with what that builds no supply for the clogged run, saved a readout that had 48 events to put first, but not one with 200.
   It marked events `SPACE` 0.75 s after their filter had got a whole one. And in three scenarios no event of a run that all had left was given up within 45 s. It was taken back.
 
-**What is left to try.** Nothing that keeps to `--full-after`. What is lent reaches the filters, so either `SPACE` comes while they have events, or every clog beside a healthy run lasts longer than was set.
+**Fix.** [A full buffer gives nothing up](../full-buffer.md). Covered events of any run get room.
 
-**Tests.** `SkewedReadoutsScenarioTest.norIfTheEarlyReadoutHasGoneOnToTheNextRun` and `norIfTheyGoBackToARunThatWasOpenedEarlier` are expected to fail. Their readouts have 1,000 events to put first: with 48 the outcome went by the seed.
-`theEventsOfARunThatAllHaveLeftAreGivenUp` demands the opposite within the same 45 s, of readouts that differ only in their fragments' size, their window and how many events are still to come.
+**Test.** `SkewedReadoutsScenarioTest.alsoIfTheyMustFirstPutThoseOfAnotherRun`.

@@ -1,10 +1,10 @@
 # Two readouts that skipped events wait at different groups, and completable events are given up
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fixes for a full buffer, a model. It is what remains of [the same with one readout](readout-that-skipped-goes-unseen.md), and the code before that fix has it too.
 
-**How it shows.** Three nodes of 128M, default settings, no fault, and four readouts that put in order.
+**How it showed.** Three nodes of 128M, default settings, no fault, and four readouts that put in order.
 
 1. The first fills the buffer with fragments of 2 KB.
 2. The second, with 16 KB, takes the first reserve.
@@ -15,6 +15,6 @@ After 30 s, over 2,000 events that nobody had skipped were marked `SPACE`, in 2 
 **Cause.** Saved fragments show a readout's reach to all groups of a node, but refused ones (`Waits`) only to the group that refuses them. An event is abandoned once all the readouts that it lacks have passed it,
 and each of the two groups knows of only one. So no readout counts as held up, and the last resort takes the oldest quarter.
 
-**What is left to try.** No fix was tried. The groups may have different owners, so the waits would have to be sent between nodes, which changes the node protocol.
+**Fix.** [A full buffer gives nothing up](../full-buffer.md). The buffer stops, and the status names the span that each has skipped.
 
-**Test.** `SkewedReadoutsScenarioTest.soTooIfThoseThatSkippedThemWaitAtDifferentGroups` is expected to fail. It passes if both start at the same event.
+**Test.** `StoppedBufferScenarioTest.orThoseThatLateOnesSkipped`.

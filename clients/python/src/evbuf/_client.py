@@ -284,7 +284,8 @@ class Client:
     ) -> None:
         """`event_spacing` is how far apart its event numbers are, on average."""
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
-        settings += ["FULL-AFTER", index(full_after_ms)]
+        if full_after_ms:
+            settings += ["FULL-AFTER", index(full_after_ms)]
         if event_spacing is not None:
             settings += ["EVENT-SPACING", index(event_spacing)]
         self._link.order("EV.OPEN", index(run), index(subdetectors), *settings)

@@ -3,6 +3,7 @@ package org.evbuf.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,18 @@ class ReadoutsTest {
         List.of(new Holdup.Suspect(17, 100, 900), new Holdup.Suspect(2, 800, 950));
     cluster.holdup =
         Optional.of(new Holdup(100, List.of(unoffered), 9_000_000, suspects, new long[0]));
+  }
+
+  @Test
+  void theSpanEndsBeforeTheSubdetectorsOfferUnlessOneOfItsReadoutsIsSilent() {
+    stopForLackOf(17);
+    long[] offered = new long[18];
+    Arrays.fill(offered, 106);
+    cluster.holdup =
+        cluster.holdup.map(was -> new Holdup(100, was.unoffered(), 0, was.suspects(), offered));
+    assertThat(status()).contains("--from 100 --through 105");
+    readouts.all.get(173).silentMs = 60_000;
+    assertThat(status()).contains("--from 100 --through 950");
   }
 
   @Test
@@ -105,11 +118,11 @@ class ReadoutsTest {
     assertThat(status())
         .contains(
             "event 100 of run 7 lacks subdetector 17, which nobody offers (readouts crate175:1 and crate173:1 fell silent, the first after event 570000)")
-        .contains(": evbuf run leave-out 7 17 --from 100 --through 900\n")
+        .contains(": evbuf run leave-out 7 17 --from 100 --through 950\n")
         .doesNotContain("--from EVENT", "mark-incomplete");
     cluster.controllerUp = false;
     assertThat(status())
-        .contains(": evbuf mark-incomplete 7 100 900\n")
+        .contains(": evbuf mark-incomplete 7 100 950\n")
         .doesNotContain("leave-out");
   }
 
@@ -119,7 +132,7 @@ class ReadoutsTest {
     cluster.sinceCompleteMs = 500;
     assertThat(status()).doesNotContain("--through");
     readouts.all.get(173).silentMs = 20_000;
-    assertThat(status()).contains("--from 100 --through 900");
+    assertThat(status()).contains("--from 100 --through 950");
     cluster.holdup = Optional.empty();
     assertThat(status()).contains("stuck without subdetector 17 (readout crate173:1 fell silent");
   }

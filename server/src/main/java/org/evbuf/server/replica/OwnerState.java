@@ -220,7 +220,7 @@ public final class OwnerState {
                 || (leadership != null
                     && !leadership.stuck(member)
                     && !peers.healthOf(member).overfull());
-    return members.isQuorum(follows::test) ? all.filter(follows::test) : all;
+    return members.isQuorum(follows) ? all.filter(follows::test) : all;
   }
 
   /** As {@link #health}, of the members that take entries. */

@@ -1,0 +1,16 @@
+# A late readout that puts its subdetectors one by one can stop a full buffer
+
+Status: open
+
+**Found by** the tester of [offers and grants](../full-buffer.md), a model, and by an older test of the loans.
+
+**How it shows.** Half-built events fill the buffer. A late readout serves several subdetectors, and sends each fragment until it is saved before it sends the next.
+The buffer may stop after a few events, and the status blames that readout's next subdetector. Nothing is lost. A readout that sends all its fragments of an event at once is not affected.
+
+**Cause.** Such a readout never offers all that an event lacks, so no event is sure to be built. To a node it looks like one live readout beside dead ones.
+
+**What was done.** Each group's lowest offered event may use the room above the last reserve. That drains the buffer while the lowest events of a node's groups fit there together.
+
+**What is left to try.** Let `PUT` say which other fragments of the event its sender holds, with their lengths.
+
+**Tests.** `FullIndexScenarioTest.alsoIfTheLateReadoutPutsItsSubdetectorsOneByOne` is expected to fail. `SkewedReadoutsScenarioTest.alsoIfOneOfThemPutsSeveralSubdetectorsOneByOne` passes.
