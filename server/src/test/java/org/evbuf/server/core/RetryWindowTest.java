@@ -35,6 +35,7 @@ class RetryWindowTest {
   private static final int SEGMENT_BYTES = (1 << 20) + (64 << 10);
 
   private LoneNode node = LoneNode.formed(SEGMENT_BYTES, SETTINGS);
+  private int nowMs;
 
   @Test
   void aGroupMayUseTheMemoryThatOthersDoNot() {
@@ -74,16 +75,29 @@ class RetryWindowTest {
     node = LoneNode.formed(SEGMENT_BYTES, withWindow(windowMs));
     Action first = finish(1, 0);
     int nth = 1;
-    while (put(1, nth) == Answer.SAVED) {
+    while (savesAtLast(nth)) {
       finish(1, nth++);
       assertThat(nth).as("deleted events in the node's whole memory").isLessThan(1400);
     }
     assertThat(put(1, nth)).isEqualTo(Answer.FULL);
-    pass(shortestMs / 2);
+    int fullMs = nowMs;
+    pass(shortestMs - 500 - nowMs);
+    assertThat(savesAtLast(nth)).isFalse();
     assertThat(put(1, nth)).isEqualTo(Answer.FULL);
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
-    pass(shortestMs / 2 + Math.max(1_000, shortestMs / 60));
+    pass(fullMs + shortestMs - nowMs + Math.max(1_000, shortestMs / 60));
     assertThat(put(1, nth)).isEqualTo(Answer.SAVED);
+  }
+
+  /** An event that has been refused twice may be granted room in the reserve. */
+  private boolean savesAtLast(int nth) {
+    for (int sends = 0; sends < 3; sends++) {
+      if (put(1, nth) == Answer.SAVED) {
+        return true;
+      }
+      tick();
+    }
+    return false;
   }
 
   /** Each event has one empty fragment of many, so its index is all that it stores. */
@@ -116,8 +130,13 @@ class RetryWindowTest {
 
   private void pass(int durationMs) {
     for (int ms = 0; ms < durationMs; ms += Ticks.TICK_MS) {
-      node.tick();
+      tick();
     }
+  }
+
+  private void tick() {
+    node.tick();
+    nowMs += Ticks.TICK_MS;
   }
 
   private void finishMany(int from, int to) {
@@ -147,7 +166,7 @@ class RetryWindowTest {
       if (code != Reply.Answers.AGAIN) {
         return Answer.of(code);
       }
-      node.tick();
+      tick();
     }
   }
 
@@ -159,7 +178,7 @@ class RetryWindowTest {
     Action delete = new Action(Action.Kind.DELETE, run, event(run, nth), token, "");
     assertThat(answerTo(delete)).isEqualTo(Answer.OK);
     if (nth % 4 == 0) {
-      node.tick();
+      tick();
     }
     return delete;
   }
