@@ -67,9 +67,16 @@ public final class Checker {
     boolean kept = run.plain(PlainClaim.KEPT, index) > 0;
     boolean archived = run.plain(PlainClaim.ARCHIVED, index) > 0;
     boolean claimed = archived || !run.claims(index).isEmpty();
+    boolean surelyKept =
+        kept
+            || run.claims(index).stream()
+                .anyMatch(claim -> claim.endedIn(Ending.KEEP) || claim.queue() == Queue.KEPT);
     boolean inDoubt = false;
     for (ClaimRecord claim : run.claims(index)) {
-      deleted |= claim.queue() == Queue.READY && claim.sawEnd(Ending.DELETE);
+      if (claim.queue() == Queue.READY) {
+        // A former holder gets FINISHED too, though its delete did nothing.
+        deleted |= surelyKept ? claim.endedIn(Ending.DELETE) : claim.sawEnd(Ending.DELETE);
+      }
       kept |= claim.sawEnd(Ending.KEEP) || claim.quarantined();
       archived |= claim.queue() == Queue.KEPT && claim.sawEnd(Ending.DELETE) && claim.intact();
       inDoubt |= claim.verdictInDoubt();

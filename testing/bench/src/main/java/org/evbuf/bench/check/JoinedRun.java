@@ -169,7 +169,8 @@ public final class JoinedRun {
   }
 
   /**
-   * A time before which no delete of the event was sent: {@link HistoryClock#NEVER} if none was.
+   * A time before which no delete of the event was sent that may have worked: {@link
+   * HistoryClock#NEVER} if none was.
    */
   long deleteSentUs(int index) {
     if (plain(PlainClaim.DELETED, index) + plain(PlainClaim.ARCHIVED, index) > 0) {
@@ -177,6 +178,7 @@ public final class JoinedRun {
     }
     return claims(index).stream()
         .filter(claim -> claim.ending() == ClaimRecord.Ending.DELETE)
+        .filter(claim -> claim.endAnswer() != Answer.STALE_TOKEN)
         .mapToLong(ClaimRecord::endSentUs)
         .min()
         .orElse(HistoryClock.NEVER);

@@ -376,6 +376,20 @@ class CheckerTest {
     }
 
     @Test
+    void soHasOneWhoseOnlyOlderDeleteWasRejected() {
+      script.claim(1, 30).ends(Ending.DELETE, 1_100, Answer.STALE_TOKEN);
+      script.claim(2, 20_000).ends(Ending.DELETE, 20_010, Answer.FINISHED);
+      finds(Kind.FENCE, "inside the retry window");
+    }
+
+    @Test
+    void aFormerHoldersDeleteDoesNotStandInForTheArchiver() {
+      script.claim(1, 30).ends(Ending.DELETE, 40, Answer.FINISHED).answeredAt(15_100);
+      script.claim(2, 2_000).kept(2_010);
+      finds(Kind.DRAIN, "not archived intact");
+    }
+
+    @Test
     void aDeleteIsStillInDoubt() {
       script.claim(1, 30).ends(Ending.DELETE, 40, Answer.UNKNOWN);
       finds(Kind.DRAIN, "its verdict was still in doubt");
