@@ -328,7 +328,9 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         continue;
       }
       Long keptUs = payload.keptUs.remove(disk);
-      if (keptUs != null && !disk.node.disk().harmedSince(keptUs) && !disk.node.dumped()) {
+      if (keptUs != null
+          && !disk.node.disk().harmedSince(keptUs)
+          && !disk.node.dumpedSince(payload.sentUs)) {
         throw new Violation(
             SAVED_ONCE_ACKNOWLEDGED,
             "%s gave up its copy of %s, which salvaged group %d has yet to make safe",

@@ -37,6 +37,7 @@ public final class SimNode {
   private @Nullable Runnable cure;
   private boolean mayFollow;
   private long unsettledMs;
+  private long dumpedUs = Long.MIN_VALUE;
   private @Nullable NodeCore core;
   private ClusterMap newestMap = ClusterMap.NONE;
   private long clockErrorMs;
@@ -72,10 +73,11 @@ public final class SimNode {
     RecoveredState state = new RecoveredState(new Recovery(disk, settings.sizes()), () -> 0);
     state.load();
     configure(zone(), state.prepareDump());
+    dumpedUs = timeline.nowUs();
   }
 
-  public boolean dumped() {
-    return !settings.dumped().equals(DumpReceipt.NONE);
+  public boolean dumpedSince(long timeUs) {
+    return dumpedUs >= timeUs;
   }
 
   private void configure(String zone, DumpReceipt dumped) {
