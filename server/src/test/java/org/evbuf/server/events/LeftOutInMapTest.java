@@ -3,11 +3,15 @@ package org.evbuf.server.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +62,23 @@ class LeftOutInMapTest extends GroupFixture {
     assertThat(claim(1, 8)).containsExactly(8L);
     pass(50);
     assertThat(claim(1, 8)).containsExactly(7L);
+  }
+
+  @Test
+  void aLeaveOutGoesInStepsAlsoBehindAnEventThatItLeavesWaiting() {
+    RunSettings untimed = SETTINGS.withIncompleteAfterMs(0);
+    propose(new Command.Configure(new RunConfig(RUN, untimed, 1, 0, 3, false, List.of(), true)));
+    LongStream.range(8, 3_008).forEach(event -> put(event, 0));
+    machine.followMap(map(5, new RunRecord.LeftOut(1, 8, -1)));
+
+    Set<Long> ready = new TreeSet<>();
+    for (int ms = 0; ms < 5_000; ms += 25) {
+      pass(25);
+      ready.add(ledger().ready());
+    }
+    assertThat(ready).containsExactly(0L, 1024L, 2048L, 3000L);
+    assertThat(event(7).stage).isEqualTo(Stage.FILLING);
+    assertThat(event(8).incomplete).isEqualTo(Incomplete.LEFT_OUT);
   }
 
   private static ClusterMap map(long version, RunRecord.LeftOut... leftOut) {

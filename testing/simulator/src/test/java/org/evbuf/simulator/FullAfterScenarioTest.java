@@ -6,14 +6,22 @@ import static org.evbuf.simulator.FullBuffer.ROUND_MS;
 import static org.evbuf.simulator.FullBuffer.ids;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a run with {@code --full-after} gives up its half-built events, and when it must not. */
 @Tag("slow")
@@ -54,6 +62,108 @@ class FullAfterScenarioTest {
       buffer.goOnFor(12_000, 500);
     }
     assertThat(buffer.incomplete).isNotEmpty();
+  }
+
+  @Test
+  void alsoWhileFiltersKeepFailingOnOneEvent() {
+    FullBuffer failing = new FullBuffer(3, TIMED.withQuarantineAfter(1_000));
+    failing.putUntilRefused(RUN, 0, Long.MAX_VALUE);
+    assertThat(failing.put(new Key(RUN, 0, 1), 1)).isEqualTo(Answer.SAVED);
+    Timeline timeline = failing.scenario.simulation.timeline();
+    long endMs = timeline.nowMs() + FULL_AFTER_MS + 3_000;
+    while (timeline.nowMs() < endMs && givenUp(failing) == 0) {
+      failing
+          .scenario
+          .claim(Scenario.options(Queue.READY).withWait(Duration.ofSeconds(1)))
+          .forEach(claim -> failing.scenario.act(claim, Action.Kind.RELEASE));
+    }
+    assertThat(givenUp(failing)).isPositive();
+  }
+
+  @Test
+  void alsoBesideAnotherRunsEventsThatNobodyAsksFor() {
+    buffer.open(RUN + 1, TIMED);
+    putInOtherRun(0);
+    putInOtherRun(1);
+    assertThatAClogIsGivenUpInTime();
+  }
+
+  @Test
+  void alsoBesideAMorePatientRun() {
+    buffer.open(RUN + 1, UNTIMED.withFullAfterMs(3_600_000));
+    putInOtherRun(0);
+    assertThatAClogIsGivenUpInTime();
+    putInOtherRun(1);
+  }
+
+  @Test
+  void alsoBesideKeptEvents() {
+    for (long event = 1_000_000; event < 1_000_020; event++) {
+      buffer.put(new Key(RUN, event, 0), EARLY_BYTES);
+      buffer.put(new Key(RUN, event, 1), 1);
+      assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
+    }
+    assertThatAClogIsGivenUpInTime();
+  }
+
+  private void assertThatAClogIsGivenUpInTime() {
+    buffer.putUntilRefused(RUN, 0, Long.MAX_VALUE);
+    scenario.pass(FULL_AFTER_MS + 3_000);
+    assertThat(givenUp(buffer)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 900_000})
+  void alsoWhileGroupsOfOtherNodesFlow(int fullAfterMs) {
+    Layout layout = Layout.of(5, 1);
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation.cluster().sizeNextDisk((12 << 10) + 26L * layout.sizes().segmentBytes());
+    FullBuffer uneven = new FullBuffer(simulation, UNTIMED.withFullAfterMs(fullAfterMs));
+    SimNode small = simulation.cluster().nodes().get(0);
+    uneven.putUntilRefused(RUN, 0, Long.MAX_VALUE);
+    long event = 1_000_000;
+    for (int round = 0; round < 12 && givenUp(uneven) == 0; round++) {
+      do {
+        event++;
+      } while (simulation.cluster().holdersOf(uneven.scenario.groupOf(event)).contains(small));
+      uneven.put(new Key(RUN, event, 0), 1);
+      uneven.put(new Key(RUN, event, 1), 1);
+      uneven.goOnFor(1, fullAfterMs / 10);
+    }
+    assertThat(uneven.whole).isNotEmpty();
+    assertThat(givenUp(uneven)).isPositive();
+  }
+
+  private static long givenUp(FullBuffer of) {
+    return of.scenario
+        .await(of.scenario.simulation.operator().unchecked().admin().ledger(RUN))
+        .incomplete();
+  }
+
+  @Test
+  void notAtOnceAfterAFreeze() {
+    buffer.clog(RUN, 0);
+    scenario.cluster.nodes().forEach(node -> node.host().program().pause());
+    scenario.pass(2 * FULL_AFTER_MS);
+    scenario.cluster.nodes().forEach(node -> node.host().program().resume());
+    scenario.pass(2_000);
+    assertThat(givenUp(buffer)).isZero();
+    scenario.pass(FULL_AFTER_MS + 10_000);
+    assertThat(givenUp(buffer)).isPositive();
+  }
+
+  @Test
+  void norYoungOnesAfterARestart() {
+    LongStream.range(1_000_000, 1_000_012).forEach(scenario::save);
+    scenario.pass(2 * FULL_AFTER_MS);
+    buffer.putUntilRefused(RUN, 0, Long.MAX_VALUE);
+    for (int restart = 0; restart < 2; restart++) {
+      buffer.restart(scenario.cluster.nodes().get(0));
+      buffer.goOnFor(4_000, ROUND_MS);
+    }
+    assertThat(buffer.incomplete).isSubsetOf(ids(RUN, 1_000_000, 12));
+    buffer.goOnFor(FULL_AFTER_MS + 10_000, ROUND_MS);
+    assertThat(buffer.incomplete).containsAnyElementsOf(buffer.events);
   }
 
   @Test

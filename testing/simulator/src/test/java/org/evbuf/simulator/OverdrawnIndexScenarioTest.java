@@ -8,7 +8,8 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.cluster.Layout;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Deleted events fill the index, and the disks are nearly empty. One stray fragment has a high
@@ -30,11 +31,12 @@ class OverdrawnIndexScenarioTest {
     return new Layout(usual.shape(), 1, usual.segments(), usual.sizes(), INDEX_BYTES);
   }
 
-  @Test
-  void eventsThatAreFinishedAtOnceAreGrantedNoMoreThanTheHeapHolds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eventsThatAreFinishedAtOnceAreGrantedNoMoreThanTheHeapHolds(boolean offersBoth) {
     assertThat(put(STRAY, 0)).isEqualTo(Answer.SAVED);
     for (int attempt = 0; attempt < 500; attempt++) {
-      if (!buildAndFinishNext()) {
+      if (!buildAndFinishNext(offersBoth)) {
         scenario.pass(100);
       }
     }
@@ -46,11 +48,12 @@ class OverdrawnIndexScenarioTest {
     assertThat(put(STRAY + 1, 0)).isEqualTo(Answer.SAVED);
   }
 
-  @Test
-  void aHalfBuiltEventIsKeptWhileItsReadoutWaitsForDeletedOnesToBeForgotten() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHalfBuiltEventIsKeptWhileItsReadoutWaitsForDeletedOnesToBeForgotten(boolean offersBoth) {
     assertThat(put(STRAY, 0)).isEqualTo(Answer.SAVED);
     for (int refusals = 0; refusals < WINDOW_MS / 2 / 1_000; ) {
-      if (!buildAndFinishNext()) {
+      if (!buildAndFinishNext(offersBoth)) {
         refusals++;
         scenario.pass(1_000);
       }
@@ -59,14 +62,14 @@ class OverdrawnIndexScenarioTest {
     assertThat(put(STRAY, 1)).isEqualTo(Answer.SAVED);
   }
 
-  private boolean buildAndFinishNext() {
-    Answer first = put(next, 0);
-    Answer second = put(next, 1);
-    if (first == Answer.FULL) {
+  private boolean buildAndFinishNext(boolean offersBoth) {
+    if (put(next, 0) == Answer.FULL) {
+      if (offersBoth) {
+        put(next, 1);
+      }
       return false;
     }
-    assertThat(second).isEqualTo(Answer.SAVED);
-    next++;
+    assertThat(put(next++, 1)).isEqualTo(Answer.SAVED);
     scenario
         .claim(Scenario.options(Queue.READY))
         .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
