@@ -18,16 +18,16 @@ The options below were weighed by reading the code. Only the chosen ones were bu
 | How does a survivor deny a payload? | By an empty answer to a fetch. But a full heir fetches only what claims wait for, and an empty answer doesn't tell a damaged copy from none | A question of its own, which needs no room. So two messages came where four went |
 | Who must deny it? | Every member. The dead nodes are in the target, and would become learners that never answer | Every survivor. Nobody else joins meanwhile, so nobody else can have fetched a copy |
 | And if a survivor's copy is damaged? | Waiting: one bad sector would stop the group's claims | It is marked as lost, like any unreadable payload, and its holder stays |
-| When does a state show an event finished? | Whenever it remembers the number. A latecomer may have the very fragment that the event went on without | That does for a survivor. For a latecomer it does only if none of the run's events in that group was incomplete |
+| When does a state account for an event? | When it remembers the number as finished. This was built first, and [lost data](#what-a-tester-found) | Only while it lists the same fragments and keep, which for a deleted event is its retry window |
 
 **The cost.** While a survivor is silent, or the heir is full, the group has one voter and gets no new copies. A silent survivor also holds up its claims, until it is declared lost.
-A survivor whose log ends in puts that were never committed is set aside, though nothing that was `SAVED` depends on them. The code grew rather than shrank.
+A survivor is set aside if its log ends in puts that were never committed, or if it is behind by more than the retry window, though nothing that was `SAVED` may depend on it. The code grew rather than shrank.
 
 ## The account
 
 An heir can't know what it never received. It can know where that would be: in its own ranges of each run that its log hasn't closed.
-It stores one *gap* for each such run, with the highest event that it knew. There is no upper end, since no survivor need know how far the run had come.
-A span has no gap if the group counts every number that it could have there, so asking for one event gives an exact answer.
+It stores one *gap* for each such run, from the first event that it had yet to build. There is no upper end, since no survivor need know how far the run had come.
+Below that, a span has a gap only if the group counts fewer events there than it has numbers.
 
 On 12 real nodes, one was down for the last 100 of 700 events, and seven others were then killed. Two groups had no survivor.
 The ledger counted 572 events, and the gaps named just the other 128. Twelve of the 572 had lost their payload.
@@ -50,6 +50,19 @@ A group of three can be salvaged 127 times at least, and one of five 85 times.
 
 **What it can't do.** If neither heir ran at the other's salvage, they get different generations, but either may be the higher. Should the earlier heir return, it may then displace the later,
 whose events are set aside. Only a clock could order the two. The manual and the command say not to start such a node.
+
+## What a tester found
+
+A model that had not written the code lost data in three ways within minutes, on real processes. All came from what counted as accounted for.
+
+| The guess | What broke it | Lost |
+|---|---|---|
+| A finished number will do for a survivor, whose log is no newer than the heir's | A replica that is set aside is a survivor of the next salvage | 104 of 200 fragments |
+| It will do for any other node, if the run had no incomplete event | Readouts completed the events with empty fragments | 68 of 200 |
+| Only payloads matter | A returning node had keeps that the heir lacked | 100 of 100 keeps |
+
+One rule replaced those, at the price of some needless dumps. The account was wrong too: it took an event that the ledger counts for whole, and so hid 132 lost fragments of filling events.
+The simulator saw none of this, as it forgets a payload once its event is deleted.
 
 ## The checks
 

@@ -10,7 +10,7 @@ import org.evbuf.protocol.Gap;
 /**
  * A {@link Gap} as people and scripts see it.
  *
- * @param ranges the first of the group's ranges that come after all that it knew
+ * @param ranges the first of the group's ranges in the gap
  * @param more whether the span has further ones
  */
 record GapView(
@@ -54,20 +54,13 @@ record GapView(
 
   /** A paragraph to append, or nothing if there is no gap. */
   static String text(List<GapView> gaps) {
-    Table table = new Table("RUN", "GROUP", "SALVAGED", "KNEW UP TO", "MAY BE GONE");
+    Table table = new Table("RUN", "GROUP", "SALVAGED", "MAY BE GONE");
     for (GapView gap : gaps) {
-      table.row(
-          gap.run,
-          gap.group,
-          Instant.ofEpochSecond(gap.salvagedMs / 1000),
-          gap.firstEvent.signum() == 0
-              ? "nothing"
-              : "event " + gap.firstEvent.subtract(BigInteger.ONE),
-          gap.rangesText());
+      table.row(gap.run, gap.group, Instant.ofEpochSecond(gap.salvagedMs / 1000), gap.rangesText());
     }
     return gaps.isEmpty()
         ? ""
-        : "\n\nEvents that were put before a salvage may be gone, and no count has them. So may any"
+        : "\n\nEvents and fragments that were put before a salvage may be gone, uncounted. So may any"
             + "\nlower event of these groups that `evbuf run ledger` doesn't count.\n"
             + table;
   }

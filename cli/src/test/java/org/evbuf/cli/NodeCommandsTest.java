@@ -107,7 +107,7 @@ class NodeCommandsTest {
             List.of(new Loss(1, List.of(), "n", true, 1, 1)),
             loss -> CompletableFuture.completedFuture(List.of(gap)));
 
-    assertThat(outcome.text()).contains("event 69", "70-127, 128-191");
+    assertThat(outcome.text()).contains("70-127, 128-191");
   }
 
   @Test

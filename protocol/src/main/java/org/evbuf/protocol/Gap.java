@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A group was salvaged before the replica that carried on had seen a run's end. Any event of the
- * group's ranges that was put before then, and that the ledger doesn't count, is gone.
+ * A group was salvaged before the replica that carried on had seen a run's end. Fragments and whole
+ * events that were put into its ranges before then may be gone, and no count has them.
  *
  * @param salvagedMs when that last happened, since 1970
- * @param firstEvent one more than the highest event that the replica knew, or 0. A lower one is
- *     gone only if it began after that
+ * @param firstEvent the lowest that was filling there, or else one more than the highest that it
+ *     knew. A lower one is gone only if the ledger doesn't count it
  */
 public record Gap(int group, long salvagedMs, long firstEvent, Placement placement, int slot) {
   /** Event numbers, unsigned, with both ends. */
@@ -33,12 +33,15 @@ public record Gap(int group, long salvagedMs, long firstEvent, Placement placeme
   }
 
   /**
-   * Whether the group's share of the span has more numbers than the events that it counts there.
+   * Whether the group's share of the span reaches into the gap, or has more numbers than the events
+   * that it counts there.
    */
   public boolean mayHaveLost(long fromEvent, long throughEvent, long counted) {
     long belowLast =
         placement.ordinalsBelow(slot, throughEvent) - placement.ordinalsBelow(slot, fromEvent);
     int more = Long.compareUnsigned(belowLast, counted);
-    return more > 0 || (more == 0 && placement.slotOf(throughEvent) == slot);
+    return !ranges(fromEvent, throughEvent, 1).isEmpty()
+        || more > 0
+        || (more == 0 && placement.slotOf(throughEvent) == slot);
   }
 }

@@ -29,15 +29,17 @@ class GapTest {
       Gap gap = new Gap(1, 0, base + from, placement, slot);
 
       assertThat(gap.ranges(base, base + through, 100)).flatMap(GapTest::eventsOf).isEqualTo(own);
-      assertThat(gap.mayHaveLost(base + from, base + through, own.size())).isFalse();
-      assertThat(gap.mayHaveLost(base + from, base + through, Math.max(0, own.size() - 1)))
+      assertThat(gap.mayHaveLost(base + from, base + through, own.size()))
           .isEqualTo(!own.isEmpty());
     }
   }
 
   @Test
-  void aWholeRunMayAlwaysHaveLostEvents() {
-    assertThat(new Gap(1, 0, 5, new Placement(7, 1, 1), 0).mayHaveLost(0, -1, 5)).isTrue();
+  void belowItOnlyAnEventThatIsNotCountedMayBeGone() {
+    Gap gap = new Gap(1, 0, 5, new Placement(7, 1, 1), 0);
+
+    assertThat(gap.mayHaveLost(0, 4, 5)).isFalse();
+    assertThat(gap.mayHaveLost(0, 4, 4)).isTrue();
   }
 
   private static List<Long> eventsOf(Gap.Range range) {

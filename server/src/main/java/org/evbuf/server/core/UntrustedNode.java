@@ -36,7 +36,8 @@ final class UntrustedNode implements NodeState {
 
   private static final String LOST =
       "this node was declared lost, so it keeps its data and takes no part. To use its machine"
-          + " again, start it on an empty folder";
+          + " again, start it on an empty folder. If a group was salvaged without it, first save its"
+          + " events with evbuf dump";
 
   private final NodeEnvironment environment;
   private final Packet.Sender self;

@@ -254,7 +254,7 @@ final class EventIndex {
     return event;
   }
 
-  void endRuns() {
+  private void endRuns() {
     if (!runsRead) {
       runsRead = true;
       runs.loaded();

@@ -144,7 +144,7 @@ public final class EventMachine implements StateMachine {
     }
   }
 
-  private @Nullable Event eventLacking(PayloadKey key) {
+  @Nullable Event eventLacking(PayloadKey key) {
     Event event = index.find(key.run(), key.event());
     return event != null && event.lacks(key.subdetector()) && key.isOf(event) ? event : null;
   }

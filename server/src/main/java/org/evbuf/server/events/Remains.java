@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica whose log has ended for good, as when its group was salvaged elsewhere.
@@ -51,34 +50,39 @@ public final class Remains {
   }
 
   /**
-   * Whether a state that has just been read lists each of its copies, or shows it finished.
-   *
-   * <p>Of an event that was finished long ago only the number is left. That will do for a survivor,
-   * whose log was no newer than the heir's, and without whose word no fragment was dropped. Another
-   * node may have the very fragment that such an event went on without.
+   * Whether a state that has just been read lists each of its copies and keeps, if only for a
+   * deleted event. The bare number of a finished event proves nothing: that may have had other
+   * fragments.
    */
-  public boolean areAccountedForIn(EventMachine later, long self) {
-    later.index.endRuns();
-    boolean survivor = later.lastSalvage().survivors().contains(self);
-    return copies().allMatch(key -> accountsFor(later.index.runs.get(key.run()), key, survivor));
+  public boolean areAccountedForIn(EventMachine later) {
+    return held()
+        .allMatch(
+            event -> {
+              Event there = later.index.find(event.run.number, event.number);
+              return there != null
+                  && (event.keepToken == 0 || event.keepToken == there.keepToken)
+                  && copiesOf(event).allMatch(key -> key.isOf(there));
+            });
   }
 
-  private static boolean accountsFor(@Nullable Run run, PayloadKey key, boolean ofSurvivor) {
-    if (run == null) {
-      return false;
-    }
-    Event event = run.events.get(key.event());
-    if (event != null) {
-      return key.isOf(event);
-    }
-    return ofSurvivor
-        ? run.forgot(key.event())
-        : run.incomplete == 0 && run.traceOf(key.event()) == Run.Trace.FINISHED;
+  /** Whether the owner that sent this state has yet to fetch one of its copies. */
+  public boolean areNeededBy(EventMachine later) {
+    return held()
+        .flatMap(Remains::copiesOf)
+        .anyMatch(
+            key -> {
+              Event there = later.eventLacking(key);
+              return there != null && !there.markedLost(key.subdetector());
+            });
   }
 
-  /** A hash of its copies, which is the same in every process. */
+  /** A hash of its copies and keeps, which is the same in every process. */
   public long fingerprint() {
-    return copies().mapToLong(Remains::hashOf).sum();
+    return held()
+        .mapToLong(
+            event ->
+                murmurHash3(event.keepToken) + copiesOf(event).mapToLong(Remains::hashOf).sum())
+        .sum();
   }
 
   private static long hashOf(PayloadKey key) {
@@ -86,14 +90,14 @@ public final class Remains {
     return murmurHash3(murmurHash3(ofEvent + key.subdetector() + 1) + key.hash());
   }
 
+  private Stream<Event> held() {
+    return machine.index.active.inUse().stream().flatMap(run -> run.held.values().stream());
+  }
+
   /** With the damaged ones, which may yet read right, and the empty ones. */
-  private Stream<PayloadKey> copies() {
-    return machine.index.active.inUse().stream()
-        .flatMap(run -> run.held.values().stream())
-        .flatMap(
-            event ->
-                IntStream.range(0, event.subdetectors)
-                    .filter(each -> event.length(each) == 0 || event.hasCopy(each))
-                    .mapToObj(each -> PayloadKey.of(event, each)));
+  private static Stream<PayloadKey> copiesOf(Event event) {
+    return IntStream.range(0, event.subdetectors)
+        .filter(each -> event.length(each) == 0 || event.hasCopy(each))
+        .mapToObj(each -> PayloadKey.of(event, each));
   }
 }

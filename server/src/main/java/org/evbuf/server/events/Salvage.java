@@ -65,15 +65,26 @@ public final class Salvage extends Item {
     for (RunRecord record : map.runs()) {
       RunConfig config = queries.closed(record.run()) ? null : RunConfig.of(map, record, group);
       if (config != null) {
-        long first = gapOf(record.run()).map(Gap::firstEvent).orElse(firstUnknown(record.run()));
+        long unbuilt = firstUnbuilt(record.run());
+        long first =
+            gapOf(record.run())
+                .map(Gap::firstEvent)
+                .filter(earlier -> Long.compareUnsigned(earlier, unbuilt) < 0)
+                .orElse(unbuilt);
         index.snapshot.touch(set(new Gap(group, nowMs, first, config.placement(), config.slot())));
       }
     }
   }
 
-  private long firstUnknown(long number) {
+  private long firstUnbuilt(long number) {
     Run run = index.runs.active(number);
-    return run == null || run.begun == 0 ? 0 : run.highest + 1;
+    if (run == null || run.begun == 0) {
+      return 0;
+    }
+    return run.filling.all().stream()
+        .map(event -> event.number)
+        .min(Long::compareUnsigned)
+        .orElse(run.highest + 1);
   }
 
   void end() {

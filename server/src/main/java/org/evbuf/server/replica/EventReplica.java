@@ -233,11 +233,15 @@ public final class EventReplica extends Replica {
 
     @Override
     public boolean mayReplace() {
-      if (outdated() && !new Remains(events()).areAccountedForIn(next, self)) {
-        setAside();
-        return false;
+      Remains remains = new Remains(events());
+      if (!outdated() || remains.areAccountedForIn(next)) {
+        return true;
       }
-      return true;
+      // No dump is to free what the heir has yet to fetch.
+      if (!remains.areNeededBy(next)) {
+        setAside();
+      }
+      return false;
     }
 
     @Override

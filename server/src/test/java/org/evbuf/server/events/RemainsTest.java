@@ -2,16 +2,11 @@ package org.evbuf.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
 
 class RemainsTest extends GroupFixture {
-  private static final long SURVIVOR = 1;
-  private static final long LATECOMER = 2;
 
   private final GroupFixture later = new GroupFixture() {};
 
@@ -30,44 +25,50 @@ class RemainsTest extends GroupFixture {
   @Test
   void aLaterStateMustListTheVerySameFragments() {
     put(0, 0, "value");
-    assertThat(nodesAccountedFor()).isEmpty();
+    assertThat(accountedFor()).isFalse();
     later.put(0, 0, "value");
-    assertThat(nodesAccountedFor()).containsExactly(SURVIVOR, LATECOMER);
+    assertThat(accountedFor()).isTrue();
     put(0, 1, "value");
     later.put(0, 1, "other");
-    assertThat(nodesAccountedFor()).isEmpty();
+    assertThat(accountedFor()).isFalse();
   }
 
   @Test
-  void anEventThatWasFinishedWholeAccountsForAnyCopy() {
-    put(0, 0, "value");
+  void andTheSameKeeps() {
+    fill(0);
+    later.fill(0);
+    long unfiltered = new Remains(machine).fingerprint();
+
+    act(grant(Queue.READY), Action.Kind.KEEP);
+
+    assertThat(accountedFor()).isFalse();
+    assertThat(new Remains(machine).fingerprint()).isNotEqualTo(unfiltered);
+    later.act(later.grant(Queue.READY), Action.Kind.KEEP);
+    assertThat(accountedFor()).isTrue();
+  }
+
+  @Test
+  void aDeletedEventCountsOnlyWhileItsFragmentsAreListed() {
+    fill(0);
     later.fill(0);
 
-    finishLongAgo();
-
-    assertThat(nodesAccountedFor()).containsExactly(SURVIVOR, LATECOMER);
+    later.act(later.grant(Queue.READY), Action.Kind.DELETE);
+    assertThat(accountedFor()).isTrue();
+    later.propose(new Command.Forget(event(0).run.number, Long.MAX_VALUE));
+    assertThat(accountedFor()).isFalse();
   }
 
   @Test
-  void oneThatWentOnIncompleteMayHaveLackedALatecomersFragment() {
+  void theyAreNeededWhileTheOwnerLacksOneOfTheirPayloads() {
     put(0, 0, "value");
-    later.put(0, 1, "value");
-    later.propose(new Command.MarkSpan(event(0).run.number, 0, 0));
 
-    finishLongAgo();
-
-    assertThat(nodesAccountedFor()).containsExactly(SURVIVOR);
+    later.putBare(0, 0, "value");
+    assertThat(new Remains(machine).areNeededBy(later.machine)).isTrue();
+    later.put(0, 0, "value");
+    assertThat(new Remains(machine).areNeededBy(later.machine)).isFalse();
   }
 
-  private void finishLongAgo() {
-    later.act(later.grant(Queue.READY), Action.Kind.DELETE);
-    later.propose(new Command.Forget(event(0).run.number, Long.MAX_VALUE));
-  }
-
-  private List<Long> nodesAccountedFor() {
-    later.machine.lastSalvage().begin(1, List.of(SURVIVOR), ClusterMap.NONE, 0);
-    return Stream.of(SURVIVOR, LATECOMER)
-        .filter(node -> new Remains(machine).areAccountedForIn(later.machine, node))
-        .toList();
+  private boolean accountedFor() {
+    return new Remains(machine).areAccountedForIn(later.machine);
   }
 }

@@ -11,12 +11,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState.Stage;
-import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -150,13 +152,13 @@ class RandomSalvageScenarioTest {
         scenario.await(scenario.worker.unchecked().get(RUN, event, key.subdetector()));
     if (owed || read.isPresent()) {
       assertThat(read).as("%s", key).contains(value);
-    } else {
-      SpanLedger ledger =
-          scenario.await(
-              scenario.simulation.operator().unchecked().admin().ledger(RUN, event, event));
-      assertThat(ledger.begun() + SalvageScenarioTest.gapsOf(scenario, event, event).size())
-          .as("%s", key)
-          .isOne();
+    } else if (SalvageScenarioTest.gapsOf(scenario, event, event).isEmpty()) {
+      Claim claim =
+          scenario
+              .await(scenario.worker.unchecked().claim(RUN, event, Scenario.options(Queue.READY)))
+              .orElseThrow();
+      assertThat(claim.grant().incomplete()).as("%s", key).isEqualTo(Incomplete.SALVAGED);
+      scenario.await(claim.release());
     }
   }
 

@@ -115,6 +115,7 @@ class SalvageScenarioTest {
                 .mapToLong(run -> run.ledger().incomplete())
                 .sum())
         .isEqualTo(1);
+    assertThat(gapsOf(scenario, 1, 1)).as("the event that was filling").hasSize(1);
   }
 
   /** The voter was away, and has caught up with the log but not with the payloads. */
@@ -176,7 +177,6 @@ class SalvageScenarioTest {
         .flatMap(gap -> gap.ranges(event, event, 9))
         .containsExactly(new Gap.Range(event, event));
     scenario.save(event);
-    assertThat(gapsOf(scenario, event, event)).isEmpty();
     scenario.drain();
   }
 
