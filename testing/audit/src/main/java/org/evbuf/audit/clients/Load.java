@@ -264,6 +264,11 @@ public final class Load implements AutoCloseable {
     return operator.leave();
   }
 
+  /** The same, but its half-built events time out in a full buffer. */
+  public boolean sendOperatorAwayFromRunWithFullAfter() {
+    return operator.leaveRunWithFullAfter();
+  }
+
   /** The same, for a run whose events take much memory to remember once they are deleted. */
   public boolean sendOperatorAwayFromWideRun(boolean defaultWindow) {
     return operator.leaveWideRun(defaultWindow);

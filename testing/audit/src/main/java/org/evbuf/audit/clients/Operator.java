@@ -61,6 +61,12 @@ final class Operator {
     return away;
   }
 
+  /** Leaves a run whose half-built events time out in a full buffer. */
+  synchronized boolean leaveRunWithFullAfter() {
+    away = open(EventSource.SUBDETECTORS, 0, FULL_AFTER_MS, nextRetryWindowMs());
+    return away;
+  }
+
   synchronized void comeBack() {
     away = false;
   }

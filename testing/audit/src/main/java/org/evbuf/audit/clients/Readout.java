@@ -83,11 +83,12 @@ final class Readout {
    */
   boolean flood(boolean halfBuilt) {
     List<PlannedFragment> pieces = draw(16, BULK_BYTES);
+    long run = pieces.get(0).key().event().run();
     if (halfBuilt) {
+      unsettled.removeIf(piece -> piece.key().event().run() != run);
       unsettled.addAll(pieces);
     }
     pieces.removeIf(piece -> halfBuilt && piece.key().subdetector() == 0);
-    long run = pieces.get(0).key().event().run();
     lastFlood.stream().filter(p -> p.key().event().run() == run).limit(2).forEach(pieces::add);
     List<Answer> answers = calls.put(pieces);
     lastFlood = savedOf(pieces, answers);

@@ -17,7 +17,8 @@ public enum Fault {
   /** The workers stop until the buffer is full. */
   FILL,
   /**
-   * A subdetector falls silent until half-built events fill the buffer, and then completes them.
+   * A subdetector falls silent until half-built events fill the buffer, and then completes them. In
+   * a second run it stays silent, and {@code --full-after} must make room.
    */
   CLOG,
   /** An operator drains a node, and takes it back. */

@@ -30,6 +30,10 @@ record LoadFaults(Testbed bed) {
     Thread.sleep(CLOG_MS);
     bed.await("room for the late subdetector", bed.load()::catchUp);
     bed.awaitService();
+
+    bed.await("a new run", bed.load()::sendOperatorAwayFromRunWithFullAfter);
+    bed.await("a refusal for lack of space", () -> bed.load().flood(true));
+    bed.awaitService();
     bed.load().recallOperator();
   }
 
