@@ -22,13 +22,14 @@ All on real processes on four cores, once each.
 | A close while the gateway is frozen | [Listed as unclosed](bugs/close-in-a-freeze-counts-as-unclosed.md) |
 | A leave-out with `--through` and a put-back inside it, a readout 0.8 s late, and a killed node | All 3,800 fragments saved, and the right numbers of events whole, left out and filling |
 | A timeout of 1.5 s through freezes of one, two and three nodes, and a kill of all; a leave-out through freezes of one and three | 8,400 of 8,400 events whole |
-| The summary after a freeze or kill of all nodes | Right to within 0.2 s |
+| The summary after a freeze or kill of all nodes | 6.0 s for a freeze of 6 s, and 11.0 s for an outage of about 11 s |
 | The same for two nodes of three | [Omitted](bugs/summary-omits-a-lost-majority.md). Fixed: 12.7 s for 16.6 s, as the signal rises after 3 s |
 | Names with quotes, accents, a line break and 300 characters | Shown safely. `evbuf readouts` gave a lag of 0.8 s as 796 ms |
 | A series of event numbers that rests while the buffer passes 75% | No `TOO_LATE` |
 
 The four kinds of ending were a child's first writer made by a thread that outlives the child's function, a pool's task that lets asyncio reset SIGTERM,
 one that makes its writer under a handler which it then takes away, and SIGTERM for a child whose writer another thread made. The summary listed every such writer.
-[The page on endings](writers-endings.md) says which are saved now.
+The first two now save, and the two C++ records are right. The last two [are only recorded](writers-endings.md).
+Setting the handler again once a batch still lost fragments in one pool of nine. So each put in a child looks at it, which takes 3 µs on Python 3.10 and 0.1 µs on 3.13.
 
 **Not tried:** NFS, automounters and TLS. The list of volumes is the user's and not the machine's. So with a shared home, a mount point of one machine is probably demanded on another.

@@ -175,6 +175,23 @@ def read_out():
 terminate(read_out)
 """)
 
+    def test_so_does_one_whose_writer_has_not_yet_taken_the_put_before(self) -> None:
+        self.assert_child_closes(
+            """
+import evbuf, socket
+def read_out():
+    silent = socket.create_server(("127.0.0.1", 0))
+    writer = evbuf.Client(port=silent.getsockname()[1], timeout_s=3).writer(1)
+    writer.put(4, 0, b"")
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    put(writer)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""",
+            "UNKNOWN.*ended with -15",
+        )
+
     def test_a_childs_interpreter_and_c_library_stay_as_they_were(self) -> None:
         self.assert_child_closes("""
 import _signal, faulthandler

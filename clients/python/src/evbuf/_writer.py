@@ -87,7 +87,7 @@ class Writer:
         if not (0 <= fragment.event < 1 << 64 and 0 <= fragment.subdetector < _SUBDETECTORS):
             raise ValueError(f"no key has event {event} and subdetector {subdetector}")
         sender, account = self._sender, self._failures.own_account()
-        if self._in_child and not sender.inbox:  # Once a batch, as asyncio may have undone it.
+        if self._in_child:  # Each time, as asyncio may have undone it.
             _exit.guard_child()
         entry = Entry(fragment, len(fragment.data) + _OVERHEAD_BYTES, account)
         if not self._take(entry):
