@@ -24,7 +24,7 @@ In C++, `try_close` and the exit functions only set atomics and wait on a futex.
 
 These endings saved in 0.9.1, and are now only recorded: a handler that restores the default action and raises the signal again, a chaining `faulthandler` older than the writer,
 a default action that is restored after the last put, `os._exit` just after SIGTERM, SIGTERM for a second copy of the library, and SIGTERM for a child that is no daemon and made its writers on other threads.
-Before Python 3.13, so is a handler's `sys.exit` while a child waits for its threads.
+Before Python 3.13, so was a handler's `sys.exit` while a child waits for its threads. The manual advises that call, so the child's finalizer now wraps the program's handler.
 
 A tester, a model, then found five gaps, now closed. A thread made a child's first writer after its finalizers. asyncio restored the default action, so `put` sets the handler again.
 A writer greeted before it was guarded, and one made during a C++ exit never signed off: both were listed falsely. And a forked C++ helper kept its dead parent's connection open.

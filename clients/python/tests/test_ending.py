@@ -282,7 +282,6 @@ terminate(read_out, after_s=0.3)
 """
         self.assert_child_closes(program, "CONFLICT event 5")
 
-    @unittest.skipIf(sys.version_info < (3, 13), "no hook follows that wait")
     def test_a_child_whose_own_handler_exits_while_it_waits_for_a_thread(self) -> None:
         program = """
 def read_out():
@@ -290,6 +289,22 @@ def read_out():
     put()
     threading.Thread(target=time.sleep, args=[20]).start()
     ready.set()
+terminate(read_out, after_s=0.3)
+"""
+        self.assert_loss_is_printed(TERMINATED + program, delay_s=5)
+
+    def test_also_if_no_hook_follows_that_wait(self) -> None:
+        program = """
+def read_out():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    put()
+    threading.Thread(target=time.sleep, args=[20]).start()
+    try:  # As a forked child ends up to Python 3.12.
+        multiprocessing.util._exit_function()
+        ready.set()
+        threading._shutdown()
+    finally:
+        os._exit(1)
 terminate(read_out, after_s=0.3)
 """
         self.assert_loss_is_printed(TERMINATED + program, delay_s=5)

@@ -136,8 +136,25 @@ def _end_child() -> None:
     """Up to Python 3.12 it comes before the wait for the child's threads, which may still put."""
     if threading.main_thread().is_alive() and _programs_threads():
         _close_after_threads()
+        _close_if_handler_raises()
     else:
         _close_all()
+
+
+def _close_if_handler_raises() -> None:
+    """What the program's handler of SIGTERM raises ends that wait, and the child with it."""
+    programs = signal.getsignal(signal.SIGTERM)
+    if not callable(programs) or _termination.is_guarded() or not on_main_thread():
+        return
+
+    def handle(number: int, frame: FrameType | None) -> None:
+        try:
+            programs(number, frame)
+        except BaseException:
+            _close_all()
+            raise
+
+    signal.signal(signal.SIGTERM, handle)
 
 
 def _close_after_threads() -> None:

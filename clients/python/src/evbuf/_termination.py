@@ -39,6 +39,10 @@ def precede_with(step: Callable[[], None]) -> None:
     _guard.arm()
 
 
+def is_guarded() -> bool:
+    return _guard is not None and signal.getsignal(SIGTERM) == _guard.handle
+
+
 def die_if_terminated() -> None:
     if _guard and _guard.terminated:
         _guard.die()
