@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  *
  * @param event the lowest that is half built, or has yet to begin and has an offer
  * @param unoffered the subdetectors that it lacks and nobody offers. If there are none, it waits
- *     only for room
- * @param offeredBytes what the fragments that are offered for it would take on disk
+ *     for room or for resends
+ * @param offeredBytes the room that it waits for, or 0
  * @param suspects what the half-built events lack and nobody offers, going by a sample; the lowest
  *     events first
  * @param lowestOffered by subdetector, the lowest event with its offer, or {@link #NO_OFFER}; may

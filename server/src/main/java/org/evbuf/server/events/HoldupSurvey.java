@@ -34,7 +34,7 @@ public final class HoldupSurvey {
                 new Holdup(
                     lowest,
                     offers.unoffered(lowest).stream().boxed().toList(),
-                    offers.offeredBytes(lowest),
+                    offers.awaitedRoomBytes(lowest),
                     sample.stream().flatMap(event -> suspectsOf(offers, event)).toList(),
                     lowestOffered.length <= maxCounts ? lowestOffered : new long[0]));
   }

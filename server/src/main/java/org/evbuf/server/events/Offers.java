@@ -185,7 +185,12 @@ public final class Offers {
         Footprint.ofEvent(subdetectors));
   }
 
-  long offeredBytes(long event) {
+  /** What the event needs if nothing but room holds it up, and else 0. */
+  long awaitedRoomBytes(long event) {
+    return covered.contains(event) ? offeredBytes(event) : 0;
+  }
+
+  private long offeredBytes(long event) {
     OfEvent offers = byEvent.get(event);
     return offers == null ? 0 : Math.max(0, offers.offered.bytes);
   }

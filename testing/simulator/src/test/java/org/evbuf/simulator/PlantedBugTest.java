@@ -210,7 +210,7 @@ class PlantedBugTest {
         new Catcher(
             RoomGrantScenarioTest.class,
             "aFragmentThatWasSentOnceIsNoOffer",
-            RoomGrantScenarioTest.BUILT),
+            RoomGrantScenarioTest.KEPT_OUT),
         new Patch("events.Offers$OfEvent", END_OF_CONSTRUCTOR, "refused.set(0, 9);")),
     LETTING_ORDINARY_PUTS_OVERSHOOT(
         new Catcher(

@@ -63,7 +63,7 @@ public class RoomGrantScenarioTest {
     // This readout then repeats only its lowest, of event 0.
     assertThat(put(1, 1, bytes)).isEqualTo(Answer.FULL);
     offer(1, 2, bytes);
-    offer(1, 2, bytes);
+    assertThat(send(1, 2, bytes)).as(KEPT_OUT).containsOnly(Answer.FULL);
     assertThatItIsBuilt(0, bytes);
   }
 
@@ -162,6 +162,17 @@ public class RoomGrantScenarioTest {
       scenario.pass(1_000);
       assertThat(buffer.holdup(RUN).isOffering(LATE)).isTrue();
     }
+  }
+
+  @Test
+  void anEventThatAwaitsResendsIsNotSaidToLackRoom() {
+    buffer = new FullBuffer(3, SETTINGS);
+    scenario = buffer.scenario;
+    buffer.clog(RUN, BASE + 1);
+    offer(0, 0, 1_000);
+    assertThat(buffer.holdup(RUN).event()).isEqualTo(BASE);
+    assertThat(buffer.holdup(RUN).unoffered()).isEmpty();
+    assertThat(buffer.holdup(RUN).offeredBytes()).isZero();
   }
 
   @Test
