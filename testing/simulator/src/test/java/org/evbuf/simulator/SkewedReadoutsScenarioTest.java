@@ -187,13 +187,30 @@ class SkewedReadoutsScenarioTest {
   /** The overtaken events are all in one group, and every group is full. */
   @Test
   void theyGetOnAlsoBesideNodesThatShareNoGroupWithThatOne() {
+    overtakeOnManyNodes();
+    buffer.readout(0, ids(RUN, 0, OVERTAKEN), OVERTAKEN, EARLY_BYTES);
+    buffer.readout(1, buffer.events, 1, 6_000);
+    buffer.goOnFor(60_000, 3_000);
+    assertThat(buffer.whole).containsAll(ids(RUN, 0, 3));
+  }
+
+  @Test
+  void thereALeaveOutCostsOnlyTheEventsThatWereAbandoned() {
+    overtakeOnManyNodes();
+    buffer.readout(1, buffer.events, 4, 6_000);
+    buffer.goOnFor(10_000, ROUND_MS);
+    assertThat(buffer.leaveOutWhatIsNotOffered(RUN)).containsExactly(0);
+    buffer.goOnFor(45_000, ROUND_MS);
+    assertThat(buffer.incomplete).isNotEmpty().isSubsetOf(ids(RUN, 0, OVERTAKEN));
+  }
+
+  private void overtakeOnManyNodes() {
     int nodes = 16;
     int width = 64;
     Layout usual = Layout.of(nodes, 1);
     Layout small = new Layout(usual.shape(), 1, 24, usual.sizes(), usual.indexBytes());
     buffer = new FullBuffer(small, RunSettings.of(2).withRangeWidth(width));
     buffer.events.addAll(ids(RUN, 0, OVERTAKEN));
-    buffer.readout(0, buffer.events, OVERTAKEN, EARLY_BYTES);
     long range = 1;
     for (int before = -1; buffer.events.size() != before; ) {
       before = buffer.events.size();
@@ -202,9 +219,18 @@ class SkewedReadoutsScenarioTest {
         buffer.putUntilRefused(RUN, range * width, range * width + width / 4);
       }
     }
-    buffer.readout(1, buffer.events, 1, 6_000);
-    buffer.goOnFor(60_000, 3_000);
-    assertThat(buffer.whole).containsAll(ids(RUN, 0, 3));
+  }
+
+  @Test
+  void theyCompleteTheEventsAheadOfThemThoughMostOthersAreAbandoned() {
+    buffer = new FullBuffer(3, TWO);
+    List<EventId> ahead = ids(RUN, 101_000, 40);
+    ahead.forEach(id -> buffer.put(new Key(RUN, id.event(), 0), EARLY_BYTES));
+    buffer.clog(RUN, 0);
+    buffer.readout(0, ids(RUN, 100_000, 1_000), 4, 100);
+    buffer.readout(1, ids(RUN, 100_000, 1_000 + ahead.size()), 4, 100);
+    buffer.goOnUntilAllAreDone();
+    assertThat(buffer.whole).hasSize(1_000 + ahead.size()).containsAll(ahead);
   }
 
   @ParameterizedTest
