@@ -56,8 +56,7 @@ class SkewedReadoutsScenarioTest {
     buffer.readout(0, buffer.events, 4, EARLY_BYTES);
     buffer.clog(cloggedRun, 0);
     buffer.readout(1, buffer.events, 4, 6_000);
-    // So many deleted events take all of this tiny reserve, until their retry window ends.
-    buffer.goOnUntilAllAreDone(2_000, TWO.retryWindowMs() + 30_000);
+    buffer.goOnUntilAllAreDone(2_000, 25_000);
     assertThat(buffer.whole).hasSameElementsAs(buffer.events);
   }
 
