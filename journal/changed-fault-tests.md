@@ -206,3 +206,56 @@ The tester of the last fixes, a model, read these and did not run them.
 | Test | Change | Verdict |
 |---|---|---|
 | `LossesTest`, with a full learner and a full voter | They demand both heirs, the newest first. Two others also forbid a second choice | The two old ones were wrong, as they demanded the older log without trying the reserves. Each new one is at least as strict |
+
+## In 0.10.0
+
+A reviewer, a model that wrote none of the changes, read every changed or deleted test and checker rule, and the CI, from 3c4bf8c9 through 1edafac4.
+A verdict rests on reading unless it names a run. Nobody has checked [the reviewer's own changes](#the-reviewers-own-changes).
+
+### Weaker, and restored
+
+| Test | Change | Verdict |
+|---|---|---|
+| Python: a child's own handler exits while it waits for a thread | Skipped before Python 3.13 | **It hid a loss**, of an ending that the manual advises. It failed on 3.11. The library is fixed, and a second case ends as 3.12 does, so that CI's 3.13 sees it |
+| The benchmark's checker | A verdict that got `FINISHED` counts | Right in itself, but two made-up histories of a vanished event passed. In one, a former holder's delete stood in for the archiver. In the other, a rejected delete began the retry window. Both are now violations |
+| `MajorityRule` | A salvage excuses no copy, but a dump does | Stricter, but one dump excused its node for good. It now excuses only earlier puts. All 43 planted bugs are caught |
+| `LastResortScenarioTest`, `StuckTimerTest`, the patient run | Deleted | Seven cases hold for `--full-after` too: failing filters, another run's events, a patient run, kept events, other groups that flow, a freeze and a restart. They are back, in `FullAfterScenarioTest`, and pass |
+| `SkewedReadoutsScenarioTest` | Two cases with abandoned events were deleted. Another let the buffer stop for 330 s | Both are back, one with a leave-out, and the limit is 25 s. They pass |
+| The audit's `CLOG` | The late readout completes its events | That tests the new rule, but no longer demanded that `--full-after` make room. It now does both. Three clogs passed |
+| `WideRunsTest`, a leave-out in steps | It closes the run | An open run's steps were left untested. Back in `LeftOutInMapTest` |
+| `OverdrawnIndexScenarioTest` | It offers both fragments | The old workload passes too, so both run |
+
+### Weaker, and left so
+
+| Test | Change | Verdict |
+|---|---|---|
+| Python's endings | Twelve cases, and halves of two, were deleted | Run again, 3 of the twelve pass, and one still fails as expected. Four fail as the fragment is unsaved: a handler that raises the signal again, a writer made on a thread, and two with an older `faulthandler`. The narrower promise only records those, as `test_unclosed.py` checks. The other four test what the deleted machinery did |
+| C++'s endings | Handlers call `try_close` | The same faults. Nothing tests `close` or `flush` in a handler, which are no longer allowed |
+| `oneDroppedFragmentDoesNotStopThem...` | 30 s for 17 events, not 10 | In 10 s only 12 get in. A grant takes two rounds of resends, by design |
+| `LoansInOtherGroupsScenarioTest`, now `FullIndex...` | The late readout sends an event at once | A changed workload. The old one is back, and [still expected to fail](bugs/one-by-one-readout-stops-a-full-buffer.md) |
+| `LateArchiverScenarioTest` | It waits until the buffer has stopped, and lets a few more events begin | Looser on standing still. No event may be incomplete, as before, and two expected failures now pass |
+| `ManyLeaveOutsScenarioTest` | Half are ready after 2.5 s, not all at once | The leave-out's wait. All must still be claimed |
+| The simulator's, audit's and benchmark's rules for `SPACE` | 85% full is enough. The audit allows 5 s before the first `FULL` | By design, and each now also demands the run's setting. The simulator doesn't check the event's age |
+| `MajorityRule`, `LostPayloadScenarioTest` | A learner's copy counts once faults have left no voter one | By design. The learner must now mend the others |
+| `LateOrdersTest`'s bare order; `ReplayTest`'s repeat; `MovingFilesTest`'s `mv` | Expected failures that pass with another set-up | Each tests the narrower fix that was designed. A connection that is accepted late, an operator's mark and `mv` remain limits |
+| `ArchitectureTest` | `replica` and `inspect` may use `config` | No fault test, and no cycle |
+
+### As strict
+
+| Test | Change | Verdict |
+|---|---|---|
+| `.ci/run`, `.ci/test-modules`, the poms | Each module has its own Maven | No check is dropped, and slow tests run. A planted failure in a unit test, one in an `*IT`, a JVM that halts with 0, and a module that runs no test were each reported |
+| `PlantedBugTest`, `TrialTest` | A recorded seed first; seeds side by side | The same seeds and demands |
+| `FullHeirScenarioTest` | The small heir runs during the missed puts | The old set-up was wrong: run again, it leaves fragments on neither survivor. Every salvage must now succeed |
+| `ManyBorrowersScenarioTest`, now `ManyGrants...` | It offers whole events | The old one fails at its check that any room is given. The heap's bound stays |
+| `SurvivorsScenarioTest`, `SalvageScenarioTest`, `LossesTest`, `NodeCommandsTest`, `LackingPayloadsTest` | A salvage succeeds at once, and has no second choice | The same faults, and the same payloads must survive |
+| `LastReserveScenarioTest`; the other cases that demanded `SPACE` | They set `--full-after`, or give the command | Stricter: most now say how every event must end. Those with large events use only 48 |
+| `HeldBackScenarioTest`, `LoanLimitTest`, `SupplyHistoryTest`, `FrontsTest`, `WaitsTest` | Deleted | Their rules are gone. `--full-after` no longer spares a readout that is catching up |
+| `OwnTroubleTest` | Two cases of a deleted refusal became one | A resent batch must still count once |
+| Tests of timeouts; `OrderScenarioTest` | One more tick; a pause between the fragments | A timeout now needs a commit. Without the pause, the wait would hide a late put-back |
+| Scripted gateways, ports, versions, names | They follow the protocol | No demand is dropped |
+
+### The reviewer's own changes
+
+These are the restorations above, and one replaced test. `RetryWindowTest.lackOfMemoryHoldsBack...` was wrong under the new rule: its event was refused twice, and so rightly granted room in the reserve.
+It now resends until that is used up too, after 722 events in place of 681. The cap of 1,400 stays. It repeats the first delete 0.5 s before the window ends, which is later than before.
