@@ -27,7 +27,7 @@ A survivor is set aside if its log ends in puts that were never committed, or if
 
 An heir can't know what it never received. It can know where that would be: in its own ranges of each run that its log hasn't closed.
 It stores one *gap* for each such run, from the first event that it had yet to build. There is no upper end, since no survivor need know how far the run had come.
-Below that, a span has a gap only if the group counts fewer events there than it has numbers.
+Below that, a span is safe only if the numbers that the heir knew had no hole. Going by what the ledger counts later was wrong, as a lost event can begin anew.
 
 On 12 real nodes, one was down for the last 100 of 700 events, and seven others were then killed. Two groups had no survivor.
 The ledger counted 572 events, and the gaps named just the other 128. Twelve of the 572 had lost their payload.

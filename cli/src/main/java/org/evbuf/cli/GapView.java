@@ -61,7 +61,7 @@ record GapView(
     return gaps.isEmpty()
         ? ""
         : "\n\nEvents and fragments that were put before a salvage may be gone, uncounted. So may any"
-            + "\nlower event of these groups that `evbuf run ledger` doesn't count.\n"
+            + "\nlower event of these groups that was put out of order.\n"
             + table;
   }
 

@@ -100,7 +100,7 @@ class NodeCommandsTest {
 
   @Test
   void salvageListsTheEventsThatMayBeGone() {
-    Gap gap = new Gap(1, 0, 70, new Placement(7, 64, 1), 0);
+    Gap gap = new Gap(1, 0, 0, 70, new Placement(7, 64, 1), 0);
 
     SalvageCommand.Outcome outcome =
         SalvageCommand.salvage(

@@ -8,10 +8,13 @@ import java.util.List;
  * events that were put into its ranges before then may be gone, and no count has them.
  *
  * @param salvagedMs when that last happened, since 1970
+ * @param builtFrom the replica had built every one of its numbers from here up to {@code
+ *     firstEvent}. A lower one may have lost what was put out of order
  * @param firstEvent the lowest that was filling there, or else one more than the highest that it
- *     knew. A lower one is gone only if the ledger doesn't count it
+ *     knew
  */
-public record Gap(int group, long salvagedMs, long firstEvent, Placement placement, int slot) {
+public record Gap(
+    int group, long salvagedMs, long builtFrom, long firstEvent, Placement placement, int slot) {
   /** Event numbers, unsigned, with both ends. */
   public record Range(long firstEvent, long lastEvent) {}
 
@@ -32,16 +35,12 @@ public record Gap(int group, long salvagedMs, long firstEvent, Placement placeme
     return ranges;
   }
 
-  /**
-   * Whether the group's share of the span reaches into the gap, or has more numbers than the events
-   * that it counts there.
-   */
-  public boolean mayHaveLost(long fromEvent, long throughEvent, long counted) {
-    long belowLast =
-        placement.ordinalsBelow(slot, throughEvent) - placement.ordinalsBelow(slot, fromEvent);
-    int more = Long.compareUnsigned(belowLast, counted);
+  /** Whether the span has a number of the group's that is not known to have been built. */
+  public boolean mayHaveLost(long fromEvent, long throughEvent) {
+    long lastBelow =
+        Long.compareUnsigned(throughEvent, builtFrom) < 0 ? throughEvent : builtFrom - 1;
     return !ranges(fromEvent, throughEvent, 1).isEmpty()
-        || more > 0
-        || (more == 0 && placement.slotOf(throughEvent) == slot);
+        || (Long.compareUnsigned(fromEvent, builtFrom) < 0
+            && placement.slotHasAny(slot, fromEvent, lastBelow));
   }
 }

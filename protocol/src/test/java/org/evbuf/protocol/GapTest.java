@@ -26,20 +26,19 @@ class GapTest {
               .filter(event -> placement.slotOf(event) == slot)
               .boxed()
               .toList();
-      Gap gap = new Gap(1, 0, base + from, placement, slot);
+      Gap gap = new Gap(1, 0, 0, base + from, placement, slot);
 
       assertThat(gap.ranges(base, base + through, 100)).flatMap(GapTest::eventsOf).isEqualTo(own);
-      assertThat(gap.mayHaveLost(base + from, base + through, own.size()))
-          .isEqualTo(!own.isEmpty());
+      assertThat(gap.mayHaveLost(base + from, base + through)).isEqualTo(!own.isEmpty());
     }
   }
 
   @Test
-  void belowItOnlyAnEventThatIsNotCountedMayBeGone() {
-    Gap gap = new Gap(1, 0, 5, new Placement(7, 1, 1), 0);
+  void onlyWhatWasBuiltWithoutAHoleIsSafe() {
+    Gap gap = new Gap(1, 0, 2, 5, new Placement(7, 1, 1), 0);
 
-    assertThat(gap.mayHaveLost(0, 4, 5)).isFalse();
-    assertThat(gap.mayHaveLost(0, 4, 4)).isTrue();
+    assertThat(LongStream.range(0, 7).filter(event -> gap.mayHaveLost(event, event)))
+        .containsExactly(0L, 1L, 5L, 6L);
   }
 
   private static List<Long> eventsOf(Gap.Range range) {

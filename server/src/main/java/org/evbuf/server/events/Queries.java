@@ -225,12 +225,10 @@ public final class Queries {
         : SpanCounter.count(found, firstEvent, lastEvent);
   }
 
-  /** The group's gap in the run, unless it counts every event that it could have in the span. */
+  /** The group's gap in the run, if that touches the span. */
   public List<Gap> gaps(long run, long firstEvent, long lastEvent) {
     return index.salvage.gapOf(run).stream()
-        .filter(
-            gap ->
-                gap.mayHaveLost(firstEvent, lastEvent, ledger(run, firstEvent, lastEvent).begun()))
+        .filter(gap -> gap.mayHaveLost(firstEvent, lastEvent))
         .toList();
   }
 

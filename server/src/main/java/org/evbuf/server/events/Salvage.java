@@ -10,6 +10,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
@@ -65,15 +66,28 @@ public final class Salvage extends Item {
     for (RunRecord record : map.runs()) {
       RunConfig config = queries.closed(record.run()) ? null : RunConfig.of(map, record, group);
       if (config != null) {
-        long unbuilt = firstUnbuilt(record.run());
-        long first =
-            gapOf(record.run())
-                .map(Gap::firstEvent)
-                .filter(earlier -> Long.compareUnsigned(earlier, unbuilt) < 0)
-                .orElse(unbuilt);
-        index.snapshot.touch(set(new Gap(group, nowMs, first, config.placement(), config.slot())));
+        long first = firstUnbuilt(record.run());
+        long builtFrom = builtFrom(record.run(), first);
+        Gap earlier = gapOf(record.run()).orElse(null);
+        if (earlier != null) {
+          first =
+              Long.compareUnsigned(earlier.firstEvent(), first) < 0 ? earlier.firstEvent() : first;
+          builtFrom = earlier.builtFrom();
+        }
+        index.snapshot.touch(
+            set(new Gap(group, nowMs, builtFrom, first, config.placement(), config.slot())));
       }
     }
+  }
+
+  private long builtFrom(long number, long firstUnbuilt) {
+    Run run = index.runs.active(number);
+    if (run == null || run.begun == 0) {
+      return 0;
+    }
+    Placement placement = run.config().placement();
+    long numbers = placement.ordinalInSlot(run.highest) - placement.ordinalInSlot(run.lowest) + 1;
+    return numbers == run.begun ? run.lowest : firstUnbuilt;
   }
 
   private long firstUnbuilt(long number) {

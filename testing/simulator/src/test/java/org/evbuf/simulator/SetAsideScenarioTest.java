@@ -55,6 +55,17 @@ public class SetAsideScenarioTest {
     assertThat(gapsOf(scenario, 0, KNOWN - 1)).isEmpty();
   }
 
+  @Test
+  void alsoForOneBelowItsHighestThatBeginsAnew() {
+    scenario.save(SAVED);
+    scenario.pass(10_000);
+    salvageAtAnOlderLog();
+
+    scenario.save(KNOWN);
+
+    assertThat(gapsOf(scenario, KNOWN, KNOWN)).hasSize(1);
+  }
+
   /** It has yet to hear that its last put was committed. */
   @Test
   public void itKeepsWhatTheGroupLacksUntilItIsDumped() {
