@@ -246,6 +246,7 @@ class LossesTest {
         List.of(),
         List.of(),
         RecentCounts.NONE,
-        NodeReport.Costs.NONE);
+        NodeReport.Costs.NONE,
+        List.of());
   }
 }

@@ -20,6 +20,7 @@ final class Findings {
     cluster.histories();
     cluster.majorities();
     salvage.silentSurvivors();
+    salvage.forgottenRuns();
     salvage.fullHeirs();
     if (groupsStopped) {
       cluster.nodesMissing();
@@ -46,6 +47,7 @@ final class Findings {
     cluster.controller();
     cluster.unreadable();
     salvage.setAside();
+    salvage.reusedNumbers();
     cluster.repair();
     cluster.sharedZones();
     return found;

@@ -6,6 +6,8 @@ import static org.evbuf.monitor.Words.verb;
 import java.util.List;
 import java.util.function.Predicate;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.LoggedRun;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 
@@ -13,16 +15,28 @@ import org.evbuf.protocol.SalvageState.Stage;
 final class SalvageFindings {
   private record Replica(int group, String node, SalvageState state) {}
 
+  private record Logged(String node, LoggedRun run) {}
+
   private final ClusterMap map;
   private final List<Replica> replicas;
+  private final List<Logged> forgotten;
   private final List<Finding> found;
 
   SalvageFindings(Sample sample, List<Finding> found) {
     map = sample.map();
-    replicas =
+    List<NodeReport> reports =
         map.nodes().stream()
             .flatMap(node -> sample.fresh(node.id()).stream())
             .map(Sample.Dated::report)
+            .toList();
+    forgotten =
+        reports.stream()
+            .filter(node -> node.mapVersion() <= map.version())
+            .flatMap(node -> node.forgotten().stream().map(run -> new Logged(node.address(), run)))
+            .filter(logged -> logged.run.heldEvents() > 0)
+            .toList();
+    replicas =
+        reports.stream()
             .flatMap(
                 node ->
                     node.replicas().stream()
@@ -89,6 +103,38 @@ final class SalvageFindings {
                           named("node", nodes), verb(nodes.size(), "has", "have"), groupsOf(aside)),
                   "One node at a time: stop it, run evbuf dump DIR --out FOLDER --release, and start it again. Until then those events take room, and it is no copy of those groups.")
               .about(nodes));
+    }
+  }
+
+  void forgottenRuns() {
+    unmapped(
+        LoggedRun.InMap.MISSING,
+        "forgotten run",
+        "which the controller has forgotten",
+        "It is restored once every group has a majority: start the nodes that are down, or run evbuf cluster salvage.");
+  }
+
+  void reusedNumbers() {
+    unmapped(
+        LoggedRun.InMap.OTHER_RUN,
+        "reused run number",
+        "from before a salvage, after which the number was used anew",
+        "No read or ledger has them. One node at a time: stop it, run evbuf dump DIR --out FOLDER, and start it again.");
+  }
+
+  private void unmapped(LoggedRun.InMap how, String kind, String cause, String advice) {
+    List<Logged> some = forgotten.stream().filter(logged -> logged.run.in(map) == how).toList();
+    List<String> nodes = some.stream().map(Logged::node).distinct().toList();
+    List<Long> runs = some.stream().map(logged -> logged.run.run()).distinct().sorted().toList();
+    if (!some.isEmpty()) {
+      String text =
+          "%s %s events of %s, %s"
+              .formatted(
+                  named("node", nodes),
+                  verb(nodes.size(), "holds", "hold"),
+                  named("run", runs),
+                  cause);
+      found.add(Finding.standing(kind, runs.size(), text, advice).about(nodes));
     }
   }
 

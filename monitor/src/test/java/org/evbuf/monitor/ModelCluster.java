@@ -18,6 +18,7 @@ import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
@@ -42,6 +43,7 @@ final class ModelCluster {
   final Set<Integer> down = new HashSet<>();
   final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
   final Map<Integer, SalvageState> salvage = new HashMap<>();
+  final List<LoggedRun> forgotten = new ArrayList<>();
 
   /** By group, members that its logs have and the map hasn't. */
   final Map<Integer, Membership> logged = new HashMap<>();
@@ -216,7 +218,8 @@ final class ModelCluster {
         List.of(),
         List.of(),
         RecentCounts.NONE,
-        NodeReport.Costs.NONE);
+        NodeReport.Costs.NONE,
+        List.of());
   }
 
   ClusterMap map() {
@@ -352,7 +355,8 @@ final class ModelCluster {
                 holdup)),
         changingOwner,
         recent(repairing > 0),
-        new NodeReport.Costs(busy, busyTime, unservedPuts));
+        new NodeReport.Costs(busy, busyTime, unservedPuts),
+        forgotten.stream().filter(logged -> logged.group() == node).toList());
   }
 
   static NodeReport with(
@@ -372,7 +376,8 @@ final class ModelCluster {
         runs,
         report.changingOwner(),
         recent,
-        report.costs());
+        report.costs(),
+        report.forgotten());
   }
 
   /** Gives each node 160 events that have long waited for the subdetector. */

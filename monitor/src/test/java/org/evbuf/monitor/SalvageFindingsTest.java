@@ -3,6 +3,8 @@ package org.evbuf.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.evbuf.protocol.LoggedRun;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,26 @@ class SalvageFindingsTest {
   void whatEndsUnaidedIsNoFinding() {
     assertThat(findings(Stage.GATHERING)).isEmpty();
     assertThat(findings(Stage.OUTDATED)).isEmpty();
+  }
+
+  @Test
+  void eventsOfARunThatTheMapLacksAreNamed() {
+    assertFinding(
+        findingsOfRun(99),
+        "node buffer3:7400 holds events of run 99, which the controller has forgotten",
+        "evbuf cluster salvage");
+  }
+
+  @Test
+  void soAreThoseWhoseRunsNumberWasUsedAnew() {
+    long run = new ModelCluster(5).map().runs().get(0).run();
+    assertFinding(findingsOfRun(run), "the number was used anew", "evbuf dump DIR --out FOLDER");
+  }
+
+  private static List<Finding> findingsOfRun(long run) {
+    ModelCluster cluster = new ModelCluster(5);
+    cluster.forgotten.add(new LoggedRun(3, run, RunSettings.of(1), 5, 2, 1, false, false, 10));
+    return cluster.diagnose().findings();
   }
 
   private static void assertFinding(List<Finding> found, String text, String advice) {

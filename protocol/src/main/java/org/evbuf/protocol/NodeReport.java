@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  * @param runs that have had events in the groups that it owns; a closed and drained run is left out
  *     after its retry window
  * @param changingOwner the groups whose owner, as it knows it, changed in the last two seconds
+ * @param forgotten what its replicas know of runs and its map lacks, if the controller has ever
+ *     lost a part of its history
  */
 public record NodeReport(
     long clusterId,
@@ -27,7 +29,8 @@ public record NodeReport(
     List<Run> runs,
     List<Integer> changingOwner,
     RecentCounts recent,
-    Costs costs) {
+    Costs costs,
+    List<LoggedRun> forgotten) {
 
   /**
    * What the whole cluster costs the detector, as far as this node knows.

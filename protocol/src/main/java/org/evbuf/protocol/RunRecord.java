@@ -17,6 +17,9 @@ public record RunRecord(
     int revision,
     @Packed(LeftOuts.Form.class) List<LeftOut> leftOut) {
 
+  /** A run that the controller forgot, and rebuilt from its groups, goes on above this revision. */
+  public static final int RESTORED_REVISION = 1 << 24;
+
   public RunRecord {
     leftOut = LeftOuts.of(leftOut);
   }

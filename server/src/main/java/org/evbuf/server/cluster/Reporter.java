@@ -14,6 +14,7 @@ import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
@@ -203,7 +204,19 @@ public final class Reporter {
         runs(owned),
         changingOwner(),
         history.recent(clockMs.getAsLong()),
-        new NodeReport.Costs(gossip.signal().cause(), gossip.busyTime(), unservedPuts()));
+        new NodeReport.Costs(gossip.signal().cause(), gossip.busyTime(), unservedPuts()),
+        forgotten());
+  }
+
+  private List<LoggedRun> forgotten() {
+    ClusterMap map = cachedMap.map();
+    return MapMachine.historyOf(map.version()) == 0
+        ? List.of()
+        : replicas.ofEvents().stream()
+            .filter(replica -> !replica.blank())
+            .filter(replica -> replica.rollbackGuard().trust() != NodeReport.Trust.DIVERGED)
+            .flatMap(replica -> replica.queries().forgottenBy(map, replica.group).stream())
+            .toList();
   }
 
   private long unservedPuts() {

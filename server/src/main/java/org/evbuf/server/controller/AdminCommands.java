@@ -147,6 +147,13 @@ public final class AdminCommands {
                   Math.min(zones, shape.replicas()),
                   shape.replicas()));
     }
+    if (ForgottenRuns.mayInclude(run, map, liveness.freshReports())) {
+      return new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "groups may have a run "
+              + run
+              + " that the controller has forgotten, and has yet to restore");
+    }
     if (newGroupList == null) {
       GroupLogs logs = new GroupLogs(liveness.freshReports());
       int[] heard =

@@ -163,6 +163,11 @@ public final class MapMachine extends Item implements StateMachine {
         : Optional.empty();
   }
 
+  /** Rises whenever the controller may have lost edits, and is 0 if it never has. */
+  public static long historyOf(long version) {
+    return version / VERSIONS_PER_ERA;
+  }
+
   /** Whether a newer map is of another history: it lacks a run that this one has committed. */
   public boolean partsFrom(ClusterMap newer) {
     boolean salvagedSince = newer.version() - map.version() >= VERSIONS_PER_GENERATION;

@@ -60,6 +60,7 @@ public final class Planner {
     edit.nodes().addAll(NodeOrders.endOutages(map, liveness));
     recordNodes(edit.applyTo(map), liveness, edit);
     recordMembers(map, reports, edit);
+    new ForgottenRuns(map, reports).restore(edit);
     recordClosedRuns(map, reports, edit);
     // The placer's groups come last, so they replace those above, whose members they include.
     ClusterMap reported = edit.applyTo(map);

@@ -162,7 +162,8 @@ final class UntrustedNode implements NodeState {
         List.of(),
         List.of(),
         RecentCounts.NONE,
-        NodeReport.Costs.NONE);
+        NodeReport.Costs.NONE,
+        List.of());
   }
 
   @Override

@@ -33,10 +33,12 @@ public final class EventMachine implements StateMachine {
   private static final Reply DONE = new Reply.Done();
 
   final EventIndex index;
+  private final int group;
   private final Claims claims;
 
   public EventMachine(int group, Segments segments, LongSupplier clockMs) {
     index = new EventIndex(segments, clockMs);
+    this.group = group;
     claims = new Claims(index, group);
   }
 
@@ -328,6 +330,7 @@ public final class EventMachine implements StateMachine {
   private void setConfig(RunConfig config) {
     Run run = index.runs.get(config.run());
     if (run == null) {
+      index.salvage.onNewRun(group, config);
       run = index.runs.getOrAdd(config.run());
       index.active.add(run);
     } else if (config.revision() <= run.config().revision() || run.config().closed()) {

@@ -3,13 +3,17 @@ package org.evbuf.server.events;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
@@ -254,6 +258,25 @@ public final class Queries {
   /** The runs that are not yet retired. */
   public List<Long> activeRuns() {
     return index.active.all().stream().map(run -> run.number).toList();
+  }
+
+  /** The lowest runs of which this group knows what the map should, or holds what it can't name. */
+  public List<LoggedRun> forgottenBy(ClusterMap map, int group) {
+    return Stream.concat(
+            activeRuns().stream(), map.runTable().unclosed().stream().map(RunRecord::run))
+        .distinct()
+        .sorted()
+        .flatMap(number -> Stream.ofNullable(index.runs.get(number)))
+        .map(run -> run.config().loggedBy(group, run.held.size()))
+        .filter(
+            logged ->
+                switch (logged.in(map)) {
+                  case CURRENT -> false;
+                  case MISSING, BEHIND -> true;
+                  case OTHER_RUN -> logged.heldEvents() > 0;
+                })
+        .limit(LoggedRun.MOST_REPORTED)
+        .toList();
   }
 
   public long heldEvents() {

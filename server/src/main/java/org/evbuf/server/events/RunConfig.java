@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.LeftOuts;
+import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -74,6 +75,12 @@ public record RunConfig(
   /** What its leave-outs take, in the heap and in a checkpoint alike. */
   public int leftOutBytes() {
     return LeftOuts.of(leftOut).packedBytes();
+  }
+
+  LoggedRun loggedBy(int group, long heldEvents) {
+    boolean leavesOut = leftOutInMap || !leftOut.isEmpty();
+    return new LoggedRun(
+        group, run, settings, slots, slot, revision, closed, leavesOut, heldEvents);
   }
 
   public Placement placement() {

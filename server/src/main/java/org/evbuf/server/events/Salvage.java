@@ -19,7 +19,7 @@ import org.evbuf.server.store.Item;
  * What a group's replicated state has of its salvages: who survived the last, and what they cost.
  */
 public final class Salvage extends Item {
-  private record Saved(boolean open, List<Long> survivors) {}
+  private record Saved(boolean open, List<Long> survivors, long salvagedMs) {}
 
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
   private static final Codec<Gap> GAP = Codec.of(Gap.class);
@@ -42,7 +42,7 @@ public final class Salvage extends Item {
 
   private final EventIndex index;
   private final NavigableMap<Long, GapItem> gapsByRun = new TreeMap<>();
-  private Saved saved = new Saved(false, List.of());
+  private Saved saved = new Saved(false, List.of(), 0);
 
   Salvage(EventIndex index) {
     this.index = index;
@@ -60,24 +60,34 @@ public final class Salvage extends Item {
 
   /** The heir calls it, before its state starts the new generation. */
   public void begin(int group, List<Long> survivors, ClusterMap map, long nowMs) {
-    save(new Saved(true, survivors));
+    save(new Saved(true, survivors, nowMs));
     index.payloads.repairAll();
     Queries queries = new Queries(index);
-    for (RunRecord record : map.runs()) {
-      RunConfig config = queries.closed(record.run()) ? null : RunConfig.of(map, record, group);
-      if (config != null) {
-        long first = firstUnbuilt(record.run());
-        long builtFrom = builtFrom(record.run(), first);
-        Gap earlier = gapOf(record.run()).orElse(null);
-        if (earlier != null) {
-          first =
-              Long.compareUnsigned(earlier.firstEvent(), first) < 0 ? earlier.firstEvent() : first;
-          builtFrom = earlier.builtFrom();
-        }
-        index.snapshot.touch(
-            set(new Gap(group, nowMs, builtFrom, first, config.placement(), config.slot())));
-      }
+    Stream.concat(
+            map.runs().stream()
+                .filter(record -> !queries.closed(record.run()))
+                .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group))),
+            index.active.all().stream().map(Run::config).filter(config -> !config.closed()))
+        .forEach(config -> addGap(group, config));
+  }
+
+  /** A run that the controller has restored may be older than the salvage, though no map had it. */
+  void onNewRun(int group, RunConfig config) {
+    if (!saved.survivors.isEmpty() && config.revision() > RunRecord.RESTORED_REVISION) {
+      addGap(group, config);
     }
+  }
+
+  private void addGap(int group, RunConfig config) {
+    long first = firstUnbuilt(config.run());
+    long builtFrom = builtFrom(config.run(), first);
+    Gap earlier = gapOf(config.run()).orElse(null);
+    if (earlier != null) {
+      first = Long.compareUnsigned(earlier.firstEvent(), first) < 0 ? earlier.firstEvent() : first;
+      builtFrom = earlier.builtFrom();
+    }
+    index.snapshot.touch(
+        set(new Gap(group, saved.salvagedMs, builtFrom, first, config.placement(), config.slot())));
   }
 
   private long builtFrom(long number, long firstUnbuilt) {
@@ -102,7 +112,7 @@ public final class Salvage extends Item {
   }
 
   void end() {
-    save(new Saved(false, saved.survivors));
+    save(new Saved(false, saved.survivors, saved.salvagedMs));
   }
 
   private void save(Saved next) {

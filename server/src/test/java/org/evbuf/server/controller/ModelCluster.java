@@ -213,6 +213,7 @@ final class ModelCluster {
         List.of(),
         List.of(),
         RecentCounts.NONE,
-        NodeReport.Costs.NONE);
+        NodeReport.Costs.NONE,
+        List.of());
   }
 }

@@ -46,7 +46,8 @@ class AwaitedNodesTest {
         node.runs(),
         node.changingOwner(),
         node.recent(),
-        node.costs());
+        node.costs(),
+        node.forgotten());
   }
 
   private static NodeReport.Replica awaiting(NodeReport.Replica replica, long witness) {

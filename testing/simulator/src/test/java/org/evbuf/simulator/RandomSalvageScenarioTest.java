@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
@@ -64,7 +63,11 @@ class RandomSalvageScenarioTest {
     owed.removeIf(
         key -> Collections.disjoint(scenario.simulation.majorityRule().holdersOf(key), survivors));
 
-    scenario.cluster.map().groups().forEach(group -> salvageIfStopped(group.id(), survivors));
+    scenario
+        .cluster
+        .map()
+        .groups()
+        .forEach(group -> SalvageScenarioTest.salvageIfStopped(scenario, group.id(), survivors));
     for (int crash = random.nextInt(4); crash > 0; crash--) {
       scenario.pass(random.nextInt(1 << random.nextInt(12)));
       SimNode victim = anyOf(survivors);
@@ -98,20 +101,6 @@ class RandomSalvageScenarioTest {
           saved.put(Scenario.key(nextEvent, subdetector), value);
         }
       }
-    }
-  }
-
-  private void salvageIfStopped(int group, List<SimNode> survivors) {
-    GroupLogs logs = new GroupLogs(scenario.cluster.reports());
-    if (!logs.hasMajority(group)) {
-      Optional<Long> newest =
-          logs.of(group).stream().max(GroupLogs.BY_END).map(log -> log.node().id());
-      SimNode heir =
-          survivors.stream()
-              .filter(node -> newest.isEmpty() || newest.get() == node.report().id())
-              .findFirst()
-              .orElseThrow();
-      assertThat(SalvageScenarioTest.salvage(scenario, group, heir)).isEqualTo(Answer.OK);
     }
   }
 

@@ -7,6 +7,7 @@ import static org.evbuf.simulator.Scenario.bytes;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
@@ -14,6 +15,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Gap;
+import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
@@ -27,7 +29,6 @@ import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
@@ -203,9 +204,6 @@ class SalvageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/salvage-forgets-a-young-run.md",
-      withExceptions = AssertionError.class)
   void alsoOneThatWasOpenedJustBefore() {
     assertThat(runsAfterLosingTheController(500)).contains(RUN);
   }
@@ -277,7 +275,16 @@ class SalvageScenarioTest {
     scenario.cluster.nodes().forEach(SimNode::start);
     scenario.pass(5_000);
 
-    assertThat(scenario.cluster.nodes()).allSatisfy(node -> assertHasOnly(node, FIRST, SECOND));
+    // The groups of events go on with the second history, so its runs come back from their logs.
+    assertThat(scenario.cluster.nodes())
+        .allSatisfy(
+            node -> {
+              assertThat(node.map().runs())
+                  .filteredOn(run -> run.revision() < RunRecord.RESTORED_REVISION)
+                  .map(RunRecord::run)
+                  .containsExactly(RUN, FIRST);
+              assertThat(node.map().run(SECOND)).isPresent();
+            });
   }
 
   private static void assertHasOnly(SimNode node, long keptRun, long otherRun) {
@@ -332,6 +339,20 @@ class SalvageScenarioTest {
   static List<Gap> gapsOf(Scenario scenario, long firstEvent, long lastEvent) {
     return scenario.await(
         scenario.simulation.operator().unchecked().admin().gaps(RUN, firstEvent, lastEvent));
+  }
+
+  static void salvageIfStopped(Scenario scenario, int group, List<SimNode> survivors) {
+    GroupLogs logs = new GroupLogs(scenario.cluster.reports());
+    if (!logs.hasMajority(group)) {
+      Optional<Long> newest =
+          logs.of(group).stream().max(GroupLogs.BY_END).map(log -> log.node().id());
+      SimNode heir =
+          survivors.stream()
+              .filter(node -> newest.isEmpty() || newest.get() == node.report().id())
+              .findFirst()
+              .orElseThrow();
+      assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
+    }
   }
 
   static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {

@@ -1,0 +1,56 @@
+package org.evbuf.protocol;
+
+/**
+ * A run as one group's log has it. A controller that has lost part of its history may know less.
+ *
+ * @param slot the group's place in the run's list of {@code slots} groups
+ */
+public record LoggedRun(
+    int group,
+    long run,
+    RunSettings settings,
+    int slots,
+    int slot,
+    int revision,
+    boolean closed,
+    boolean leavesOut,
+    long heldEvents) {
+
+  /** A report has so many of each replica at most, those with the lowest numbers. */
+  public static final int MOST_REPORTED = 16;
+
+  /** How a map compares with the group's record. */
+  public enum InMap {
+    /** It has all that the group has, or more. */
+    CURRENT,
+    MISSING,
+    /** It lacks a close, or the group would ignore its revision. */
+    BEHIND,
+    /** It has given the number to another run. */
+    OTHER_RUN
+  }
+
+  public InMap in(ClusterMap map) {
+    RunRecord record = map.run(run).orElse(null);
+    if (record == null) {
+      return InMap.MISSING;
+    }
+    int[] groups = map.groupListOf(record);
+    if (!isCutLike(record.settings(), groups.length) || groups[slot] != group) {
+      return InMap.OTHER_RUN;
+    }
+    boolean open = record.state() == RunRecord.State.OPEN;
+    boolean same =
+        open && settings.equals(record.settings()) && leavesOut != record.leftOut().isEmpty();
+    boolean behind =
+        closed ? open : revision > record.revision() || (revision == record.revision() && !same);
+    return behind ? InMap.BEHIND : InMap.CURRENT;
+  }
+
+  /** Whether it agrees in all that never changes in a run. */
+  public boolean isCutLike(RunSettings other, int otherSlots) {
+    return slots == otherSlots
+        && settings.subdetectors() == other.subdetectors()
+        && settings.rangeWidth() == other.rangeWidth();
+  }
+}

@@ -1,0 +1,184 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.SalvageScenarioTest.gapsOf;
+import static org.evbuf.simulator.SalvageScenarioTest.salvageIfStopped;
+import static org.evbuf.simulator.Scenario.RUN;
+import static org.evbuf.simulator.Scenario.bytes;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.evbuf.client.Admin;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.LoggedRun;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunChange;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes crash before a checkpoint has the map's last edit, and the controller's stay down. */
+class ForgottenRunScenarioTest {
+  private static final RunSettings SETTINGS = RunSettings.of(2).withRangeWidth(1);
+  private static final int EVENTS = 24;
+
+  private final Scenario scenario =
+      new Scenario(new Simulation(1, Layout.of(6, 2), null), SETTINGS);
+  private final List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+  private final List<SimNode> others =
+      scenario.cluster.nodes().stream().filter(node -> !controller.contains(node)).toList();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void itsEventsAreDeliveredOrInAGap(int survivorCount) {
+    int[] groups = scenario.cluster.groupsOf(RUN);
+    LongStream.range(0, EVENTS).forEach(scenario::save);
+    List<SimNode> survivors = crashAndRestart(survivorCount);
+    List<Long> owed =
+        LongStream.range(0, EVENTS).filter(event -> isOnAny(event, survivors)).boxed().toList();
+
+    salvageAll(survivors);
+
+    assertThat(scenario.cluster.map().groupListOf(record().orElseThrow())).isEqualTo(groups);
+    assertThat(record().orElseThrow().revision()).isGreaterThan(RunRecord.RESTORED_REVISION);
+    assertThat(owed).isNotEmpty();
+    EvbufClient worker = scenario.worker.unchecked();
+    for (long event = 0; event < EVENTS; event++) {
+      if (owed.contains(event)) {
+        assertThat(scenario.put(event, 1, bytes("the rest"))).isEqualTo(Answer.SAVED);
+        assertThat(scenario.await(worker.get(RUN, event, 0)))
+            .contains(bytes("the fragment of event " + event));
+        assertThat(scenario.await(worker.claim(RUN, event, Scenario.options(Queue.READY))))
+            .isPresent();
+      } else {
+        assertThat(gapsOf(scenario, event, event)).as("event %d", event).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void aRunThatLacksSomeGroupsWaitsForAllOwnersAndKeepsItsNumber() {
+    long run = RUN + 1;
+    scenario.pass(3_000);
+    List<SimNode> away =
+        LongStream.range(0, EVENTS)
+            .mapToObj(
+                event ->
+                    scenario.cluster.holdersOf(scenario.groupOf(event)).stream()
+                        .filter(others::contains)
+                        .toList())
+            .filter(holders -> holders.size() == 2)
+            .findFirst()
+            .orElseThrow();
+    away.forEach(SimNode::kill);
+    putOffCheckpoints();
+    assertThat(open(run, SETTINGS)).isEqualTo(Answer.OK);
+    int slots = scenario.cluster.groupsOf(run).length;
+    assertThat(slots).isLessThan(12);
+    scenario.pass(200);
+    List<SimNode> survivors = crashAndRestart(others.size());
+    salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);
+    salvageIfStopped(scenario, 1, survivors);
+    scenario.pass(5_000);
+    assertThat(scenario.cluster.reports())
+        .flatMap(NodeReport::forgotten)
+        .map(LoggedRun::run)
+        .contains(run);
+
+    assertThat(open(run, RunSettings.of(5))).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(open(run + 1, SETTINGS)).isEqualTo(Answer.OK);
+    salvageAll(survivors);
+
+    assertThat(open(run, RunSettings.of(5))).isEqualTo(Answer.INVALID);
+    assertThat(open(run, SETTINGS)).isEqualTo(Answer.OK);
+    ClusterMap map = scenario.cluster.map();
+    assertThat(map.groupListOf(map.run(run).orElseThrow())).hasSize(slots).doesNotHaveDuplicates();
+    assertThat(order(admin -> admin.closeRun(run)).answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void aForgottenCloseIsMadeAgain() {
+    forget(() -> order(admin -> admin.closeRun(RUN)));
+
+    assertThat(record().orElseThrow().state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  void forgottenChangesDoNotMakeGroupsIgnoreTheNext() {
+    forget(
+        () -> {
+          order(admin -> admin.changeRun(RUN, RunChange.NONE.withQuarantineAfter(20)));
+          scenario.simulation.await(scenario.simulation.operator().leaveOut(RUN, 1, 100, 200));
+        });
+    scenario.save(100);
+    scenario.pass(10_000);
+    assertThat(order(admin -> admin.ledger(RUN)).value().incomplete()).isZero();
+
+    assertThat(order(admin -> admin.closeRun(RUN)).answer()).isEqualTo(Answer.OK);
+  }
+
+  private void forget(Runnable orders) {
+    scenario.pass(10_000);
+    putOffCheckpoints();
+    long version = scenario.cluster.map().version();
+    orders.run();
+    assertThat(record().orElseThrow().revision()).isGreaterThan(1);
+    List<SimNode> survivors = crashAndRestart(others.size());
+    assertThat(scenario.cluster.reports()).allMatch(report -> report.mapVersion() <= version);
+    salvageAll(survivors);
+  }
+
+  /** A start takes one, so the next is seconds away. */
+  private void putOffCheckpoints() {
+    List<SimNode> up = scenario.cluster.upNodes();
+    up.forEach(SimNode::kill);
+    up.forEach(SimNode::start);
+    scenario.pass(2_000);
+  }
+
+  private boolean isOnAny(long event, List<SimNode> nodes) {
+    return scenario.simulation.majorityRule().holdersOf(Scenario.key(event, 0)).stream()
+        .anyMatch(nodes::contains);
+  }
+
+  private List<SimNode> crashAndRestart(int count) {
+    scenario.cluster.upNodes().forEach(SimNode::kill);
+    List<SimNode> survivors = others.subList(0, count);
+    survivors.forEach(SimNode::start);
+    scenario.pass(3_000);
+    return survivors;
+  }
+
+  private Answer open(long run, RunSettings settings) {
+    return order(admin -> admin.openRun(run, settings)).answer();
+  }
+
+  private void salvageAll(List<SimNode> survivors) {
+    scenario
+        .cluster
+        .map()
+        .groups()
+        .forEach(group -> salvageIfStopped(scenario, group.id(), survivors));
+    scenario.pass(5_000);
+    assertThat(scenario.cluster.reports()).allMatch(report -> report.forgotten().isEmpty());
+  }
+
+  private Optional<RunRecord> record() {
+    return scenario.cluster.map().run(RUN);
+  }
+
+  private <T> Pending<T> order(Function<Admin, CompletableFuture<T>> call) {
+    return scenario.simulation.await(scenario.simulation.operator().admin("order", call));
+  }
+}
