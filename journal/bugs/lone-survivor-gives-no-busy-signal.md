@@ -1,0 +1,12 @@
+# The only survivor of a salvage takes puts, but gives no busy signal
+
+Status: open
+
+**Found by** a model, in the [test of salvage](../salvage-test.md). 0.9.1 does the same.
+
+**How it shows.** Two of three nodes are killed, and all groups are salvaged. Puts are `SAVED`, but `EV.BUSY` gets `NO_MAJORITY`: "it hears none of the other nodes".
+So a trigger gets no signal, and `evbuf replay` fails. The status doesn't say so. It ends once the dead nodes are declared lost, or a new one joins.
+
+**Cause.** `BusyGossip.informed` takes a node that hears nobody for one that is cut off, even if it is the only voter of every group.
+
+**Test.** `AfterSalvageScenarioTest.alsoAlone` is expected to fail. The case before it is the control.
