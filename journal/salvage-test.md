@@ -1,0 +1,34 @@
+# Testing salvage on real processes
+
+A model that had written none of [the new salvage](salvage.md) read it for weak spots, and then tried them through the gateway.
+It recorded each `SAVED` fragment and each acknowledged keep with its result, and compared those with the claims and the dumps.
+
+## Finds
+
+| | How it showed | Cause | State |
+|---|---|---|---|
+| 1 | A second salvage freed a replica that was set aside: 104 of 200 fragments lost | It counted as a survivor, for which an event's finished number was proof | Fixed in `da52c844` |
+| 2 | A returning node dropped 100 of 100 keeps that the heir lacked | Only fragments were compared | Likewise |
+| 3 | Events were completed with empty fragments, and the returning node dropped the real ones: 68 of 200 | A finished number was proof if no event was incomplete | Likewise |
+| 4 | 132 fragments of filling events were gone, and their span had no gap | A counted event passed for whole | Likewise |
+| 5 | A node that was declared lost told its operator to empty it, without a word of a dump | The advice was older than dumps | Likewise, in its log only. The status doesn't name such a node |
+| 6 | The only survivor takes puts, but gives no busy signal, so a replay fails | It takes itself for cut off | [Open](bugs/lone-survivor-gives-no-busy-signal.md) |
+| 7 | An event that was put out of order, lost, and begun anew had no gap | The gap went by the present count | Fixed in `b054e014` |
+| 8 | A claim on a lost payload keeps its group at one voter | The fragment is neither dropped nor marked | [Open](bugs/claim-keeps-a-salvaged-group-at-one-voter.md) |
+
+The scripts of 1 to 4 and 7 failed before their fixes, and passed after them.
+
+## Tried without a find
+
+| Case | Result |
+|---|---|
+| Eight losses of a majority under load: four on 5 nodes with five replicas, two on 6 nodes and two on 12. The salvage was interrupted, repeated after a further loss, or met by frozen or killed survivors. Two began on 0.9.1 | Of 8,400 saved fragments, 1,260 were not delivered. The dumps had them all, and each vanished event was listed. In the five with no further loss, no survivor's disk had held one |
+| A full, small heir, with a frozen survivor, and both then killed: three times | 3,200 of 3,200 fragments each time, and every keep |
+| A full buffer, and two survivors that were each away for part of the puts, with about 60 rotten payloads each: twice | 1,936 and 1,924 fragments, all right |
+| A majority that thaws or restarts just after the salvage, under puts: three times | Nothing that was acknowledged after the salvage was missing. 18,032 fragments were delivered or dumped |
+| A lost controller, and a run that is opened again with other settings | Both runs' fragments were right. The replay put 716 of 716 |
+| A full node that is set aside, dumped and released | The fill fell to 0. The buffer then took 1,872 fragments, and 1,956 at first |
+| Drains of a live and a dead node, and two wipes, under load: once after a salvage, once without | 14,890 events were right, and nothing was left set aside |
+
+Each case ran only so often, on nodes of at most 256M, and most of them before the last fix. Cut links and power cuts were not tried.
+With a retry window of 5 s, a survivor that lagged was set aside in 5 groups with nothing lost. That is the stated cost of the fix for 1.
