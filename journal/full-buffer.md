@@ -39,6 +39,10 @@ So it is up to a tenth slower with small fragments, and twice as fast with large
 But grants only start a drain: once a segment is free, begun events need none. `workloads/full.json` was `ok` in all six runs. Its nodes took 6.6 to 7.1 ms of CPU an event, against 5.9 to 6.4.
 These runs came before the last four changes below.
 
+With those, at `00d237c6`, the first row had 3,657, 4,415 and 3,768 against 3,831, 4,195 and 3,677, and the last 31 to 42 against 13 to 15.
+`full.json` was `ok` again, but its puts' p99 was 97 to 291 ms against 25 to 49, probably as puts near the limit wait for the ledgers.
+`steady.json` took the same CPU, 1.13 to 1.17 ms an event against 1.15 to 1.18. Its p99 was 13, 230 and 154 ms against 13, 22 and 91, on a disk shared with the other three; that wasn't traced.
+
 ## What the model had missed
 
 - **Forgetting all of a run's offers at once** made the status blame live readouts until they had offered again. Now only those lapse that aren't repeated.
