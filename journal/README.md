@@ -34,7 +34,10 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
 - [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, why there are three, and what it costs.
 - [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
-- [Repairs and retries in a full buffer](full-buffer.md): who gets the room.
+- [A full buffer gives nothing up](full-buffer.md): offers and grants in place of the last resort, and who else gets the room.
+- [A leave-out waits for live readouts](leave-out-wait.md): one dead readout of ten, and what the other nine lost.
+- [A salvage changes the members, and discards nothing](salvage.md): learners, replicas that are set aside, and an account of what may be gone.
+- [A sync counts only if a restart would find the file](file-in-place.md): data that is deleted or replaced under a node.
 - [Keeping the index within the heap](index-memory.md): repairs that wait for room, retired runs, and a replica that returns full.
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
 - [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
@@ -106,9 +109,11 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.
 - [Checking the promises of 0.5.0](promises-before-release.md): fresh seeds, what the audit leaves out, and two findings.
 - [Checking the promises of 0.9.0](promises-of-0.9.md): an independent record of 3.9 million calls, and two stalls.
+- Tests of 0.10.0 on real processes: [the full buffer](full-buffer-test.md), [salvage](salvage-test.md) and [the smaller fixes](tests-of-0.10.md).
 - [A review at real sizes](review.md): small calls that cost much memory.
 - [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
 - [How long the tests take](test-time.md): short-lived JVMs, and the compiler that they don't need.
+- [Quick tests, and modules side by side](quick-tests.md): tags, shared ports, and a planted bug's last catching seed.
 - [A controller on one disk](forming.md): a new cluster was ready too soon.
 - [Telling one cluster from the next](cluster-identity.md): an id in each call, and 40 bits of it in each token.
 - [Fuzzing](fuzzing.md): what the fuzzers can and can't see.
@@ -120,6 +125,12 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
 - [What a writer does in an outage, and among threads](writer-promises.md): fragments without an owner go back to it.
 - [The gateway's memory](gateway-memory.md): one count, and events in pages.
+- [A batch takes the room for its keys first](room-for-keys.md): a flood waits, where it was refused unread.
+- [A bare order is as old as its connection](age-of-a-bare-order.md): stock Redis clients' late orders.
+- [How a writer ends](writers-endings.md): ordinary endings save, and the others are recorded.
+- [Readouts have names](readout-names.md): named in each message, and added up by whoever asks.
+- [A dump is an archive](dumping-a-node.md): a stopped node, read one group at a time.
+- [An output folder's volume](absent-volumes.md): telling a mount from the folder beneath it.
 - [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
 - [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.

@@ -4,141 +4,135 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 
 ## Open
 
+| | Bug | Meanwhile |
+|--:|---|---|
+| 1 | [1. The full load is not lossless](01-full-load-not-lossless.md) | |
+| 2 | [2. A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) | |
+| 3 | [3. Three nodes near their capacity collapse](03-collapse-near-capacity.md) | Obey the busy signal |
+| 9 | [9. A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) | Give all nodes one size |
+| 11 | [11. In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) | Keep a node's worth of room |
+| 12 | [12. Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) | |
+| 16 | [16. Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
+| 20 | [20. No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
+| | [A busy node misses an overwrite of its file in place](busy-node-misses-an-overwrite.md) | |
+| | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
+| | [A writer that closes while its gateway is frozen is listed as unclosed](close-in-a-freeze-counts-as-unclosed.md) | |
+| | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
+| | [Connections that send only a batch's header hold other batches up](headers-hold-batches-up.md) | |
+| | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
+| | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
+| | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) | Obey the busy signal |
+| | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
+| | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
+| | [A salvage of the controller can forget a run whose events survive](salvage-forgets-a-young-run.md) | |
+| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | Leave room for the loss of a node |
+| | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) | Lower the rate |
+| | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) | Mend either fault |
+| | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) | |
+| | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) | Log to a file |
+
+## Limits
+
+No program can prevent these. Each file says why.
+
 | | Bug |
 |--:|---|
-| 1 | [The full load is not lossless](01-full-load-not-lossless.md) |
-| 2 | [A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) |
-| 3 | [Three nodes near their capacity collapse](03-collapse-near-capacity.md) |
-| 9 | [A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) |
-| 11 | [In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) |
-| 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) |
-| 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) |
-| 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
-| 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
-| | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
-| | [A node in a crash loop puts off the last resort](crash-loop-puts-off-the-last-resort.md) |
-| | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) |
-| | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
-| | [A few kept events that no archiver takes stop the last resort](few-kept-events-stop-the-last-resort.md) |
-| | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
-| | [Events are given up as abandoned just as an archiver frees room for them](given-up-as-room-comes-free.md) |
-| | [The events that the last resort gave up put off its next round](given-up-events-put-off-the-next-round.md) |
-| | [After a salvage into a full node, events are given up though their readout offers the rest](half-built-events-given-up-after-a-salvage.md) |
-| | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
-| | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
-| | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
-| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
-| | [A broken farm's older handlers send healthy events to quarantine](older-handlers-prove-a-broken-farm.md) |
-| | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
-| | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) |
-| | [Two readouts that skipped events wait at different groups, and completable events are given up](readouts-that-skipped-wait-apart.md) |
-| | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
-| | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) |
-| | [After a restart in a full buffer, deleted events put off the last resort](restart-blames-deleted-events.md) |
-| | [Salvage can't keep what two survivors hold, if the newer can't fit both](salvage-cannot-join-two-survivors.md) |
-| | [Salvage discards the intact copy of a payload that has rotted at its heir](salvage-discards-the-intact-copy.md) |
-| | [Salvage can skip its second choice, and advise giving data up](salvage-skips-its-second-choice.md) |
-| | [Salvage undoes keeps and deletes that a full survivor knows of](salvage-undoes-a-full-survivors-verdicts.md) |
-| | [Refused puts of a Java shutdown hook are missing from the summary](shutdown-hooks-refusals-are-not-counted.md) |
-| | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
-| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) |
-| | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) |
-| | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) |
-| | [Events are given up as abandoned while their readout still sends them](slow-resends-count-as-abandoned.md) |
-| | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) |
-| | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) |
+| 33 | [33. Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
 
 ## Fixed
 
 | | Bug |
 |--:|---|
-| 4 | [A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
-| 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
-| 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
-| 7 | [A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
-| 8 | [A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
-| 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
-| 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
-| 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
-| 15 | [An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
-| 17 | [Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
-| 18 | [Refusals below the capacity](18-unexplained-refusals.md) |
-| 19 | [A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
-| 21 | [Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
-| 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
-| 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
-| 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
-| 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
-| 26 | [Late changes of behaviour had no test](26-changes-without-tests.md) |
-| 27 | [The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
-| 28 | [The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
-| 29 | [Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
-| 30 | [The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
-| 31 | [A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
-| 32 | [Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
-| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
-| 35 | [A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
-| 36 | [A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
-| 37 | [A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
-| 38 | [Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
-| 39 | [Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
-| 40 | [A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
-| 41 | [Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
-| 42 | [One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
-| 43 | [One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
-| 44 | [Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
-| 45 | [A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
-| 46 | [A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
-| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
-| 48 | [Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
-| 49 | [A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
-| 50 | [A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
-| 51 | [The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
-| 52 | [An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
-| 53 | [An acknowledged order was not yet in force](53-orders-in-force.md) |
-| 54 | [Events were marked `SPACE` too soon](54-space-too-soon.md) |
-| 55 | ["Nothing was done" after something was](55-refused-but-done.md) |
-| 55 | [Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
-| 56 | [A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
-| 57 | [In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
-| 58 | [One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
-| 58 | [The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
-| 59 | [Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
-| 60 | [One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
-| 61 | [A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
-| 62 | [A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
-| 63 | [Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
-| 64 | [A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
-| 65 | [An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
-| 66 | [A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
-| 67 | [When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
-| 68 | [A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
-| 69 | [Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
-| 70 | [One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
-| 71 | [With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
-| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
-| 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
-| 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
-| 75 | [Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
-| 76 | [Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
-| 77 | [Writers drop fragments at exit](77-writers-at-exit.md) |
-| 78 | [`close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
-| 79 | [With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
-| 80 | [One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
-| 81 | [A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
-| 82 | [Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
-| 83 | [A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
-| 84 | [Five more things that the status got wrong](84-false-status-left.md) |
-| 84 | [The page and the status said false things](84-false-status.md) |
-| 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
-| 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+| 4 | [4. A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
+| 5 | [5. `FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
+| 6 | [6. The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
+| 7 | [7. A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
+| 8 | [8. A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
+| 10 | [10. A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 13 | [13. A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
+| 14 | [14. A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
+| 15 | [15. An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
+| 17 | [17. Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
+| 18 | [18. Refusals below the capacity](18-unexplained-refusals.md) |
+| 19 | [19. A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
+| 21 | [21. Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
+| 22 | [22. Strangers can keep new links from opening](22-strangers-block-new-links.md) |
+| 23 | [23. The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
+| 24 | [24. The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
+| 25 | [25. Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
+| 26 | [26. Late changes of behaviour had no test](26-changes-without-tests.md) |
+| 27 | [27. The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
+| 28 | [28. The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
+| 29 | [29. Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
+| 30 | [30. The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
+| 31 | [31. A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
+| 32 | [32. Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
+| 34 | [34. Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
+| 35 | [35. A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
+| 36 | [36. A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
+| 37 | [37. A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
+| 38 | [38. Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
+| 39 | [39. Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
+| 40 | [40. A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
+| 41 | [41. Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
+| 42 | [42. One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
+| 43 | [43. One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
+| 44 | [44. Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
+| 45 | [45. A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
+| 46 | [46. A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
+| 47 | [47. A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
+| 48 | [48. Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
+| 49 | [49. A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
+| 50 | [50. A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
+| 51 | [51. The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
+| 52 | [52. An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
+| 53 | [53. An acknowledged order was not yet in force](53-orders-in-force.md) |
+| 54 | [54. Events were marked `SPACE` too soon](54-space-too-soon.md) |
+| 55 | [55. "Nothing was done" after something was](55-refused-but-done.md) |
+| 55 | [55. Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
+| 56 | [56. A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
+| 57 | [57. In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
+| 58 | [58. One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
+| 58 | [58. The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
+| 59 | [59. Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
+| 60 | [60. One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
+| 61 | [61. A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
+| 62 | [62. A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
+| 63 | [63. Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
+| 64 | [64. A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
+| 65 | [65. An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
+| 66 | [66. A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
+| 67 | [67. When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
+| 68 | [68. A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
+| 69 | [69. Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
+| 70 | [70. One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
+| 71 | [71. With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
+| 72 | [72. An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
+| 73 | [73. A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
+| 74 | [74. A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
+| 75 | [75. Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
+| 76 | [76. Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
+| 77 | [77. Writers drop fragments at exit](77-writers-at-exit.md) |
+| 78 | [78. `close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
+| 79 | [79. With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
+| 80 | [80. One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
+| 81 | [81. A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
+| 82 | [82. Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
+| 83 | [83. A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
+| 84 | [84. Five more things that the status got wrong](84-false-status-left.md) |
+| 84 | [84. The page and the status said false things](84-false-status.md) |
+| 85 | [85. Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
+| 86 | [86. `cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
 | | [An action by token that looks its run up is overtaken by one on the `Claim`](action-by-token-is-overtaken.md) |
 | | [An operator's call outlives its deadline](admin-call-outlives-its-deadline.md) |
+| | [Files beneath an unmounted volume, or in a folder named `s3:`, count as archived](archive-beneath-a-volume.md) |
 | | [An archiver whose folder can't be synced fills its disk with repeats](archive-folder-cannot-be-synced.md) |
 | | [An archiver's work holds off the last resort](archiver-holds-off-the-last-resort.md) |
+| | [An archiver in a container of 1G runs out of heap on a backlog](archiver-in-a-container.md) |
 | | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
 | | [An archiver whose disk hangs keeps its events from healthy archivers](archivers-disk-hangs.md) |
 | | [Balancing destroys an only copy that is unreadable for a minute](balancing-leaves-unreadable-copies.md) |
+| | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
 | | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
 | | [After its clients were cut off for a second, a node lent a group](brief-cut-lends-a-group.md) |
 | | [A broken filter can send one of the last events to quarantine](broken-worker-quarantines-a-last-event.md) |
@@ -150,6 +144,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
 | | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
 | | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
+| | [A node in a crash loop puts off the last resort](crash-loop-puts-off-the-last-resort.md) |
 | | [A batch that never arrived whole counts in the run's summary](cut-off-batch-is-counted.md) |
 | | [A read gets `DAMAGED` while a peer has the good copy in its log](damaged-beside-an-unapplied-copy.md) |
 | | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
@@ -159,28 +154,36 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
+| | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
 | | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
 | | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
+| | [`tools/farm` reads three machines as six](farm-misreads-host-lists.md) |
 | | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
 | | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
+| | [A few kept events that no archiver takes stop the last resort](few-kept-events-stop-the-last-resort.md) |
 | | [Filters' claims pile up on a slow link](filters-claims-on-a-slow-link.md) |
 | | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
 | | [A child survives `terminate` if threads make its first writers at once](first-writers-on-several-threads.md) |
+| | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
 | | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
+| | [A freeze times out events whose fragments came in time](freeze-times-events-out.md) |
 | | [A page that is frozen in a stall stretches the stall over the freeze](frozen-page-invents-an-outage.md) |
 | | [A buffer that fills up never makes its last late copies](full-buffer-lacks-late-copies.md) |
 | | [The test of keeps that wait for room lost its full buffer](full-node-regains-room-in-a-test.md) |
 | | [Workers lose their claims, and writers give up, if the gateway's machine drops packets during a restart](gateway-machine-drops-packets.md) |
 | | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
 | | [Large events are never archived over a slow link](giant-over-a-slow-link.md) |
+| | [Events are given up as abandoned just as an archiver frees room for them](given-up-as-room-comes-free.md) |
+| | [The events that the last resort gave up put off its next round](given-up-events-put-off-the-next-round.md) |
 | | [Events were given up while their readout waited for deleted ones to be forgotten](given-up-in-an-overdrawn-index.md) |
 | | [Events were given up for space while kept ones held the reserves](given-up-while-the-archiver-waits.md) |
 | | [The manual's way to give up a kept event fails while an archiver runs](giving-up-beside-an-archiver.md) |
 | | [A new group can be laid out on two emptied disks](group-laid-out-on-emptied-disks.md) |
 | | [On 500 nodes, 240 different lists of groups fill the map, and then no run opens](group-lists-fill-the-map.md) |
 | | [A node's groups together used up its last reserve, and no event was completed](groups-together-use-up-the-reserve.md) |
+| | [After a salvage into a full node, events are given up though their readout offers the rest](half-built-events-given-up-after-a-salvage.md) |
 | | [A controller that was cut from some nodes took them for dead](half-cut-controller.md) |
 | | [Out of direct memory, a gateway neither saves nor exits](half-dead-without-direct-memory.md) |
 | | [A node that gets no large packets tells triggers that an empty buffer is full](half-deaf-node-keeps-busy-up.md) |
@@ -188,6 +191,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [An owner offers its group, for ever, to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
 | | [A healthy run kept a clogged one from being given up](healthy-run-stops-the-last-resort.md) |
 | | [In a full index, higher events took the loans that the lowest needed](higher-loans-keep-the-lowest-out.md) |
+| | [The page's history charges a second fault to the first one's node](history-blames-the-first-of-a-kind.md) |
+| | [The page's history starts empty after a restart with other seeds](history-lost-with-other-seeds.md) |
 | | [Intact fragments on a hung disk are called damaged](hung-holder-taken-for-damage.md) |
 | | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
 | | [`cluster init` fails if it can't resolve the seeds' names, or if nodes spell them differently](init-knows-seeds-by-name.md) |
@@ -201,8 +206,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
 | | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
 | | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
+| | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
 | | [A late denial counts as the answer of a peer that has the payload](late-denial-taken-for-anothers.md) |
 | | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
+| | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
 | | [A full buffer gave up events while their late readout was at work on distant nodes](late-readout-on-distant-nodes.md) |
 | | [An emptied node's late report made the controller take its successor for dead](late-report-ousts-a-successor.md) |
 | | [The launcher's non-blocking outputs lost the output of commands](launcher-made-outputs-non-blocking.md) |
@@ -212,23 +219,28 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [The ledger doesn't count events that a salvage made incomplete](ledger-omits-salvaged-events.md) |
 | | [Events were marked `SPACE` while one waited for a paused farm](lent-event-waits-unseen.md) |
 | | [Loans that were granted at once ran a node out of heap](loans-granted-at-once-overdraw-the-index.md) |
+| | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
 | | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
 | | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 | | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
 | | [With 2,000 runs in a full buffer, the last resort's check stalled the nodes](many-runs-stall-a-full-node.md) |
 | | [Clients with many seeds flood the nodes with pings](many-seeds-flood-the-nodes.md) |
+| | [`--move-to` keeps only the start of a file that is being copied in](mover-cuts-a-growing-file.md) |
 | | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
 | | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
 | | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
 | | [A node that can't send data never fetches what it lacks](mute-node-never-fetches.md) |
+| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
 | | [A child's first writer cuts SIGTERM's chain under a native handler](native-handler-over-faulthandler.md) |
 | | [A client that repeated orders on a run kept a distant operator's order out](near-orders-starve-a-distant-one.md) |
 | | [A new controller accepts a drain that leaves too few zones](new-controller-drains-too-far.md) |
 | | [New events borrow a full index without end](new-events-overdraw-the-index.md) |
 | | [A new owner didn't know that a waiting event had been lent room](new-owner-forgets-loans.md) |
 | | [The log's newest entries can leave memory first](newest-entries-leave-memory.md) |
+| | [A busy node stops while its folder is given a link](node-stops-while-a-link-is-made.md) |
 | | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
 | | [An order that was answered `OK` was carried out again, and undid later ones](old-order-comes-back.md) |
+| | [A broken farm's older handlers send healthy events to quarantine](older-handlers-prove-a-broken-farm.md) |
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
 | | [One dropped fragment stopped a late readout for all of `--full-after`](one-dropped-fragment-ends-loans.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
@@ -246,8 +258,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A writer never connects on a Python that was built for old systems](python-built-for-old-systems.md) |
 | | [A Python exit function that is the first to import the library loses its puts in silence](python-first-import-at-exit.md) |
 | | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
+| | [Python saves memory addresses for an array of objects](python-saves-addresses.md) |
 | | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
 | | [A readout that had skipped events got no fragment in, and completable events were given up](readout-that-skipped-goes-unseen.md) |
+| | [Two readouts that skipped events wait at different groups, and completable events are given up](readouts-that-skipped-wait-apart.md) |
 | | [A distant client's close got `READY` without end](ready-without-end.md) |
 | | [A group that was founded anew was served by its first founders too](refounded-group-has-two-lives.md) |
 | | [A refused `run open` showed the very retry window that was asked for](refused-open-showed-the-same-window.md) |
@@ -255,10 +269,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [Marks through a gateway were off by one, or were never answered](relayed-order-leaves-the-loop.md) |
 | | [A removed owner that reboots keeps its old copy for ever](removed-owner-keeps-its-copy.md) |
 | | [The repeat of a large put in doubt is never sent if its comparisons use up the deadline](repeat-is-never-sent.md) |
+| | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
 | | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
 | | [A mark that was sent again gave too low a count](resent-mark-counts-too-few.md) |
 | | [An order that was in force got `INVALID`](resent-proceed-is-refused.md) |
+| | [After a restart in a full buffer, deleted events put off the last resort](restart-blames-deleted-events.md) |
 | | [A restart just after a repair drops the last good copy of a fragment](restart-drops-the-last-copy.md) |
 | | [A restart gives a skipped event a new turn, and completable events are given up](restart-renews-a-skipped-events-turn.md) |
 | | [After a restart, a full buffer of large fragments drops the busy signal](restart-takes-segment-ends-for-room.md) |
@@ -266,7 +282,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
 | | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |
+| | [Salvage can't keep what two survivors hold, if the newer can't fit both](salvage-cannot-join-two-survivors.md) |
 | | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
+| | [Salvage discards the intact copy of a payload that has rotted at its heir](salvage-discards-the-intact-copy.md) |
 | | [Salvage drops fragments that a running learner has](salvage-drops-a-learners-copies.md) |
 | | [Salvage drops copies that a running node can't read just then](salvage-drops-copies-behind-a-read-error.md) |
 | | [Salvage drops fragments that a running node holds](salvage-drops-what-a-running-node-holds.md) |
@@ -274,12 +292,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [Salvage drops what a node holds that its heir can't hear](salvage-misses-a-holder-behind-a-cut.md) |
 | | [Salvage picks a stale voter, and destroys events that a running learner holds](salvage-picks-a-stale-voter.md) |
 | | [Salvage says to empty a survivor that it has said to stop](salvage-says-to-empty-a-survivor.md) |
+| | [Salvage can skip its second choice, and advise giving data up](salvage-skips-its-second-choice.md) |
 | | [Salvage stops waiting for a fetch, and ends in doubt](salvage-stops-waiting-in-doubt.md) |
+| | [Salvage undoes keeps and deletes that a full survivor knows of](salvage-undoes-a-full-survivors-verdicts.md) |
 | | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
+| | [Nodes answer `SAVED` after their data was deleted under them](saved-into-a-deleted-file.md) |
+| | [A second start damages a running node's file once `lock` has been removed](second-start-damages-a-running-node.md) |
 | | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
 | | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
 | | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
 | | [Short leases run out while their replies queue on a slow link](short-leases-on-a-slow-link.md) |
+| | [Refused puts of a Java shutdown hook are missing from the summary](shutdown-hooks-refusals-are-not-counted.md) |
 | | [A node that gets no data is replaced only if it shares a group with the controller](sick-node-far-from-the-controller.md) |
 | | [Beside an unreadable fragment, a voter whose reads hang is never replaced](sick-voter-stalls-repair.md) |
 | | [A sign of life ends the trial of a detour](sign-of-life-ends-a-detour.md) |
@@ -289,8 +312,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A child whose SIGTERM raises `KeyboardInterrupt` lost its writer's fragments](sigterm-taken-for-ctrl-c.md) |
 | | [Old nodes take puts again when a seed of the new cluster falls silent](silent-seed-of-a-new-cluster.md) |
 | | [Silent seeds used up leases](silent-seeds-eat-leases.md) |
+| | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
 | | [One dead sector that is slow to fail stops every group of its node](slow-dead-sector.md) |
 | | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
+| | [Events are given up as abandoned while their readout still sends them](slow-resends-count-as-abandoned.md) |
 | | [A readout that tried every 20 s kept a full buffer from giving anything up](slow-resends-stop-the-last-resort.md) |
 | | [A node with a slow uplink can't hand its groups over](slow-uplink-keeps-groups.md) |
 | | [Small built events hide a clog from the last resort](small-built-events-hide-a-clog.md) |
@@ -298,6 +323,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [One small reply lets filters' claims pile up on a slow link](small-reply-opens-the-claim-window.md) |
 | | [A span's ledger fails for a group that has no share of it](span-ledger-needs-other-groups.md) |
 | | [A span whose last numbers were skipped was never finished through its end](span-ledger-stops-short.md) |
+| | [New events get `TOO_LATE` in an empty buffer](span-shuts-out-a-resting-series.md) |
 | | [An action with an old token waits for another claim's keep, and gets `FULL`](stale-delete-waits-for-a-keep.md) |
 | | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
 | | [With credentials, a path that loses large packets gets no detour in time](stalled-key-exchange-delays-the-detour.md) |
@@ -306,14 +332,18 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
 | | [`cluster start` and `cluster stop` miss running nodes](start-and-stop-miss-nodes.md) |
 | | [A start deletes the markers of nodes in other containers](start-deletes-other-containers-markers.md) |
+| | [A starved benchmark calls finished events unfinished](starved-benchmark-calls-events-unfinished.md) |
 | | [The status doesn't name the node that a stopped group awaits](status-hides-an-awaited-node.md) |
 | | [A stopped C++ or Python worker waits out its whole timeout](stopped-worker-waits-out-its-timeout.md) |
 | | [Events with wild numbers kept a clogged run from being given up](strays-stop-the-last-resort.md) |
 | | [A follower that takes nothing stays chosen beside a slow spare](stuck-follower-stays-chosen.md) |
 | | [An owner that could commit nothing hid the node that its group awaited](stuck-owner-hides-the-awaited-node.md) |
 | | [A run's summary counted no refusals while 16 lower runs had some](summary-misses-a-high-runs-refusals.md) |
+| | [A run's summary has no trace of a whole outage](summary-misses-a-whole-outage.md) |
+| | [A run's summary omits the time without a majority](summary-omits-a-lost-majority.md) |
 | | [A group in a swap stays stopped beside two half-dead voters and a rebooted one](swap-beside-two-sick-nodes.md) |
 | | [A take-back that ended in `UNKNOWN` acted long after its deadline](take-back-acts-after-its-deadline.md) |
+| | [A summary counts more refusals than readouts heard, after a SIGTERM in a flood](terminated-gateway-counts-unanswered-refusals.md) |
 | | [A gateway's SIGTERM drops its last refusal counts](terminated-gateway-drops-counts.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
 | | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
@@ -335,5 +365,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [`faulthandler.register` can't be pickled after a child's first writer](wrapped-functions-cannot-be-pickled.md) |
 | | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
 | | [A C++ writer that is made during the exit loses fragments in silence](writer-made-during-exit.md) |
+| | [C++ and Python writers redial a gateway that has only stopped reading](writer-redials-a-gateway-that-stops-reading.md) |
 | | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
 | | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |
