@@ -61,6 +61,12 @@ final class LeftOutWait {
     return sinceMs.size();
   }
 
+  /** A follower's times were only estimates, which may lie far ahead. */
+  void onTakeOver(long nowMs) {
+    sinceMs.replaceAll((event, estimateMs) -> nowMs);
+    restart(nowMs);
+  }
+
   void restart(long nowMs) {
     restartedMs = nowMs;
   }

@@ -64,7 +64,7 @@ public final class Timers {
           deadlines.withGrace(event.dueMs, Math.max(MIN_LEASE_GRACE_MS, 2 * event.leaseMs));
     }
     index.earliestDeadlineMs = startMs;
-    index.active.inUse().forEach(run -> run.leftOutWait.restart(startMs));
+    index.active.inUse().forEach(run -> run.leftOutWait.onTakeOver(startMs));
   }
 
   /** Call it whenever this owner takes calls and commits, with how long those wait at its node. */

@@ -66,8 +66,7 @@ class LeftOutInMapTest extends GroupFixture {
 
   @Test
   void aLeaveOutGoesInStepsAlsoBehindAnEventThatItLeavesWaiting() {
-    RunSettings untimed = SETTINGS.withIncompleteAfterMs(0);
-    propose(new Command.Configure(new RunConfig(RUN, untimed, 1, 0, 3, false, List.of(), true)));
+    turnTimeoutOff();
     LongStream.range(8, 3_008).forEach(event -> put(event, 0));
     machine.followMap(map(5, new RunRecord.LeftOut(1, 8, -1)));
 
@@ -79,6 +78,25 @@ class LeftOutInMapTest extends GroupFixture {
     assertThat(ready).containsExactly(0L, 1024L, 2048L, 3000L);
     assertThat(event(7).stage).isEqualTo(Stage.FILLING);
     assertThat(event(8).incomplete).isEqualTo(Incomplete.LEFT_OUT);
+  }
+
+  @Test
+  void aFollowerWhoseLogTimeRanAheadWaitsNoLongerAsTheOwner() {
+    turnTimeoutOff();
+    localMs += 3_600_000;
+    machine.followMap(AFTER);
+
+    timers = new Timers(machine, 1024);
+
+    pass(LeftOutWait.WAIT_MS);
+    assertThat(ledger().ready()).isZero();
+    pass(LeftOutWait.WAIT_MS + 50);
+    assertThat(ledger().ready()).isOne();
+  }
+
+  private void turnTimeoutOff() {
+    RunSettings untimed = SETTINGS.withIncompleteAfterMs(0);
+    propose(new Command.Configure(new RunConfig(RUN, untimed, 1, 0, 3, false, List.of(), true)));
   }
 
   private static ClusterMap map(long version, RunRecord.LeftOut... leftOut) {
