@@ -18,4 +18,4 @@ So a node whose file has no name left closes its ports, keeps the file open, and
 
 **On three real nodes,** after `rm -r`, `umount -l`, `cp` over the file and `dd conv=notrunc`, none of 100 further puts was saved. After `rm -r`, the logged commands and a restart, all 1,000 earlier fragments read right.
 
-**What is left.** Something that [overwrites a busy node's file](bugs/busy-node-misses-an-overwrite.md) without truncating it is found only as damage, by the scrub or the next start. One of the three nodes outlived `dd` so, probably since it was writing votes just then.
+**What that missed.** One of the three nodes outlived `dd`, probably since it was writing votes just then. So [a busy node reads back older blocks](bugs/busy-node-misses-an-overwrite.md) on the timer.

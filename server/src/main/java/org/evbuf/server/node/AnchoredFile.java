@@ -7,8 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -28,7 +26,6 @@ final class AnchoredFile implements DataFile {
   private static final int PAUSES = 500;
 
   private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final int SUPERBLOCKS = 3;
 
   private final ChannelFile file;
 
@@ -38,10 +35,7 @@ final class AnchoredFile implements DataFile {
   private final LongSupplier clockNs;
   private final LongConsumer pauseNs;
 
-  /** As they were last written, by position. */
-  private final Map<Long, ByteBuffer> superblocks = new HashMap<>();
-
-  private final ByteBuffer readBack = ChannelFile.allocate(BLOCK_BYTES);
+  private final WitnessBlocks witnesses;
   private long checkedNs;
 
   AnchoredFile(ChannelFile file, Path path, LongSupplier clockNs, LongConsumer pauseNs) {
@@ -49,6 +43,7 @@ final class AnchoredFile implements DataFile {
     this.path = path.toAbsolutePath();
     this.clockNs = clockNs;
     this.pauseNs = pauseNs;
+    witnesses = new WitnessBlocks(file);
     checkedNs = clockNs.getAsLong();
   }
 
@@ -64,28 +59,27 @@ final class AnchoredFile implements DataFile {
 
   @Override
   public void write(long position, ByteBuffer bytes) throws IOException {
-    boolean isLast = position == sizeBytes() - BLOCK_BYTES;
-    if (isLast) {
+    if (position == sizeBytes() - BLOCK_BYTES) {
       checkPath(); // This write would give a truncated file its size back.
     }
-    if (bytes.remaining() == BLOCK_BYTES && (isLast || position <= BLOCK_BYTES)) {
-      superblocks
-          .computeIfAbsent(position, first -> ByteBuffer.allocate(BLOCK_BYTES))
-          .put(0, bytes, bytes.position(), BLOCK_BYTES);
-    }
+    witnesses.onWrite(position, bytes);
     file.write(position, bytes);
   }
 
   @Override
   public void force() throws IOException {
     file.force();
-    checkInPlace();
+    check(UNWATCHED_NS);
   }
 
   @Override
   public void checkInPlace() throws IOException {
+    check(0);
+  }
+
+  private void check(long readBackAfterNs) throws IOException {
     checkPath();
-    if (clockNs.getAsLong() - checkedNs >= UNWATCHED_NS && isOverwritten()) {
+    if (clockNs.getAsLong() - checkedNs >= readBackAfterNs && witnesses.showOverwrite()) {
       throw new IOException(path + " was overwritten while the node ran");
     }
     checkedNs = clockNs.getAsLong();
@@ -130,21 +124,6 @@ final class AnchoredFile implements DataFile {
     return Descriptors.ofDeleted(file.key())
         .<IOException>map(descriptor -> new DeletedDataException(path, descriptor))
         .orElseGet(() -> new IOException(moved.formatted(path, evidence)));
-  }
-
-  /** Anything less than a change of every superblock is damage, which the store mends. */
-  private boolean isOverwritten() {
-    return superblocks.size() == SUPERBLOCKS
-        && superblocks.keySet().stream().allMatch(this::hasChanged);
-  }
-
-  private boolean hasChanged(long position) {
-    try {
-      file.read(position, readBack.clear());
-      return !readBack.clear().equals(superblocks.get(position));
-    } catch (IOException unreadable) {
-      return false;
-    }
   }
 
   @Override

@@ -106,7 +106,7 @@ public final class FileDisk implements Disk, Closeable {
         onDurable);
   }
 
-  /** Each sync does this too, so it is for a node that has nothing to write. */
+  /** For a timer: an idle node has no syncs, and those of a busy one read nothing back. */
   void checkInPlace() {
     submit(writer, file::checkInPlace, () -> {});
   }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.evbuf.server.node.WitnessBlocks.SPACING_BYTES;
 import static org.evbuf.server.store.Disk.BLOCK_BYTES;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -18,10 +19,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AnchoredFileTest {
-  private static final int SIZE_BYTES = 8 * BLOCK_BYTES;
+  private static final int SIZE_BYTES = 8 * SPACING_BYTES;
+  private static final long[] SUPERBLOCKS = {0, BLOCK_BYTES, SIZE_BYTES - BLOCK_BYTES};
 
   @TempDir Path root;
 
@@ -41,7 +42,7 @@ class AnchoredFileTest {
             data,
             () -> nowNs,
             ns -> duringPause.run());
-    for (long position : new long[] {0, BLOCK_BYTES, SIZE_BYTES - BLOCK_BYTES}) {
+    for (long position : SUPERBLOCKS) {
       write(position);
     }
     file.force();
@@ -104,23 +105,28 @@ class AnchoredFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/busy-node-misses-an-overwrite.md",
-      withExceptions = AssertionError.class)
   void soIsAnOverwriteInPlaceBetweenTwoRounds() throws IOException {
-    write(3 * BLOCK_BYTES);
-    file.force();
+    writeRounds(1, 4);
     Files.write(data, new byte[SIZE_BYTES], WRITE);
-    assertThatIOException()
-        .isThrownBy(
-            () -> {
-              for (int round = 0; round < 100; round++) {
-                nowNs += AnchoredFile.UNWATCHED_NS / 2;
-                write(0);
-                write(BLOCK_BYTES);
-                file.force();
-              }
-            });
+    writeRounds(5, 7);
+    writeRounds(1, 1);
+    assertThatIOException().isThrownBy(file::checkInPlace).withMessageContaining("overwritten");
+  }
+
+  @Test
+  void theReuseOfItsSegmentsStopsNothing() throws IOException {
+    writeRounds(1, 4);
+    file.write(2 * BLOCK_BYTES, ChannelFile.allocate(5 * SPACING_BYTES));
+    assertThatNoException().isThrownBy(file::checkInPlace);
+  }
+
+  @Test
+  void norDoesDamageToManyBatchesInARow() throws IOException {
+    for (long block = 2; block < SIZE_BYTES / BLOCK_BYTES; block++) {
+      write(block * BLOCK_BYTES);
+    }
+    Files.write(data, new byte[2 * SPACING_BYTES], WRITE);
+    assertThatNoException().isThrownBy(file::checkInPlace);
   }
 
   @Test
@@ -130,6 +136,17 @@ class AnchoredFileTest {
     Files.write(data, new byte[2 * BLOCK_BYTES], WRITE);
     nowNs += AnchoredFile.UNWATCHED_NS;
     assertThatNoException().isThrownBy(file::force);
+  }
+
+  /** Each writes a batch, and then the next two superblocks. */
+  private void writeRounds(int first, int last) throws IOException {
+    for (int round = first; round <= last; round++) {
+      write((long) round * SPACING_BYTES);
+      file.force();
+      write(SUPERBLOCKS[2 * round % 3]);
+      write(SUPERBLOCKS[(2 * round + 1) % 3]);
+      file.force();
+    }
   }
 
   private void write(long position) throws IOException {
