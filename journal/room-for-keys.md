@@ -18,4 +18,4 @@ Each is one run, with three nodes, the gateway and the readouts on four cores. T
 - Netty's decoder can't stop inside a buffer, and its pieces of small fragments take many times their bytes. So `Inlet` holds raw bytes, and cuts them at lines once memory is half used. Until then it passes whole buffers.
 - Waiting connections hold their last read. At 256 KiB, 540 of them would fill the budget and wait for each other. So reads shrink to 32 KiB.
 - Waiting keys fill whatever they may. With their former 16 MiB of the reserve they would have shut out claims for as long as a flood lasts, so they get 6 MiB.
-- A header alone books 3 MB. While others wait, a holder that sends under 256 KiB in 2 s is closed. 400 connections that sent only a header still held other batches up for about 20 s.
+- A header alone books 3 MB. While others wait, a holder that sends under 256 KiB in 2 s is closed. 400 connections that sent only a header still held other batches up for about 20 s, so now [a batch books only after its first 8 KiB](bugs/headers-hold-batches-up.md), and reads shrink to 24 KiB.

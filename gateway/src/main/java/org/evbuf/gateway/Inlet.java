@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Inlet extends ChannelInboundHandlerAdapter {
   private static final int MAX_READ_BYTES = 256 << 10;
 
-  /** One of these for each of 4,096 waiting connections leaves room for a batch. */
-  private static final int MAX_HELD_READ_BYTES = 32 << 10;
+  /** A batch asks for room once so much has followed its first word, or possibly all of it. */
+  static final int START_BYTES = 8 << 10;
+
+  /** A start and one of these for each of 4,096 waiting connections leave room for a batch. */
+  private static final int MAX_HELD_READ_BYTES = 24 << 10;
 
   private final MemoryBudget memory;
   private final CommandReader reader;
@@ -75,27 +79,49 @@ final class Inlet extends ChannelInboundHandlerAdapter {
     if (turn != null) {
       memory.cancel(turn);
     }
-    unparsed.forEach(ByteBuf::release);
-    unparsed.clear();
+    dropUnparsed();
     count(0);
     context.fireChannelInactive();
   }
 
   private void passOn(ChannelHandlerContext context) {
     while (turn == null && !unparsed.isEmpty()) {
-      context.fireChannelRead(memory.isHalfUsed() ? nextPart() : unparsed.remove());
-      int bytes = reader.wantedBytes();
-      if (bytes > 0) {
-        turn =
-            memory.takeForKeys(
-                bytes, () -> context.executor().execute(() -> onTurn(context, bytes)));
-        if (turn == null) {
-          reader.onRoomTaken();
-        } else {
-          context.channel().config().setAutoRead(false);
-        }
+      if (reader.wantedBytes() == 0) {
+        context.fireChannelRead(memory.isHalfUsed() ? nextPart() : unparsed.remove());
+      } else if (hasStartArrived()) {
+        askForRoom(context, reader.wantedBytes());
+      } else {
+        compact();
+        return;
       }
     }
+  }
+
+  private boolean hasStartArrived() {
+    long arrivedBytes = unparsed.stream().mapToLong(ByteBuf::readableBytes).sum();
+    return arrivedBytes >= Math.min(START_BYTES, reader.leastBytesLeft());
+  }
+
+  private void askForRoom(ChannelHandlerContext context, int bytes) {
+    turn =
+        memory.takeForKeys(bytes, () -> context.executor().execute(() -> onTurn(context, bytes)));
+    if (turn == null) {
+      reader.onRoomTaken();
+    } else {
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  /** A start that trickles in must not hold a read buffer for each byte. */
+  private void compact() {
+    ByteBuf start = Unpooled.copiedBuffer(unparsed.toArray(ByteBuf[]::new));
+    dropUnparsed();
+    unparsed.add(start);
+  }
+
+  private void dropUnparsed() {
+    unparsed.forEach(ByteBuf::release);
+    unparsed.clear();
   }
 
   /** What surely belongs to the command being read, and the rest of that line. */

@@ -38,6 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(120)
 class OwnTroubleTest {
   private static final AtomicInteger RUNS = new AtomicInteger();
+  private static final String HEADER = "*12290\r\n$7\r\nEV.MPUT\r\n";
   private static Site site;
 
   private final int run = RUNS.incrementAndGet();
@@ -98,7 +99,7 @@ class OwnTroubleTest {
     String fullBatch =
         Wire.encode((Object[]) ("EV.MPUT " + run + " 1 0 x".repeat(4096)).split(" "));
     String smallBatch = Wire.encode((Object[]) ("EV.MPUT " + run + " 2 0 x".repeat(9)).split(" "));
-    String start = fullBatch.substring(0, 100);
+    String start = fullBatch.substring(0, HEADER.length() + Inlet.START_BYTES);
     try (Gateway gateway = Gateway.start(options.withPatience(Duration.ofHours(1)));
         Wire silent = Wire.to(gateway);
         Wire large = Wire.to(gateway);
@@ -121,21 +122,30 @@ class OwnTroubleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/headers-hold-batches-up.md",
-      withExceptions = AssertionError.class)
   void aWholeBatchDoesNotWaitForHeadersToBeClosedInTurn() throws Exception {
+    assertAWholeBatchPassesThreeThatStopAfter(HEADER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stalled-batches-hold-others-up.md",
+      withExceptions = AssertionError.class)
+  void norForBatchesThatStopAfterTheirStart() throws Exception {
+    String words = "$1\r\n1\r\n".repeat(Inlet.START_BYTES).substring(0, Inlet.START_BYTES);
+    assertAWholeBatchPassesThreeThatStopAfter(HEADER + words);
+  }
+
+  private void assertAWholeBatchPassesThreeThatStopAfter(String start) throws Exception {
     saveEvent(1, 10);
-    String header = "*12290\r\n$7\r\nEV.MPUT\r\n";
     try (Gateway gateway = Gateway.start(options);
         Wire first = Wire.to(gateway);
         Wire second = Wire.to(gateway);
         Wire third = Wire.to(gateway);
         Wire whole = Wire.to(gateway)) {
       gateway.memory.take(options.memoryBytes() + (2L << 20));
-      deliver(gateway, first, header);
-      deliver(gateway, second, header);
-      deliver(gateway, third, header);
+      deliver(gateway, first, start);
+      deliver(gateway, second, start);
+      deliver(gateway, third, start);
       whole.send((Object[]) ("EV.MPUT " + run + " 2 0 x".repeat(9)).split(" "));
       assertThat(whole.read()).isEqualTo(Collections.nCopies(9, "+SAVED"));
       assertThat(gateway.counts().droppedConnections.sum()).as("closed first").isLessThan(2);
