@@ -3,6 +3,8 @@ package org.evbuf.protocol.net;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,7 +28,13 @@ public final class Addresses {
 
   /** Parses, then looks the host up, which may block. */
   public static InetSocketAddress resolve(String address) throws UnknownHostException {
+    return resolveAll(address).get(0);
+  }
+
+  static List<InetSocketAddress> resolveAll(String address) throws UnknownHostException {
     InetSocketAddress parsed = parse(address);
-    return new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
+    return Arrays.stream(InetAddress.getAllByName(parsed.getHostString()))
+        .map(each -> new InetSocketAddress(each, parsed.getPort()))
+        .toList();
   }
 }

@@ -59,6 +59,10 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   private static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-lookup", true));
 
+  interface Resolver {
+    List<InetSocketAddress> resolve(String address) throws UnknownHostException;
+  }
+
   final EventLoop loop;
   final Credentials credentials;
   final Bounds bounds;
@@ -66,6 +70,7 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   final Quota clients;
   final UnfinishedFrames unfinishedFrames;
   volatile LongSupplier clusterId = () -> 0;
+  volatile Resolver resolver = Addresses::resolveAll;
 
   private final Set<SocketLink> links = new HashSet<>();
   private final List<Channel> ports = new CopyOnWriteArrayList<>();
@@ -151,8 +156,8 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
 
   private void lookUpAndConnect(SocketLink link, String address) {
     try {
-      InetSocketAddress target = Addresses.resolve(address);
-      post(() -> connect(link, target));
+      List<InetSocketAddress> targets = resolver.resolve(address);
+      post(() -> connect(link, targets));
     } catch (UnknownHostException e) {
       post(() -> link.end("unknown host " + e.getMessage()));
     }
@@ -167,20 +172,23 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
     }
   }
 
-  private void connect(SocketLink link, InetSocketAddress target) {
+  /** Tries each in turn, as a node listens on only one of its name's addresses. */
+  private void connect(SocketLink link, List<InetSocketAddress> targets) {
     if (!links.contains(link)) {
       return;
     }
+    List<InetSocketAddress> others = targets.subList(1, targets.size());
     new Bootstrap()
         .group(loop)
         .channelFactory(() -> onNio() ? new NioSocketChannel() : NativeSockets.newSocket())
         .handler(initializer(link::attach))
-        .connect(target)
+        .connect(targets.get(0))
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
                 // A socket that can't even be made is reported on another thread.
-                post(() -> link.end(String.valueOf(connected.cause().getMessage())));
+                String reason = String.valueOf(connected.cause().getMessage());
+                post(others.isEmpty() ? () -> link.end(reason) : () -> connect(link, others));
               }
             });
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,25 @@ class TransportTest {
       Credentials.generate(set, protection.equals("tls"), List.of());
     }
     return Credentials.load(Credentials.fileOf(set, role));
+  }
+
+  @Test
+  void aDiallerTriesEachAddressOfAName() throws Exception {
+    try (Endpoint node = new Endpoint(NODE);
+        Endpoint worker = new Endpoint(WORKER);
+        Endpoint peer = new Endpoint(NODE);
+        Socket refusing = new Socket()) {
+      refusing.bind(Addresses.resolve("127.0.0.1:0"));
+      List<InetSocketAddress> addresses =
+          List.of(
+              (InetSocketAddress) refusing.getLocalSocketAddress(),
+              Addresses.resolve(node.listen()));
+      for (Endpoint dialler : List.of(worker, peer)) {
+        dialler.transport.resolver = name -> addresses;
+        dialler.dialAndSend("buf0:7000", new byte[] {42});
+        assertThat(node.nextFrame().bytes()).containsExactly(42);
+      }
+    }
   }
 
   @Test
