@@ -10,7 +10,7 @@ All on real processes on four cores, once each.
 |---|---|
 | A busy node through `tar`, `cp -a`, `cp -al`, `touch`, `chmod`, `chown` and `flock`; on tmpfs, on a bind mount that is mounted again, and from overlayfs's lower layer | It served on |
 | Its folder renamed, and at once linked to or renamed back | [It stopped](bugs/node-stops-while-a-link-is-made.md). Fixed |
-| `dd conv=notrunc` over its file | [Unnoticed](bugs/busy-node-misses-an-overwrite.md) |
+| `dd conv=notrunc` over its file | [Unnoticed](bugs/busy-node-misses-an-overwrite.md). Fixed |
 | 64 readouts × 3 batches × 4,096 fragments of 4 bytes | All saved. With the gateway frozen twice for 5 to 6 s, 14% ended in `UNKNOWN` or `NO_MAJORITY`, and no sender was closed as slow |
 | A Python writer with 39 MiB for a gateway that is frozen for 8 s | No redial, and all saved |
 | Bare orders from redis-py: 20 on one connection, and 100 on new ones | All `OK` |
@@ -19,7 +19,7 @@ All on real processes on four cores, once each.
 | A slow copy into a mover's folder; a link from it to its target | [A file was cut short](bugs/mover-cuts-a-growing-file.md). Fixed |
 | 168 endings of Python 3.10, 3.12 and 3.13: pools, executors, daemons, threads and signals, with all three start methods | Plain ones saved all. Four kinds lost what 0.9.1 saves: see below |
 | 18 endings of C++ | The 14 that wait saved all. One was missing from the summary, while a forked helper held its socket, and one was listed falsely |
-| A close while the gateway is frozen | [Listed as unclosed](bugs/close-in-a-freeze-counts-as-unclosed.md) |
+| A close while the gateway is frozen | [Listed as unclosed](bugs/close-in-a-freeze-counts-as-unclosed.md). Fixed |
 | A leave-out with `--through` and a put-back inside it, a readout 0.8 s late, and a killed node | All 3,800 fragments saved, and the right numbers of events whole, left out and filling |
 | A timeout of 1.5 s through freezes of one, two and three nodes, and a kill of all; a leave-out through freezes of one and three | 8,400 of 8,400 events whole |
 | The summary after a freeze or kill of all nodes | 6.0 s for a freeze of 6 s, and 11.0 s for an outage of about 11 s |

@@ -29,6 +29,19 @@ Before Python 3.13, so was a handler's `sys.exit` while a child waits for its th
 A tester, a model, then found five gaps, now closed. A thread made a child's first writer after its finalizers. asyncio restored the default action, so `put` sets the handler again.
 A writer greeted before it was guarded, and one made during a C++ exit never signed off: both were listed falsely. And a forked C++ helper kept its dead parent's connection open.
 
+### Two endings that stay recorded
+
+**A child that is no daemon, with writers from other threads only, is terminated.**
+
+| Option | Why not |
+|---|---|
+| `faulthandler.register` into a pipe, the one handler that any thread may set | Tried on 3.11 and 3.13: it wakes a thread. But it is lost when the program sets a handler and restores the old one, or registers its own dump. And if the signal reaches a native thread, the child survives `terminate` |
+| Each put waits, as in a pool | Every threaded readout in a plain `Process` would fall to one put for each round trip, though most are never terminated |
+| A handler in each child that has imported the library | A child with no writer would survive `terminate` while native code holds the interpreter's lock |
+
+**The default action is restored after a pool task's last put.** The kernel then kills at once. No code of the library runs on the main thread in between, and no other thread can set Python's handlers.
+Only puts that wait would save it, in every pool.
+
 ## The record
 
 A writer introduces itself with a random number and the count of its connections, and says when it has closed.

@@ -1,6 +1,6 @@
 # A writer that closes while its gateway is frozen is listed as unclosed
 
-Status: open
+Status: fixed
 
 **Found by** a [tester of 0.10](../tests-of-0.10.md), a model.
 
@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** Its idle greeting timed out, so it hung up. Its next connection waited for the answer to `CLIENT SETNAME`, and so never sent `CLOSED`.
 
-**Tried.** Nothing. Sending `CLOSED` without waiting would cover a freeze, but not a cut link: no gateway can tell such a close from a death.
+**Fix.** In both libraries, a late answer to a greeting no longer ends the connection, as long as the gateway's machine has acknowledged the greeting. `CLOSED` then waits in the same socket.
+Python writers that closed 0, 3 and 8 s into a real gateway's freeze were not listed, and a connection that was dropped was.
 
-**Test.** `test_a_close_reaches_a_gateway_that_owes_an_answer` in `clients/python/tests/test_sign_off.py`, which is expected to fail.
+**Not taken.** Sending `CLOSED` on a new connection without waiting fails under TLS, whose handshake needs the gateway.
+
+**What no gateway can tell** from a death is a close that never reaches it: over a cut link, or after a batch's timeout has ended the connection.
+
+**Tests.** `a_close_reaches_a_gateway_that_owes_an_answer`, in `test_sign_off.py` and `writer_test.cpp`.

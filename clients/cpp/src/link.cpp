@@ -119,6 +119,20 @@ std::vector<Reply> Link::call_many(std::string_view commands, std::size_t count,
   });
 }
 
+void Link::greet(const Command& command) {
+  const Deadline deadline = deadline_in(options_.timeout);
+  const auto turn = take_turn(deadline);
+  connected(deadline, [&](Socket& socket, const Limit& limit) {
+    socket.send(command.encoded(), limit);
+    unanswered_greetings_++;
+    try {
+      await_greetings(socket, limit);
+    } catch (const ConnectionError&) {
+      if (!limit.has_passed() || !socket.is_delivered()) throw;
+    }
+  });
+}
+
 void Link::send_batch(std::string_view command, std::size_t size) {
   const Deadline deadline = deadline_in(options_.timeout);
   const auto turn = take_turn(deadline);
@@ -135,6 +149,7 @@ std::vector<Outcome> Link::receive_outcomes() {
   const auto turn = take_turn(deadline);
   if (batch_sizes_.empty()) throw std::logic_error("no batch is in flight");
   return connected(deadline, [&](Socket& socket, const Limit& limit) {
+    await_greetings(socket, limit);
     std::vector<Outcome> outcomes = outcomes_of(*socket.read_reply(limit), batch_sizes_.front());
     batch_sizes_.pop_front();
     batches_in_flight_--;
@@ -192,6 +207,10 @@ void Link::require_no_batches() const {
   }
 }
 
+void Link::await_greetings(Socket& socket, const Limit& limit) {
+  for (; unanswered_greetings_ > 0; unanswered_greetings_--) socket.read_reply(limit);
+}
+
 // The last one stays while the file is missing or empty, as during a copy.
 const std::string& Link::newest_password() {
   if (options_.password == options_.password_file.as_read) {
@@ -208,6 +227,7 @@ void Link::replace_socket(std::unique_ptr<Socket> socket) {
 
 void Link::disconnect() {
   replace_socket(nullptr);
+  unanswered_greetings_ = 0;
   batch_sizes_.clear();
   batches_in_flight_ = 0;
 }

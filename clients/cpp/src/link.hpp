@@ -37,6 +37,10 @@ class Link {
   std::vector<Reply> call_many(std::string_view commands, std::size_t count,
                                std::chrono::milliseconds wait = {});
 
+  // Keeps the connection to a frozen gateway, which could not take a new one for a close.
+  // Only batches and other greetings may follow.
+  void greet(const Command& command);
+
   void send_batch(std::string_view command, std::size_t size);
   std::vector<Outcome> receive_outcomes();
   std::size_t batches_in_flight() const { return batches_in_flight_; }
@@ -59,6 +63,7 @@ class Link {
  private:
   std::unique_lock<std::timed_mutex> take_turn(Deadline deadline);
   void require_no_batches() const;
+  void await_greetings(Socket& socket, const Limit& limit);
 
   template <typename Exchange>
   auto connected(Deadline deadline, Exchange exchange);
@@ -80,6 +85,7 @@ class Link {
   std::string password_;
   std::mutex socket_mutex_;  // For changing socket_, and for using it without a turn.
   std::unique_ptr<Socket> socket_;
+  std::size_t unanswered_greetings_ = 0;
   std::deque<std::size_t> batch_sizes_;
   std::uint64_t batch_sender_ = 0;
 };

@@ -164,7 +164,7 @@ void Sender::greet(bool closed) {
   Command command("EV.WRITER", run_, link_.worker(), connections_);
   if (highest_saved_) command.add("AFTER", *highest_saved_);
   if (closed) command.add("CLOSED");
-  link_.call_many(command.encoded(), 1);
+  link_.greet(command);
 }
 
 void Sender::disconnect() {

@@ -59,11 +59,16 @@ void send_probes(int descriptor, bool on) {
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
-// The last moment at which the other machine is known to have owed no acknowledgement.
-Deadline last_in_touch(int descriptor) {
+tcp_info tcp_info_of(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// The last moment at which the other machine is known to have owed no acknowledgement.
+Deadline last_in_touch(int descriptor) {
+  const tcp_info info = tcp_info_of(descriptor);
   const bool owes = info.tcpi_probes > 0 || info.tcpi_unacked > 0;
   return Clock::now() - std::chrono::milliseconds(owes ? info.tcpi_last_ack_recv : 0);
 }
@@ -155,6 +160,8 @@ Reply Socket::read_reply(const Limit& limit) {
     if (!take_in()) wait_for(POLLIN, limit);
   }
 }
+
+bool Socket::is_delivered() const { return tcp_info_of(descriptor_.number).tcpi_unacked == 0; }
 
 void Socket::outlast_silence() {
   silence_ = {};

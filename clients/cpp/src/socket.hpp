@@ -59,6 +59,9 @@ class Socket {
 
   Reply read_reply(const Limit& limit);
 
+  // Whether the other machine has acknowledged all that was sent.
+  bool is_delivered() const;
+
   void outlast_silence();
 
   int descriptor() const { return descriptor_.number; }

@@ -1,6 +1,7 @@
 // The writer, against a gateway that fails on cue.
 #include <sys/wait.h>
 
+#include <future>
 #include <iostream>
 #include <map>
 
@@ -111,6 +112,26 @@ void what_is_given_up_after_a_lost_connection_is_in_doubt() {
   CHECK(refusal_of([&] { writer.close(); }) == Answer::unknown);
 }
 
+void a_close_reaches_a_gateway_that_owes_an_answer() {
+  std::promise<void> greeted;
+  std::string unanswered;
+  {
+    ScriptedGateway gateway({[&](int socket) {
+      char bytes[65536];
+      recv(socket, bytes, sizeof bytes, 0);
+      saying("*1\r\n+SAVED\r\n")(socket);
+      recv(socket, bytes, sizeof bytes, 0);
+      greeted.set_value();
+      while (recv(socket, bytes, 1, 0) == 1) unanswered += bytes[0];
+    }});
+    evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+    writer.put({1, 0, "a"});
+    greeted.get_future().wait();
+    writer.close();
+  }
+  CHECK(unanswered.find("CLOSED") != std::string::npos);
+}
+
 void a_forked_child_does_not_keep_the_connection_open() {
   ScriptedGateway gateway({saying("")});
   evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
@@ -152,6 +173,7 @@ int main() try {
   a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt();
   a_group_that_is_failing_over_gets_only_back_pressure();
   what_is_given_up_after_a_lost_connection_is_in_doubt();
+  a_close_reaches_a_gateway_that_owes_an_answer();
   a_forked_child_does_not_keep_the_connection_open();
   a_forked_child_is_refused();
   std::cout << "passed\n";

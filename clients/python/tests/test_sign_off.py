@@ -10,7 +10,6 @@ from evbuf import Client
 
 
 class SignOffTest(unittest.TestCase):
-    @unittest.expectedFailure  # journal/bugs/close-in-a-freeze-counts-as-unclosed.md
     def test_a_close_reaches_a_gateway_that_owes_an_answer(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             writer = Client(port=listener.getsockname()[1], timeout_s=9).writer(1)

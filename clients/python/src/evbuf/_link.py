@@ -78,6 +78,7 @@ class Link:
         self._in_call = False
         self._socket: Socket | None = None
         self._batch_sizes: deque[int] = deque()
+        self._unanswered_greetings = 0
         self._batch_sender = threading.current_thread()
         self.worker = _new_worker()
         _LINKS.add(self)
@@ -130,6 +131,20 @@ class Link:
                     socket.send(encode([("EV.PROCEED", left_ms)]), deadline)
         return checked(reply)
 
+    def greet(self, command: Command, latest: float) -> None:
+        """Keeps the connection to a frozen gateway, which could not take a new one for a close.
+
+        Only batches and other greetings may follow.
+        """
+        with self._take_turn(latest=latest) as deadline, self._connected(deadline) as socket:
+            socket.send(encode([command]), deadline)
+            self._unanswered_greetings += 1
+            try:
+                self._await_greetings(socket, deadline)
+            except TimeoutError:
+                if not socket.is_delivered():
+                    raise
+
     def send_batch(self, data: bytes, size: int, latest: float = math.inf) -> None:
         with self._take_turn(latest=latest) as deadline, self._connected(deadline) as socket:
             self._batch_sender = threading.current_thread()
@@ -141,6 +156,7 @@ class Link:
             if not self._batch_sizes:
                 raise RuntimeError("no batch is in flight")
             with self._connected(deadline) as socket:
+                self._await_greetings(socket, deadline)
                 return outcomes_of(read_reply(socket, deadline), self._batch_sizes.popleft())
 
     def close(self) -> None:
@@ -187,6 +203,11 @@ class Link:
         finally:
             turn.release()
 
+    def _await_greetings(self, socket: Socket, deadline: float) -> None:
+        while self._unanswered_greetings:
+            read_reply(socket, deadline)
+            self._unanswered_greetings -= 1
+
     def _require_no_batches(self) -> None:
         if self._batch_sizes:
             raise RuntimeError("receive the outcomes of the batches in flight first")
@@ -216,7 +237,7 @@ class Link:
 
     def _dial(self, deadline: float) -> Socket:
         socket = Socket(self._host, self._port, self._ca_file, deadline, self._silence_s)
-        self._socket = socket
+        self._socket, self._unanswered_greetings = socket, 0
         if (given := self._password) is not None:
             password = given.read() if isinstance(given, PasswordFile) else given
             socket.send(encode([("AUTH", password)]), deadline)

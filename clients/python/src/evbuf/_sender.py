@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from evbuf._failures import Account, Failures
 from evbuf._link import Link
 from evbuf._log import BackgroundLog
-from evbuf._resp import encode, encode_batch
+from evbuf._resp import encode_batch
 from evbuf._values import Answer, Fragment, Loss, Outcome, RefusedError
 from evbuf._wakeup import Wakeup
 
@@ -142,7 +142,7 @@ class Sender:
         saved = ("AFTER", self._highest_saved) if self._highest_saved >= 0 else ()
         closed = ("CLOSED",) if self._counts_as_closed else ()
         command = ("EV.WRITER", self._run, self._writer, self._connections, *saved, *closed)
-        self._link.call_encoded(encode([command]), 1, latest=latest)
+        self._link.greet(command, latest)
 
     def _disconnect(self) -> None:
         self._link.close()

@@ -102,6 +102,10 @@ class Socket:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
         self._silence_s = math.inf
 
+    def is_delivered(self) -> bool:
+        """Whether the other machine is known to have acknowledged all that was sent."""
+        return sys.platform == "linux" and not self._tcp_info()[1]
+
     def receive(self, deadline: float) -> None:
         """Adds more to `received`, from whose front the caller deletes what it has read."""
         # A reply is seldom there yet, and each system call hands Python's lock to another thread.
@@ -133,14 +137,17 @@ class Socket:
         self.received += self._chunk[:count]
         return True
 
+    def _tcp_info(self) -> tuple[int, ...]:
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return _TCP_INFO.unpack(info)
+
     def _wait(self, events: int, deadline: float) -> None:
         poll = select.poll()
         poll.register(self._socket, events)
         owed_since = time.monotonic()
         while not poll.poll(min(seconds_until(deadline), self._silence_s / 8, 3600) * 1000):
             if self._silence_s < math.inf:
-                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-                probes, segments, unheard_ms = _TCP_INFO.unpack(info)
+                probes, segments, unheard_ms = self._tcp_info()
                 if not probes and not segments:
                     owed_since = time.monotonic()
                 elif min(time.monotonic() - owed_since, unheard_ms / 1000) >= self._silence_s:
