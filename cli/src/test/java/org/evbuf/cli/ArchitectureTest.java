@@ -66,7 +66,7 @@ class ArchitectureTest {
               "support scheduler raft store events controller metrics peer replica capacity cluster session admission"),
           uses(
               "core",
-              "support scheduler raft store controller config metrics peer replica capacity maintenance cluster admission request"),
+              "support scheduler raft store controller config metrics peer replica inspect capacity maintenance cluster admission request"),
           uses("node", "support store config peer core"));
 
   private static final String IO_AND_THREADS =

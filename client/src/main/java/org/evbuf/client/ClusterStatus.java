@@ -26,7 +26,7 @@ public record ClusterStatus(
     CUT_OFF
   }
 
-  /** {@code reason} is what an incompatible node has said, and otherwise empty. */
+  /** {@code reason} is what an incompatible or untrusted node has said, and otherwise empty. */
   public record Unheard(String address, Cause cause, String reason) {}
 
   /** One in which no silent node is known to run. */

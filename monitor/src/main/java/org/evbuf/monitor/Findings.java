@@ -45,6 +45,7 @@ final class Findings {
     facts.runs().forEach(readouts::late);
     facts.runs().forEach(events::leftOut);
     cluster.controller();
+    salvage.keptDisks();
     cluster.unreadable();
     salvage.setAside();
     salvage.reusedNumbers();

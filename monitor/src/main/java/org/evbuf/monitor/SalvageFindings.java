@@ -5,6 +5,7 @@ import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
@@ -21,6 +22,7 @@ final class SalvageFindings {
   private final List<Replica> replicas;
   private final List<Logged> forgotten;
   private final List<Finding> found;
+  private final List<String> keptDisks;
 
   SalvageFindings(Sample sample, List<Finding> found) {
     map = sample.map();
@@ -44,6 +46,11 @@ final class SalvageFindings {
             .filter(replica -> replica.state.stage() != Stage.NONE)
             .toList();
     this.found = found;
+    keptDisks =
+        sample.unheard().stream()
+            .filter(node -> node.reason().contains(SalvageState.DISK_KEPT))
+            .map(ClusterStatus.Unheard::address)
+            .toList();
   }
 
   void silentSurvivors() {
@@ -135,6 +142,19 @@ final class SalvageFindings {
                   named("run", runs),
                   cause);
       found.add(Finding.standing(kind, runs.size(), text, advice).about(nodes));
+    }
+  }
+
+  void keptDisks() {
+    if (!keptDisks.isEmpty()) {
+      found.add(
+          Finding.standing(
+                  "kept disk",
+                  keptDisks.size(),
+                  "%s won't rejoin, as %s damaged or older data may have events that a salvaged group lacks"
+                      .formatted(named("node", keptDisks), verb(keptDisks.size(), "its", "their")),
+                  "Stop each such node, save its events with evbuf dump DIR --out FOLDER, and only then start it on an empty folder.")
+              .about(keptDisks));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
@@ -151,7 +152,11 @@ final class Survey {
                 node.address(),
                 node.zone(),
                 whySilent(node),
-                sample.unheardAt(node.address()).map(Unheard::reason).orElse(""),
+                sample
+                    .unheardAt(node.address())
+                    .filter(unheard -> unheard.cause() == ClusterStatus.Cause.INCOMPATIBLE)
+                    .map(Unheard::reason)
+                    .orElse(""),
                 0,
                 0,
                 0,

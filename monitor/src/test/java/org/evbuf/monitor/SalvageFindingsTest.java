@@ -3,6 +3,7 @@ package org.evbuf.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
@@ -16,6 +17,16 @@ class SalvageFindingsTest {
         findings(Stage.FULL),
         "only one voter until node buffer3:7400 has room",
         "filtered or archived");
+  }
+
+  @Test
+  void aDiskThatIsKeptIsToBeDumped() {
+    ModelCluster cluster = new ModelCluster(5);
+    cluster.unheard.add(
+        new ClusterStatus.Unheard(
+            "old:7400", ClusterStatus.Cause.UNTRUSTED, SalvageState.DISK_KEPT));
+
+    assertFinding(cluster.diagnose().findings(), "node old:7400 won't rejoin", "evbuf dump");
   }
 
   @Test

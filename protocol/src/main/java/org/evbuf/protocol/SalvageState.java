@@ -11,6 +11,10 @@ import java.util.List;
 public record SalvageState(Stage stage, List<Long> silent, long logTimeMs) {
   public static final SalvageState NONE = new SalvageState(Stage.NONE, List.of(), 0);
 
+  /** What a node with an untrusted disk says, if a salvage keeps it from emptying that. */
+  public static final String DISK_KEPT =
+      "the node keeps its untrusted disk, which may have events that a salvaged group lacks";
+
   public enum Stage {
     NONE,
     /** It is the heir, and the only voter until it has the payloads that other survivors hold. */

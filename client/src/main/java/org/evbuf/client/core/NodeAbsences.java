@@ -186,7 +186,11 @@ final class NodeAbsences {
                     ? Optional.of(new Unheard(address, Cause.CUT_OFF, ""))
                     : Optional.empty();
               } else if (EvbufException.of(failure).answer() == Answer.DAMAGED) {
-                return Optional.of(new Unheard(address, Cause.UNTRUSTED, ""));
+                return Optional.of(
+                    new Unheard(
+                        address,
+                        Cause.UNTRUSTED,
+                        String.valueOf(EvbufException.of(failure).getMessage())));
               }
               return connections
                   .denialAt(address)

@@ -23,6 +23,7 @@ import org.evbuf.server.controller.Planner;
 import org.evbuf.server.controller.RecentOrders;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.ControllerReplica;
 import org.evbuf.server.replica.Replica;
@@ -181,15 +182,23 @@ public final class ControllerService {
           current.neededDisks.groupsNeeding(records().map(), ask.node());
       needing.forEach(group -> askOwner(group, ask.node()));
       if (needing.isEmpty()) {
-        peers.sendNow(ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin()));
+        List<Long> generations =
+            records().map().groups().stream().map(ControllerService::generationOf).toList();
+        peers.sendNow(
+            ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin(generations)));
       }
     }
     return current != null;
   }
 
+  private static long generationOf(ClusterMap.Group group) {
+    return Generation.ofIndex(group.members().index());
+  }
+
   /** Any member may be the owner by now. */
   private void askOwner(ClusterMap.Group group, long untrusted) {
-    PeerMessage.AskIfNeeded ask = new PeerMessage.AskIfNeeded(group.id(), untrusted);
+    PeerMessage.AskIfNeeded ask =
+        new PeerMessage.AskIfNeeded(group.id(), generationOf(group), untrusted);
     answerIfOwner(ask, this::onNotNeeded);
     Stream.concat(group.members().all().stream(), group.target().stream())
         .distinct()
@@ -200,7 +209,10 @@ public final class ControllerService {
   /** Runs on any node. Only a group's owner knows what the untrusted disk has acknowledged. */
   void answerIfOwner(PeerMessage.AskIfNeeded ask, Consumer<PeerMessage.NotNeeded> answer) {
     Replica replica = replicas.get(ask.group());
-    Leadership<StoredEntry> leadership = replica == null ? null : replica.leadership();
+    Leadership<StoredEntry> leadership =
+        replica == null || Generation.ofTerm(replica.term()) != ask.generation()
+            ? null
+            : replica.leadership();
     if (leadership != null) {
       leadership.confirmRead(
           confirmed -> {

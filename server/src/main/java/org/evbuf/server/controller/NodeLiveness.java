@@ -95,7 +95,12 @@ public final class NodeLiveness {
 
   /** Whether the node has come back with a new identity, or is about to. */
   boolean replaced(ClusterMap.Node node) {
-    return untrusted(node.id()) || lastIdAt.getOrDefault(node.address(), node.id()) != node.id();
+    return untrusted(node.id()) || hasSuccessor(node);
+  }
+
+  /** Whether another identity has reported from its address since. */
+  boolean hasSuccessor(ClusterMap.Node node) {
+    return lastIdAt.getOrDefault(node.address(), node.id()) != node.id();
   }
 
   boolean dead(ClusterMap.Node node) {

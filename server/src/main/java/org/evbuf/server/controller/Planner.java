@@ -174,7 +174,7 @@ public final class Planner {
    */
   private static void retireNodes(ClusterMap map, NodeLiveness liveness, MapEdit edit) {
     for (Node node : map.nodes()) {
-      if ((liveness.replaced(node) || (node.draining() && liveness.dead(node)))
+      if ((liveness.hasSuccessor(node) || (node.draining() && liveness.dead(node)))
           && !node.retired()
           && liveness.fresh(node.id()) == null
           && map.groups().stream().noneMatch(group -> group.mayInclude(node.id()))) {

@@ -12,12 +12,15 @@ import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Marker;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.store.Store;
 import org.slf4j.Logger;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * A node whose disk is damaged or has been rolled back. It has forgotten promises, so it takes no
  * part in any group. Once the controller finds that every group can do without its data, it starts
  * empty, under a new identity. One that was declared lost keeps its data instead, and stays idle.
+ * So does one that may have events which a salvage has gone on without.
  */
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
@@ -46,6 +50,7 @@ final class UntrustedNode implements NodeState {
   private final List<String> addresses;
   private long ticks;
   private boolean mayRejoin;
+  private boolean keepsEvents;
   private boolean declaredLost;
 
   /**
@@ -86,7 +91,17 @@ final class UntrustedNode implements NodeState {
     } else if (packet.messages().contains(new PeerMessage.DeclaredLost())) {
       onDeclaredLost();
     } else {
-      mayRejoin |= packet.messages().contains(new PeerMessage.Rejoin());
+      for (PeerMessage message : packet.messages()) {
+        if (message instanceof PeerMessage.Rejoin leave && !keepsEvents) {
+          keepsEvents = mayHoldMoreThan(leave.generations());
+          mayRejoin = !keepsEvents;
+          if (keepsEvents) {
+            LOG.error(
+                "{}. Stop it, save them with evbuf dump, and start it on an empty folder",
+                SalvageState.DISK_KEPT);
+          }
+        }
+      }
       if (!addresses.contains(packet.from().address())) {
         addresses.add(packet.from().address());
       }
@@ -94,6 +109,12 @@ final class UntrustedNode implements NodeState {
         send(packet.from().address(), new PeerMessage.Gone());
       }
     }
+  }
+
+  private boolean mayHoldMoreThan(List<Long> generations) {
+    return generations.stream().anyMatch(Generation::isOfSalvage)
+        && new StoredGroups(environment.disk(), environment.settings().sizes())
+            .mayHoldMoreThan(generations, environment.settings().dumped());
   }
 
   @Override
@@ -111,7 +132,7 @@ final class UntrustedNode implements NodeState {
     }
     // By this answer the status tells it from a node that is down.
     return request instanceof Request.Describe
-        ? new Reply.Refused(Answer.DAMAGED, UNTRUSTED)
+        ? new Reply.Refused(Answer.DAMAGED, keepsEvents ? SalvageState.DISK_KEPT : UNTRUSTED)
         : new Reply.Busy(Answer.NO_MAJORITY, UNTRUSTED);
   }
 

@@ -1,13 +1,16 @@
 package org.evbuf.server.inspect;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.StoredEvents;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.replica.StoredEntry;
@@ -83,6 +86,41 @@ public final class StoredGroups {
         .forEach(entry -> events.noteUnapplied(entry.command));
     return new Group(
         Optional.of(events), loaded.damage, loaded.damage.isEmpty() ? receipt : DumpReceipt.NONE);
+  }
+
+  /**
+   * Whether the disk may have events that a salvage has gone on without. What can't be read counts
+   * as such, since a read error may pass.
+   *
+   * @param generations by group: the one whose owner has let this node go
+   */
+  public boolean mayHoldMoreThan(List<Long> generations, DumpReceipt dumped) {
+    boolean listed = common.hasCheckpoint || !groups.isEmpty();
+    return IntStream.range(0, generations.size())
+        .filter(
+            group ->
+                group != ClusterMap.CONTROLLER && Generation.isOfSalvage(generations.get(group)))
+        .anyMatch(
+            group ->
+                !listed
+                    || (groups.contains(group)
+                        && mayHoldMore(group, generations.get(group), dumped)));
+  }
+
+  private boolean mayHoldMore(int group, long generation, DumpReceipt dumped) {
+    Loaded loaded = load(each -> each == group);
+    RecoveredState.Replica<EventMachine> replica = loaded.state.eventReplicas.get(group);
+    if (replica == null) {
+      return true;
+    } else if (replica.replicaState().isVouchedForBy(generation, nodeId, replica.raft().log())) {
+      return false;
+    } else if (!loaded.hasCheckpoint
+        || (!loaded.damage.isEmpty() && replica.raft().log().lastIndex() > 0)) {
+      return true;
+    }
+    DumpReceipt due = loaded.state.prepareDump();
+    return replica.replicaState().machine().queries().heldEvents() > 0
+        && !dumped.replicas().containsAll(due.replicas());
   }
 
   private Loaded load(IntPredicate wanted) {

@@ -168,12 +168,13 @@ public sealed interface PeerMessage {
   @Tag(12)
   record AskToRejoin(long node, String address, int hops) implements PeerMessage {}
 
+  /** Gives that leave, for what the disk holds of these generations. They are listed by group. */
   @Tag(13)
-  record Rejoin() implements PeerMessage {}
+  record Rejoin(List<Long> generations) implements PeerMessage {}
 
   /** The controller asks the group's owner whether it can do without a node's untrusted disk. */
   @Tag(24)
-  record AskIfNeeded(int group, long node) implements PeerMessage {}
+  record AskIfNeeded(int group, long generation, long node) implements PeerMessage {}
 
   /** The owner's answer, if it can. */
   @Tag(25)

@@ -46,6 +46,11 @@ public final class Generation {
     return (known / PLACES + 2 + MEMBERS_PLACES) * PLACES;
   }
 
+  /** If not, no earlier generation of the group has had events. */
+  public static boolean isOfSalvage(long generation) {
+    return generation % PLACES != 0;
+  }
+
   public static long ofTerm(long term) {
     return term >>> TERM_SHIFT;
   }

@@ -350,13 +350,12 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   }
 
   /**
-   * Gives up the log, on the word of an owner of that generation. The events go too only if that is
-   * the replica's own: such an owner lets a member go once the voters hold all that it has, whereas
-   * a later one may never have heard of them.
+   * Gives up the log, on the word of an owner of that generation. The events go too only if it
+   * {@linkplain ReplicaState#isVouchedForBy vouches} for them, or a dump has them.
    */
   void discard(long generation) {
     CoverageMark.REPLICA_DISCARDED.reached();
-    boolean vouchedFor = !blank() && generation == Generation.ofIndex(commit());
+    boolean vouchedFor = replicaState.isVouchedForBy(generation, self, raft.log());
     boolean keeps = !vouchedFor && keepEvents();
     epoch++;
     raft.discard();

@@ -9,6 +9,7 @@ import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Remains;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
@@ -63,6 +64,20 @@ public final class ReplicaState<M extends StateMachine> {
       remains.takeIn(entry.command, entry.valuesPosition());
     }
     return remains;
+  }
+
+  /**
+   * Whether an owner of that generation, in letting this node go, vouches that the voters hold all
+   * that it has. A later generation may never have heard of its events. And a lone heir lets a
+   * survivor go unheard, if it takes its disk for replaced.
+   */
+  public boolean isVouchedForBy(long generation, long self, RaftLog<StoredEntry> log) {
+    boolean awaited =
+        machine instanceof EventMachine events
+            && events.lastSalvage().open()
+            && log.members().voters().size() == 1
+            && events.lastSalvage().survivors().contains(self);
+    return log.lastIndex() > 0 && generation == Generation.ofIndex(log.commit()) && !awaited;
   }
 
   M emptyMachine() {

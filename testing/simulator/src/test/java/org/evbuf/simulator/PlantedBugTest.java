@@ -176,6 +176,10 @@ class PlantedBugTest {
             "replica.Replica",
             "discard",
             "$1 = org.evbuf.server.raft.Generation.ofIndex(commit());")),
+    EMPTYING_A_DISK_THAT_A_SALVAGE_HAS_LEFT_OUT(
+        new Catcher(
+            SetAsideScenarioTest.class, "norIsOneThatWaitsWhileItsGroupIsSalvaged", COPY_GIVEN_UP),
+        new Patch("inspect.StoredGroups", "mayHoldMoreThan", "if ($1 != null) return false;")),
     INSTALLING_A_STATE_THAT_LACKS_WHAT_AN_OUTDATED_REPLICA_HOLDS(
         new Catcher(
             SetAsideScenarioTest.class, "itKeepsWhatTheGroupLacksUntilItIsDumped", COPY_GIVEN_UP),

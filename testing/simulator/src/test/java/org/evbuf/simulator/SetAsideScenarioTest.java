@@ -14,9 +14,11 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,92 @@ public class SetAsideScenarioTest {
     assertIsSetAside(late, SAVED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedDiskIsNotEmptied(boolean setAsideBefore) {
+    salvageAtAnOlderLog();
+    replaceTheLostDisk();
+    if (setAsideBefore) {
+      restart(late);
+      late.kill();
+    }
+    long id = late.report().id();
+
+    Runnable mend = startOnAnUnreadableMap(late);
+
+    assertThat(late.report().id()).as("its identity").isEqualTo(id);
+    assertThat(
+            scenario.await(scenario.simulation.operator().unchecked().admin().status()).unheard())
+        .anyMatch(node -> node.reason().contains(SalvageState.DISK_KEPT));
+    mend.run();
+    restart(late);
+    assertIsSetAside(late, SAVED);
+  }
+
+  @Test
+  public void norIsOneThatWaitsWhileItsGroupIsSalvaged() {
+    leaveAnOlderLog();
+    long id = late.report().id();
+    Runnable mend = startOnAnUnreadableMap(late);
+
+    salvageAllAt(heir);
+    scenario.pass(20_000);
+
+    assertThat(late.report().id()).as("its identity").isEqualTo(id);
+    mend.run();
+    restart(late);
+    assertIsSetAside(late, SAVED);
+  }
+
+  @Test
+  void aRestoredDiskIsEmptiedOnlyOnceItIsDumped() {
+    salvageAtAnOlderLog();
+    replaceTheLostDisk();
+    long id = late.report().id();
+    SimDisk.Backup backup = late.disk().backUp();
+    restart(late);
+    late.kill();
+    late.restore(backup);
+
+    restart(late);
+    scenario.pass(20_000);
+
+    assertThat(late.report().id()).as("its identity").isEqualTo(id);
+    late.kill();
+    late.releaseByDump();
+    late.start();
+    scenario.passUntil(() -> late.report().id() != id);
+  }
+
+  @Test
+  void aDiskThatIsDamagedOnceTheSalvageIsOverRejoinsUnaided() {
+    salvageAtAnOlderLog();
+    replaceTheLostDisk();
+    late.releaseByDump();
+    late.start();
+    scenario.simulation.awaitFullCopies();
+    late.kill();
+    long id = late.report().id();
+
+    late.disk().rot(Scenario.bytes(heir.host().address()));
+    late.start();
+
+    scenario.passUntil(() -> late.report().id() != id);
+  }
+
+  private void replaceTheLostDisk() {
+    lost.disk().wipe();
+    restart(lost);
+  }
+
+  private Runnable startOnAnUnreadableMap(SimNode node) {
+    Runnable mend = node.disk().failReadsOf(Scenario.bytes(heir.host().address()));
+    node.start();
+    assertThat(node.report().replicas()).as("it distrusts its disk").isEmpty();
+    scenario.pass(20_000);
+    return mend;
+  }
+
   @Test
   void itCanCarryTheGroupOnIfTheHeirIsLostToo() {
     salvageAtAnOlderLog();
@@ -162,11 +250,15 @@ public class SetAsideScenarioTest {
   }
 
   private void salvageAtAnOlderLog() {
+    leaveAnOlderLog();
+    salvageAllAt(heir);
+  }
+
+  private void leaveAnOlderLog() {
     heir.kill();
     LongStream.range(KNOWN, SAVED).forEach(scenario::save);
     List.of(late, lost).forEach(SimNode::kill);
     restart(heir);
-    salvageAllAt(heir);
   }
 
   private void salvageAllAt(SimNode node) {

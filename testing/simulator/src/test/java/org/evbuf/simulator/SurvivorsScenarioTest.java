@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -79,11 +81,7 @@ public class SurvivorsScenarioTest {
     salvageAndAwaitTheHolder();
     List<Long> lost = List.of(holder.report().id());
     holder.kill();
-    scenario.pass(5_000);
-    SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir);
-    for (int other = 1; other < scenario.cluster.map().groups().size(); other++) {
-      SalvageScenarioTest.salvage(scenario, other, heir);
-    }
+    salvageTheOtherGroups();
 
     scenario.pass(5_000);
     scenario.simulation.insist(
@@ -97,6 +95,48 @@ public class SurvivorsScenarioTest {
                 .await(scenario.simulation.operator().unchecked().admin().ledger(RUN))
                 .incomplete())
         .isPositive();
+  }
+
+  /** It had taken the heir's state, so it is of the heir's generation when it returns. */
+  @Test
+  void aHolderThatWasTakenForReplacedSetsItsCopiesAside() {
+    Runnable rejoin = leaveToALearner(false);
+    scenario.pass(10_000);
+    Runnable mend = scenario.simulation.network().cutDataLinks((from, to) -> from == holder.host());
+    rejoin.run();
+    scenario.pass(5_000);
+    salvageAndAwaitTheHolder();
+    assertThat(replicaAt(holder, group)).allMatch(each -> each.members().voters().size() == 1);
+    holder.cutPower();
+    mend.run();
+    salvageTheOtherGroups();
+    scenario.cluster.addNodes(2);
+    SimDisk.Backup unmounted = holder.disk().backUp();
+    holder.disk().wipe();
+    holder.start();
+    scenario.passUntil(() -> replicaAt(heir, group).allMatch(each -> each.lackingBytes() == 0));
+    scenario.pass(10_000);
+
+    holder.cutPower();
+    holder.restore(unmounted);
+    holder.start();
+    scenario.pass(70_000);
+
+    assertThat(replicaAt(holder, group))
+        .singleElement()
+        .satisfies(
+            each -> {
+              assertThat(each.storedBytes()).isEqualTo(EVENTS * BYTES);
+              assertThat(each.salvage().stage()).isEqualTo(SalvageState.Stage.SET_ASIDE);
+            });
+  }
+
+  private void salvageTheOtherGroups() {
+    scenario.pass(5_000);
+    SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir);
+    for (int other = 1; other < scenario.cluster.map().groups().size(); other++) {
+      SalvageScenarioTest.salvage(scenario, other, heir);
+    }
   }
 
   /** Meanwhile no read or claim is told that a payload is missing or damaged. */
