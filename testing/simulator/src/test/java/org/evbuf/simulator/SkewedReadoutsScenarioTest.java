@@ -180,8 +180,6 @@ class SkewedReadoutsScenarioTest {
     buffer.clog(RUN, 64);
     buffer.readout(1, buffer.events, 4, 10);
     buffer.goOnUntilAllAreDone(1_000, 75_000);
-    // The longest that an event waits for what was left out.
-    buffer.goOnFor(30_000, 1_000);
     assertThat(buffer.incomplete).hasSameElementsAs(buffer.events);
   }
 
