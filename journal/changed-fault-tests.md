@@ -209,7 +209,7 @@ The tester of the last fixes, a model, read these and did not run them.
 
 ## In 0.10.0
 
-A reviewer, a model that wrote none of the changes, read every changed or deleted test and checker rule, and the CI, from 3c4bf8c9 through 1edafac4.
+A reviewer, a model that wrote none of the changes, read every changed or deleted test and checker rule, and the CI, from 3c4bf8c9 through fb7abb8f.
 A verdict rests on reading unless it names a run. Nobody has checked [the reviewer's own changes](#the-reviewers-own-changes).
 
 ### Weaker, and restored
@@ -217,6 +217,7 @@ A verdict rests on reading unless it names a run. Nobody has checked [the review
 | Test | Change | Verdict |
 |---|---|---|
 | Python: a child's own handler exits while it waits for a thread | Skipped before Python 3.13 | **It hid a loss**, of an ending that the manual advises. It failed on 3.11. The library is fixed, and a second case ends as 3.12 does, so that CI's 3.13 sees it |
+| `SkewedReadoutsScenarioTest`, deleted events in the reserves | It waits 30 s more | **It hid [a bug](bugs/new-owner-prolongs-a-leave-outs-wait.md).** That is fixed, and the wait is gone |
 | The benchmark's checker | A verdict that got `FINISHED` counts | Right in itself, but two made-up histories of a vanished event passed. In one, a former holder's delete stood in for the archiver. In the other, a rejected delete began the retry window. Both are now violations |
 | `MajorityRule` | A salvage excuses no copy, but a dump does | Stricter, but one dump excused its node for good. It now excuses only earlier puts. All 43 planted bugs are caught |
 | `LastResortScenarioTest`, `StuckTimerTest`, the patient run | Deleted | Seven cases hold for `--full-after` too: failing filters, another run's events, a patient run, kept events, other groups that flow, a freeze and a restart. They are back, in `FullAfterScenarioTest`, and pass |
@@ -238,7 +239,8 @@ A verdict rests on reading unless it names a run. Nobody has checked [the review
 | The simulator's, audit's and benchmark's rules for `SPACE` | 85% full is enough. The audit allows 5 s before the first `FULL` | By design, and each now also demands the run's setting. The simulator doesn't check the event's age |
 | `MajorityRule`, `LostPayloadScenarioTest` | A learner's copy counts once faults have left no voter one | By design. The learner must now mend the others |
 | `LateOrdersTest`'s bare order; `ReplayTest`'s repeat; `MovingFilesTest`'s `mv` | Expected failures that pass with another set-up | Each tests the narrower fix that was designed. A connection that is accepted late, an operator's mark and `mv` remain limits |
-| `ArchitectureTest` | `replica` and `inspect` may use `config` | No fault test, and no cycle |
+| `ArchitectureTest` | `replica` and `inspect` may use `config`, and `core` `inspect` | No fault test, and no cycle |
+| `AnchoredFileTest`'s overwrite of a busy node | An expected failure that passes with another set-up | A periodic check must notice, where a sync had to. So puts may get `SAVED` until that check |
 
 ### As strict
 
@@ -251,7 +253,8 @@ A verdict rests on reading unless it names a run. Nobody has checked [the review
 | `SurvivorsScenarioTest`, `SalvageScenarioTest`, `LossesTest`, `NodeCommandsTest`, `LackingPayloadsTest` | A salvage succeeds at once, and has no second choice | The same faults, and the same payloads must survive |
 | `LastReserveScenarioTest`; the other cases that demanded `SPACE` | They set `--full-after`, or give the command | Stricter: most now say how every event must end. Those with large events use only 48 |
 | `HeldBackScenarioTest`, `LoanLimitTest`, `SupplyHistoryTest`, `FrontsTest`, `WaitsTest` | Deleted | Their rules are gone. `--full-after` no longer spares a readout that is catching up |
-| `OwnTroubleTest` | Two cases of a deleted refusal became one | A resent batch must still count once |
+| `OwnTroubleTest` | Two cases of a deleted refusal became one. A silent holder sends more | A resent batch must still count once. A bare header no longer holds room |
+| `SalvageScenarioTest`'s two maps | The other history's runs come back | A new rule. They must be marked as restored, and the rest of the map must be the salvaged one |
 | Tests of timeouts; `OrderScenarioTest` | One more tick; a pause between the fragments | A timeout now needs a commit. Without the pause, the wait would hide a late put-back |
 | Scripted gateways, ports, versions, names | They follow the protocol | No demand is dropped |
 
