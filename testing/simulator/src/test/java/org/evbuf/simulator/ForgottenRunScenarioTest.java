@@ -27,6 +27,7 @@ import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes crash before a checkpoint has the map's last edit, and the controller's stay down. */
 class ForgottenRunScenarioTest {
@@ -126,6 +127,47 @@ class ForgottenRunScenarioTest {
     assertThat(order(admin -> admin.ledger(RUN)).value().incomplete()).isZero();
 
     assertThat(order(admin -> admin.closeRun(RUN)).answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void eventsWhoseRunsNumberWasUsedAnewAreKeptAndReported() {
+    reuseUnknownNumber();
+
+    assertThat(scenario.cluster.reports())
+        .flatMap(NodeReport::forgotten)
+        .isNotEmpty()
+        .allMatch(logged -> logged.in(scenario.cluster.map()) == LoggedRun.InMap.OTHER_RUN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/run-number-reused-after-a-salvage.md",
+      withExceptions = AssertionError.class)
+  void andCanBeRead() {
+    reuseUnknownNumber();
+
+    assertThat(order(admin -> admin.ledger(RUN + 1)).value().begun()).isPositive();
+  }
+
+  private void reuseUnknownNumber() {
+    SimNode ignorant = others.get(0);
+    ignorant.kill();
+    scenario.pass(4_000);
+    assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
+    for (long event = 0; event < EVENTS; event++) {
+      scenario.await(scenario.readout.unchecked().put(RUN + 1, event, 0, bytes("old")));
+    }
+    List<SimNode> survivors = crashAndRestart(1);
+    salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);
+    salvageIfStopped(scenario, 1, survivors);
+    scenario.pass(5_000);
+    assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
+    for (SimNode node : scenario.cluster.nodes()) {
+      if (node != ignorant) {
+        node.start();
+        scenario.pass(4_000);
+      }
+    }
   }
 
   private void forget(Runnable orders) {
