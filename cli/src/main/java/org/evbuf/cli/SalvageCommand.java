@@ -170,7 +170,7 @@ final class SalvageCommand extends ClientCommand {
         Salvage carries on with all that the running replicas have. What none of them has is LOST:
           - fragments that were acknowledged as SAVED may be missing;
           - events that were deleted or kept may be claimed again;
-          - for the controller, the latest changes to runs and nodes may be undone.
+          - for the controller, the latest leave-outs, settings and orders on nodes may be undone.
         Start none that is gone if it can't reach the others, or carried on from an earlier salvage.
         If one of their disks turns up, `evbuf dump` writes its events to archive files."""
         .formatted(table);
