@@ -19,6 +19,7 @@ import org.evbuf.protocol.RunSettings;
  * events.
  */
 final class Operator {
+  private static final int INCOMPLETE_AFTER_MS = 1500;
   private static final int FULL_AFTER_MS = 2000;
 
   /** The default as it is stored, since the audit also runs on releases without its setter. */
@@ -57,7 +58,7 @@ final class Operator {
   /** The same, with events of many fragments and the default retry window or the long one. */
   synchronized boolean leaveWideRun(boolean defaultWindow) {
     int windowMs = defaultWindow ? RunSettings.of(1).retryWindowMs() : LONG_WINDOW_MS;
-    away = open(WIDE_SUBDETECTORS, 0, FULL_AFTER_MS, windowMs);
+    away = open(WIDE_SUBDETECTORS, 0, NO_FULL_AFTER, windowMs);
     return away;
   }
 
@@ -85,9 +86,15 @@ final class Operator {
         .ifPresent(event -> calls.markIncomplete(event, event.plus(random.nextInt(40))));
   }
 
+  /** A timeout excuses incomplete events, so two runs in five have none. */
   synchronized boolean openNext() {
-    return open(
-        EventSource.SUBDETECTORS, lastRun % 3 == 2 ? 0 : 1500, FULL_AFTER_MS, nextRetryWindowMs());
+    int windowMs = nextRetryWindowMs();
+    return switch ((int) (lastRun % 5)) {
+      case 0 -> open(EventSource.SUBDETECTORS, INCOMPLETE_AFTER_MS, FULL_AFTER_MS, windowMs);
+      case 2 -> open(EventSource.SUBDETECTORS, 0, FULL_AFTER_MS, windowMs);
+      case 3 -> open(EventSource.SUBDETECTORS, INCOMPLETE_AFTER_MS, NO_FULL_AFTER, windowMs);
+      default -> open(EventSource.SUBDETECTORS, 0, NO_FULL_AFTER, windowMs);
+    };
   }
 
   private int nextRetryWindowMs() {

@@ -186,7 +186,7 @@ public final class FaultScheduler {
       case ROLL_BACK -> disks.rollBack(node, holdMs);
       case FLIP_BITS -> disks.flipBits(node, holdMs);
       case FILL -> loads.fill(holdMs);
-      case CLOG -> loads.clog();
+      case CLOG -> loads.clog(harsh);
       case DRAIN -> nodes.drain(node);
       case ISOLATE, CUT_PAIR, CUT_ONE_WAY -> {
         links.partition(fault, node);

@@ -11,6 +11,9 @@ import org.evbuf.audit.clients.Traffic;
 record LoadFaults(Testbed bed) {
   private static final int CLOG_MS = 5_000;
 
+  /** A run without {@code --full-after} stores 30 s, which no node may take for a timeout. */
+  private static final int LONG_CLOG_MS = 40_000;
+
   /** More than a group marks in one step. */
   private static final int HALF_BUILT_PER_GROUP = 5000;
 
@@ -24,10 +27,10 @@ record LoadFaults(Testbed bed) {
     Thread.sleep(holdMs);
   }
 
-  void clog() throws InterruptedException, Stalled {
+  void clog(boolean harsh) throws InterruptedException, Stalled {
     bed.sendOperatorAway();
     bed.await("a refusal for lack of space", () -> bed.load().flood(true));
-    Thread.sleep(CLOG_MS);
+    Thread.sleep(harsh ? LONG_CLOG_MS : CLOG_MS);
     bed.await("room for the late subdetector", bed.load()::catchUp);
     bed.awaitService();
 

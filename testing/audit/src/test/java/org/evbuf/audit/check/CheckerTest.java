@@ -235,6 +235,19 @@ class CheckerTest {
   }
 
   @Test
+  void byDefaultNeitherAgeNorAFullBufferExcusesAnIncompleteEvent() {
+    for (Incomplete reason : Incomplete.values()) {
+      List<Entry> history =
+          List.of(
+              new Entry.Open(at(0), 1, RunSettings.of(2)),
+              put(25, C, SAVED),
+              put(30, LATE, FULL),
+              halfClaim(3_600_000, reason, List.of(1)));
+      assertThat(rules(history)).as("%s", reason).containsExactly("incomplete without a cause");
+    }
+  }
+
+  @Test
   void aVerdictInDoubtThatWonIsNeverCalledStale() {
     for (Entry.Act won : List.of(act(320, KEEP, 20, OK), act(420, DELETE, 30, OK))) {
       List<Entry> history = new ArrayList<>(HONEST);
