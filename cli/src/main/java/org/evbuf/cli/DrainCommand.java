@@ -49,7 +49,12 @@ final class DrainCommand extends ClientCommand {
 
     map = admin.drain(List.copyOf(ids), !undo).join();
     hasDone("the drain has begun, and goes on");
-    long left = undo || noWait ? groupsOn(map, ids).count() : awaitEmpty(admin, ids);
+    long left = groupsOn(map, ids).count();
+    if (!undo && !noWait) {
+      left = awaitEmpty(admin, ids);
+    } else if (!undo && left == 0) {
+      left = replicasLeft(admin.status().join(), ids);
+    }
     String are = names().size() == 1 ? " is" : " are";
     String text =
         undo
@@ -85,7 +90,6 @@ final class DrainCommand extends ClientCommand {
     for (long stuckMs = 0; stuckMs < PATIENCE_MS; Thread.sleep(POLL_MS)) {
       ClusterStatus status = admin.status().join();
       long left = replicasLeft(status, ids);
-      requireNothingSetAside(up(status), ids);
       if (left == 0) {
         return 0;
       }
@@ -106,25 +110,40 @@ final class DrainCommand extends ClientCommand {
             .formatted(Values.count(shown, "replica"), name()));
   }
 
-  static void requireNothingSetAside(List<NodeReport> up, Set<Long> ids) {
-    for (NodeReport node : up) {
+  static void requireNothingSetAside(List<NodeReport> reports, Set<Long> ids) {
+    for (NodeReport node : reports) {
       if (ids.contains(node.id())
           && node.replicas().stream()
-              .anyMatch(replica -> replica.salvage().stage() == SalvageState.Stage.SET_ASIDE)) {
+              .anyMatch(
+                  replica ->
+                      replica.salvage().stage() == SalvageState.Stage.SET_ASIDE
+                          || replica.trust() == NodeReport.Trust.DIVERGED)) {
         throw new Failure(
-            "don't empty %s: no drain moves the events that a salvage has set aside there. Dump them as `evbuf status` says. The drain stays ordered"
+            "don't empty %s: no drain moves the events that are set aside there, by a salvage or as another history. Dump them as `evbuf status` says. The drain stays ordered"
                 .formatted(node.address()));
       }
     }
   }
 
-  /** The map hears late of a member that has just been added, so the logs are asked as well. */
+  /**
+   * The map hears late of a member that has just been added, and never of what a salvage has left
+   * behind. So the nodes' reports count as well.
+   */
   static long replicasLeft(ClusterStatus status, Set<Long> ids) {
+    requireNothingSetAside(status.nodes().stream().map(Reply.Heard::report).toList(), ids);
     GroupLogs logs = new GroupLogs(up(status));
     Stream<ClusterMap.Group> logged =
         status.map().groups().stream()
             .filter(group -> ids.stream().anyMatch(logs.members(group)::includes));
-    return Stream.concat(groupsOn(status.map(), ids), logged).distinct().count();
+    Stream<ClusterMap.Group> outdated =
+        up(status).stream()
+            .filter(node -> ids.contains(node.id()))
+            .flatMap(node -> node.replicas().stream())
+            .filter(replica -> replica.salvage().outdated())
+            .map(replica -> status.map().groups().get(replica.group()));
+    return Stream.concat(groupsOn(status.map(), ids), Stream.concat(logged, outdated))
+        .distinct()
+        .count();
   }
 
   private static List<NodeReport> up(ClusterStatus status) {

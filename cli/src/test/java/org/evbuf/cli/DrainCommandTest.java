@@ -1,6 +1,7 @@
 package org.evbuf.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Set;
@@ -20,5 +21,23 @@ class DrainCommandTest {
 
     assertThat(DrainCommand.replicasLeft(status, Set.of(6L))).isEqualTo(1);
     assertThat(DrainCommand.replicasLeft(status, Set.of(7L))).isZero();
+  }
+
+  @Test
+  void norIsOneWithEventsSetAsideThatHasSinceFallenSilent() {
+    Reply.Heard heard = new Reply.Heard(LossesTest.outdated(7, 0), 10_000);
+    ClusterStatus status = new ClusterStatus(LossesTest.mapOf(1), 1, List.of(heard));
+
+    assertThatThrownBy(() -> DrainCommand.replicasLeft(status, Set.of(7L)))
+        .hasMessageContaining("don't empty n7");
+  }
+
+  @Test
+  void norIsOneThatKeepsTheFirstOfTwoHistories() {
+    Reply.Heard heard = new Reply.Heard(LossesTest.diverged(7), 0);
+    ClusterStatus status = new ClusterStatus(LossesTest.mapOf(1), 1, List.of(heard));
+
+    assertThatThrownBy(() -> DrainCommand.replicasLeft(status, Set.of(7L)))
+        .hasMessageContaining("don't empty n7");
   }
 }

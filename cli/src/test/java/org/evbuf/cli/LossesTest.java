@@ -193,6 +193,10 @@ class LossesTest {
     return node(id, 1, replica(term, lastIndex, false, true));
   }
 
+  static NodeReport diverged(long id) {
+    return node(id, 1, replica(3, 9, false, true, MAPPED, NodeReport.Trust.DIVERGED));
+  }
+
   static NodeReport logging(long id, long lastIndex, Membership members) {
     return node(id, 1, replica(3, lastIndex, false, true, members, NodeReport.Trust.FULL));
   }
