@@ -307,6 +307,7 @@ public final class SnapshotTransfers {
     long oldHeapBytes = replica.indexBytes();
     long oldSnapshotBytes = replica.snapshotBytes();
     if (!state.incoming.mayReplace()) {
+      replicas.relist();
       offered.remove(replica.group);
       unwantedUntilMs.put(replica.group, clockMs.getAsLong() + SET_ASIDE_MS);
       return;

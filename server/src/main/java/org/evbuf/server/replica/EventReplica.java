@@ -234,8 +234,11 @@ public final class EventReplica extends Replica {
     @Override
     public boolean mayReplace() {
       Remains remains = new Remains(events());
-      if (!outdated() || remains.areAccountedForIn(next)) {
+      long generation = Generation.ofTerm(term());
+      if (state.isVouchedForBy(generation, self, log()) || remains.areAccountedForIn(next)) {
         return true;
+      } else if (!blank()) {
+        discard(generation);
       }
       // No dump is to free what the heir has yet to fetch.
       if (!remains.areNeededBy(next)) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica asks its voters, unless its marker shows that its disk is as it left it. */
 class RestartScenarioTest {
@@ -254,6 +255,26 @@ class RestartScenarioTest {
 
   @Test
   void laterWitnessKeepsItsHistoryAfterBeingReplacedAndAfterRestartsOfTheOthers() {
+    assertKeepsItsHistoryOnceReplaced();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/damaged-disk-gives-up-the-first-history.md",
+      withExceptions = AssertionError.class)
+  void laterWitnessKeepsItsHistoryThroughAReadError() {
+    RolledBack fault = assertKeepsItsHistoryOnceReplaced();
+    long identity = fault.witness.report().id();
+    fault.witness.kill();
+    fault.witness.disk().failReadsOf(bytes(fault.older.host().address()));
+
+    fault.witness.start();
+    fault.scenario.pass(20_000);
+
+    assertThat(fault.witness.report().id()).as("its identity").isEqualTo(identity);
+  }
+
+  private static RolledBack assertKeepsItsHistoryOnceReplaced() {
     RolledBack fault = new RolledBack(5, EVENTS, 500);
     Scenario scenario = fault.scenario;
     fault.goOnWithoutTheWitness();
@@ -268,6 +289,7 @@ class RestartScenarioTest {
 
     assertThat(fault.witnessCopy().trust()).isEqualTo(Trust.DIVERGED);
     assertThat(fault.witnessCopy().heldEvents()).isEqualTo(EVENTS);
+    return fault;
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.evbuf.client.Admin;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -243,6 +244,52 @@ public class SetAsideScenarioTest {
 
     scenario.simulation.awaitFullCopies();
     assertThat(scenario.scanAll().value()).map(Fragment::event).contains(0L, (long) KNOWN);
+  }
+
+  /** Neither ran at the other's salvage, so either may win. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoHeirsTheLoserIsSetAside(boolean swapped) {
+    List<SimNode> heirs = swapped ? List.of(heir, late) : List.of(late, heir);
+    List.of(heir, late, lost).forEach(SimNode::kill);
+    for (SimNode each : heirs) {
+      restart(each);
+      salvageAllAt(each);
+      // The checks would judge this put by the other heir's log, if that ranks higher.
+      var put =
+          scenario
+              .readout
+              .unchecked()
+              .put(Scenario.RUN, KNOWN + heirs.indexOf(each), 0, new byte[1]);
+      assertThat(scenario.await(put).answer()).isEqualTo(Answer.SAVED);
+      each.kill();
+    }
+
+    heirs.forEach(this::restart);
+    scenario.pass(40_000);
+
+    assertThat(heirs)
+        .map(each -> replicaOf(each).salvage().stage())
+        .containsExactlyInAnyOrder(Stage.NONE, Stage.SET_ASIDE);
+    assertThat(heirs).allMatch(each -> replicaOf(each).heldEvents() == KNOWN + 1);
+  }
+
+  @Test
+  void aRunThatIsDiscardedAndRetiredFreesNothing() {
+    salvageAtAnOlderLog();
+    replaceTheLostDisk();
+    restart(late);
+
+    Admin admin = scenario.simulation.operator().unchecked().admin();
+    scenario.await(admin.closeRun(Scenario.RUN));
+    LongStream.range(0, KNOWN)
+        .forEach(event -> scenario.simulation.majorityRule().onDeleted(Scenario.key(event, 0)));
+    scenario.await(admin.discardRun(Scenario.RUN));
+    scenario.pass(300_000);
+    restart(late);
+
+    assertThat(replicaOf(heir).heldEvents()).isZero();
+    assertIsSetAside(late, SAVED);
   }
 
   private long generationAt(SimNode node) {

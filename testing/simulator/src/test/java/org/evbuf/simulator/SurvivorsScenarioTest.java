@@ -18,6 +18,8 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A salvage's heir lacks payloads that another running node holds. */
 @Tag("slow")
@@ -98,8 +100,9 @@ public class SurvivorsScenarioTest {
   }
 
   /** It had taken the heir's state, so it is of the heir's generation when it returns. */
-  @Test
-  void aHolderThatWasTakenForReplacedSetsItsCopiesAside() {
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, false", "1, true"})
+  void aHolderThatWasTakenForReplacedSetsItsCopiesAside(int newNodes, boolean mapIsLate) {
     Runnable rejoin = leaveToALearner(false);
     scenario.pass(10_000);
     Runnable mend = scenario.simulation.network().cutDataLinks((from, to) -> from == holder.host());
@@ -110,7 +113,7 @@ public class SurvivorsScenarioTest {
     holder.cutPower();
     mend.run();
     salvageTheOtherGroups();
-    scenario.cluster.addNodes(2);
+    scenario.cluster.addNodes(newNodes);
     SimDisk.Backup unmounted = holder.disk().backUp();
     holder.disk().wipe();
     holder.start();
@@ -119,7 +122,12 @@ public class SurvivorsScenarioTest {
 
     holder.cutPower();
     holder.restore(unmounted);
+    // Without the map it never hears that it was dropped, and is offered a state as a member.
+    Runnable undo =
+        scenario.simulation.network().cutDataLinks((from, to) -> mapIsLate && to == holder.host());
     holder.start();
+    scenario.pass(15_000);
+    undo.run();
     scenario.pass(70_000);
 
     assertThat(replicaAt(holder, group))
