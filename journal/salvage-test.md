@@ -32,3 +32,28 @@ The scripts of 1 to 4 and 7 failed before their fixes, and passed after them.
 
 Each case ran only so often, on nodes of at most 256M, and most of them before the last fix. Cut links and power cuts were not tried.
 With a retry window of 5 s, a survivor that lagged was set aside in 5 groups with nothing lost. That is the stated cost of the fix for 1.
+
+## A second test: every path that frees a payload
+
+Another model then listed those paths, and asked of each whether the guard covers it.
+
+| Path | Covered? |
+|---|---|
+| A later generation's message or map, or a refounding | Yes |
+| An untrusted disk rejoins empty | **No.** Any owner's word would do, and a group that didn't list the node wasn't asked. One damaged checkpoint cost 200 of 400 fragments on real processes, and none after the fix. A disk that was waiting emptied itself upon the very salvage that the status advised |
+| A member is left out in its own generation | **No.** A lone heir drops a survivor once an empty disk has its address. Back on its old disk, that survivor discarded the only copies |
+| A state is installed | **No**, for the same survivor, if it became a member again before the map reached it. The first fix missed this |
+| `evbuf node drain` says "is empty" | **No.** It said so with `--no-wait`, for a node that had just stopped, and for a diverged replica |
+| A receipt | Yes, by reading: it must match all copies and keeps. But it is never used up, so it outlives a dump that is deleted |
+| The compactor, the scrub and checkpoints | Yes, by reading, and by the scenario that writes a whole disk beside such a replica |
+| `run discard`, and a run that retires | Yes, in a new scenario |
+| Either of two heirs displaces the other | Yes, in a new scenario |
+| A diverged replica's disk is damaged | [No, and open](bugs/damaged-disk-gives-up-the-first-history.md) |
+
+`ReplicaState.isVouchedForBy` now decides for discards, installs and untrusted disks alike. Each fix's test failed without it.
+
+**Who judges an untrusted disk.** The controller could refuse every rejoin once any group has been salvaged, but then no disk would ever heal unaided again.
+So it sends its groups' generations, and the node reads its disk as a dump would. What it can't read counts as needed. After a salvage, an unreadable manifest therefore always takes an operator.
+
+**Doubts.** A dropped survivor might catch up from the heir's log instead of a state, and apply the entries that drop its copies. That needs the log to stay untrimmed, which 24 timings didn't bring about.
+The status names neither a declared-lost node that holds such events, nor a drained one whose disk is untrusted. A drain knows of a stopped node's only while the controller has its last report.
