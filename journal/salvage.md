@@ -71,7 +71,6 @@ discarding on a later generation's word, installing a state that lacks a copy, t
 The third fails its scenario's own assertion, and the others fail the rule.
 
 `RandomSalvageScenarioTest` loses most of 3 to 7 nodes, crashes the rest after the salvage, and brings the lost back with their disks or without.
-Of 600 seeds, 595 passed. Four showed [a run that the controller forgot](bugs/salvage-forgets-a-young-run.md), and pass since its fix. In seed 326, `Admin.salvage` fails with `NO_MAJORITY` before it orders anything:
-five of seven nodes are silent, and its survey asks only those for the map in its share of the deadline.
+Of 600 seeds, 595 passed. Four showed [a run that the controller forgot](bugs/salvage-forgets-a-young-run.md), and pass since its fix. In seed 326, [silent nodes hid the map](bugs/silent-nodes-hide-the-map.md).
 
 **A wrong test.** The expected failure for two survivors could never have passed. Its small heir had no room to fetch the last puts, so 32 of those 40 fragments were on neither survivor.

@@ -2,6 +2,8 @@ package org.evbuf.client.core.routing;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -183,14 +185,24 @@ public final class MapRefresher implements DeadlineTimer.Task {
       context.shuffle(all);
       untried.addAll(all);
     }
+    NodeConnection connection = takeUntried();
     tries++;
     timer.fireBy(context.nowMs() + Math.min(MAX_GAP_MS, (long) HEDGE_MS * (tries - failedTries)));
-    NodeConnection connection = connections.at(untried.remove());
     if (connection.quietMs() < NodeConnection.OVERDUE_MS && connection.mayTry()) {
       connection.send(new Request.FetchMap(mapIndex.map.version()), new Fetch(connection));
     } else {
       moveOn(connection.trouble());
     }
+  }
+
+  /** Most nodes may be silent, so the first silence is followed by the node that spoke last. */
+  private NodeConnection takeUntried() {
+    String address =
+        tries - failedTries == 1
+            ? Collections.max(untried, Comparator.comparingLong(connections::heardMs))
+            : untried.element();
+    untried.remove(address);
+    return connections.at(address);
   }
 
   private void countSeeds() {

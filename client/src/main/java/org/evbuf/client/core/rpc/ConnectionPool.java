@@ -57,6 +57,12 @@ public final class ConnectionPool {
     seedCheck.setRetiredAddresses(addresses);
   }
 
+  /** When the node last sent anything. It is the least value if it never has. */
+  public long heardMs(String address) {
+    NodeConnection node = byAddress.get(address);
+    return node == null ? Long.MIN_VALUE : node.heardMs();
+  }
+
   boolean anyHeardSince(long ms) {
     return byAddress.values().stream().anyMatch(node -> node.heardSince(ms));
   }

@@ -183,6 +183,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return heardOnLink;
   }
 
+  long heardMs() {
+    return heardMs;
+  }
+
   boolean heardSince(long ms) {
     return heardMs > ms;
   }
