@@ -197,7 +197,9 @@ class PlantedBugTest {
             "aSurvivorStaysUntilTheGroupHasAllItsVoters",
             COPY_GIVEN_UP),
         new Patch(
-            "cluster.MemberChange", END_OF_CONSTRUCTOR, "survivors = new java.util.ArrayList();")),
+            "cluster.MemberChange", END_OF_CONSTRUCTOR, "survivors = new java.util.ArrayList();"),
+        // Otherwise the survivor itself would still set its copies aside.
+        new Patch("replica.ReplicaState", "isVouchedForBy", "$2 = 0L;")),
     DROPPING_A_LEARNER_THAT_HAS_THE_LAST_COPY(
         new Catcher(
             LostPayloadScenarioTest.class, "theLastIntactCopyStaysWithAMember", NO_MAJORITY),
