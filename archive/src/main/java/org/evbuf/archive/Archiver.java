@@ -16,6 +16,7 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,9 @@ public final class Archiver {
 
   /** After a failure, so that a full disk leaves the events to other archivers. */
   private static final long PAUSE_MS = 2_000;
+
+  /** Files have stopped filling if no event has come for so long. */
+  private static final long QUIET_MS = 1_000;
 
   /**
    * What an archiver has done.
@@ -66,6 +70,11 @@ public final class Archiver {
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
+
+  /** Since an event came, or the busy signal was asked for. */
+  private long quietSinceMs = nowMs();
+
+  private CompletableFuture<Boolean> full = CompletableFuture.completedFuture(false);
   private @Nullable EvbufException refusal;
   private volatile boolean stopping;
 
@@ -111,7 +120,7 @@ public final class Archiver {
           takeAnswered();
           // No file will fill during a pause. So write the open ones now, and the events of any
           // that fails go back at once.
-          writeDue(nowMs() < pausedUntilMs ? Long.MAX_VALUE : nowMs());
+          writeDue(nowMs() < pausedUntilMs || holdsBufferUp() ? Long.MAX_VALUE : nowMs());
         }
       } finally {
         claiming.forEach(call -> call.cancel(false));
@@ -188,6 +197,7 @@ public final class Archiver {
   }
 
   private void take(Event event) {
+    quietSinceMs = nowMs();
     Claim claim = event.claim();
     if (claim.grant().quarantined()) {
       LOG.warn(
@@ -214,6 +224,24 @@ public final class Archiver {
           .max(Comparator.comparingLong(Batch::weightBytes))
           .ifPresent(this::write);
     }
+  }
+
+  /** A full buffer may have room for no further event until those in hand are deleted. */
+  private boolean holdsBufferUp() {
+    if (full.getNow(false)) {
+      full = CompletableFuture.completedFuture(false);
+      return true;
+    }
+    boolean holdsEvents = !batches.isEmpty() || !giants.isEmpty();
+    if (holdsEvents && full.isDone() && nowMs() - quietSinceMs >= QUIET_MS) {
+      quietSinceMs = nowMs();
+      full =
+          client
+              .busy()
+              .handle(
+                  (signal, failure) -> failure == null && signal.cause() == BusySignal.Cause.FULL);
+    }
+    return false;
   }
 
   private void writeDue(long byMs) {

@@ -27,6 +27,10 @@ final class Giants implements AutoCloseable {
     waiting.add(new Waiting(waiting.isEmpty() ? giant : giant.unread(), dueMs));
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   /** Whether more claims would only wait. */
   boolean isBehind() {
     return waiting.size() >= MOST_WAITING;

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -38,6 +39,7 @@ import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
@@ -192,6 +194,28 @@ class ArchiverTest {
     keepEvents(900, event -> List.of("", "muons", "jets").get(Math.floorMod(event, 3)));
     expectAllArchived(900);
     assertThat(one.totals().events() + other.totals().events()).isEqualTo(900);
+  }
+
+  @Test
+  void aFileThatHasStoppedFillingIsWrittenOnceTheBufferIsFull() throws Exception {
+    var signal = new AtomicReference<>(new BusySignal(BusySignal.Cause.NONE, 0));
+    EvbufClient signalling =
+        (EvbufClient)
+            Proxy.newProxyInstance(
+                EvbufClient.class.getClassLoader(),
+                new Class<?>[] {EvbufClient.class},
+                (proxy, method, arguments) ->
+                    method.getName().equals("busy")
+                        ? CompletableFuture.completedFuture(signal.get())
+                        : method.invoke(client, arguments));
+    keepEvents(10, event -> "");
+    Archiver archiver =
+        start(signalling, ArchiveOptions.of(out).withFileMs(ArchiveOptions.MAX_FILE_MS));
+    Thread.sleep(2_500);
+    assertThat(archiver.totals().files()).isZero();
+
+    signal.set(new BusySignal(BusySignal.Cause.FULL, 1000));
+    expectAllArchived(10);
   }
 
   @Test
