@@ -3,8 +3,10 @@ package org.evbuf.monitor;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.evbuf.monitor.Finding.acute;
 import static org.evbuf.monitor.Finding.standing;
+import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.duration;
 import static org.evbuf.monitor.Words.named;
 import static org.evbuf.monitor.Words.verb;
@@ -15,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.evbuf.monitor.Readout.State;
 import org.evbuf.monitor.Summary.Gap;
 
@@ -42,8 +45,6 @@ final class ReadoutFindings {
   boolean isHeldUp(Summary.Run run) {
     Summary.Holdup holdup = run.holdup();
     return holdup != null
-        // Otherwise it lacks only a left-out subdetector, and that wait ends by itself.
-        && (!holdup.unoffered().isEmpty() || holdup.offeredBytes() > 0)
         && (holdup.sinceCompleteMs() >= STOPPED_AFTER_MS
             || !ofSilent(run, holdup.unoffered()).isEmpty())
         && facts.groups().allOwned()
@@ -55,30 +56,111 @@ final class ReadoutFindings {
     if (holdup == null || !isHeldUp(run)) {
       return;
     }
-    boolean covered = holdup.unoffered().isEmpty();
-    List<Gap> gaps = covered ? holdup.suspects() : holdup.unoffered();
-    List<Integer> subdetectors = gaps.stream().map(Gap::subdetector).toList();
-    String text = "event " + holdup.event() + " of run " + run.run();
-    if (covered) {
-      text += " waits for " + Words.bytes((double) holdup.offeredBytes()) + " of room";
-      text += gaps.isEmpty() ? "" : ", and later ones lack " + named("subdetector", subdetectors);
+    List<String> oneByOne = names(holdingBack(run, holdup));
+    if (!oneByOne.isEmpty()) {
+      heldBack(run, holdup, oneByOne);
+    } else if (!holdup.unoffered().isEmpty()) {
+      unoffered(run, holdup);
+    } else if (holdup.offeredBytes() > 0) {
+      awaitsRoom(run, holdup);
     } else {
-      text += " lacks " + named("subdetector", subdetectors) + ", which nobody offers";
+      add(
+          run,
+          List.of(),
+          "run " + run.run() + " waits for resends, or briefly for a left-out subdetector",
+          "Nothing need be given up while readouts resend what was refused, and the sooner the better. If they drop it, evbuf run oldest "
+              + run.run()
+              + " lists the events to mark.");
     }
+  }
+
+  private void unoffered(Summary.Run run, Summary.Holdup holdup) {
+    add(
+        run,
+        holdup.unoffered(),
+        lacks(run, holdup) + ", which nobody offers",
+        goOnWithout(
+            run,
+            holdup.unoffered().stream().map(gap -> widenedIfSilent(run, holdup, gap)).toList()));
+  }
+
+  private void awaitsRoom(Summary.Run run, Summary.Holdup holdup) {
+    List<Gap> suspects = holdup.suspects();
+    String text =
+        String.format(
+            "event %s of run %s waits for %s of room",
+            holdup.event(), run.run(), Words.bytes((double) holdup.offeredBytes()));
+    if (!suspects.isEmpty()) {
+      text += ", and later ones lack " + named("subdetector", subdetectors(suspects));
+    }
+    // A live readout has yet to offer its later fragments too, so a suspect alone is no proof.
+    List<Gap> sure = ofSilent(run, suspects);
+    add(
+        run,
+        suspects,
+        text,
+        unlessRoomIsComing(sure.isEmpty() ? makeRoom(run, holdup) : goOnWithout(run, sure)));
+  }
+
+  /**
+   * An event gets room without an offer of what is left out, and then waits for that too. So a
+   * leave-out lets such a readout's fragments in one by one.
+   */
+  private void heldBack(Summary.Run run, Summary.Holdup holdup, List<String> readouts) {
+    String text =
+        String.format(
+            "%s, which %s %s to hold back until another of its fragments is saved",
+            lacks(run, holdup), named("readout", readouts), verb(readouts.size(), "seems", "seem"));
+    String advice =
+        facts.controller().isEmpty()
+            ? makeRoom(run, holdup)
+            : "Have readouts send all their fragments of an event at once. For now, this lets them in one by one, and gives up only those that don't follow within 2 s: "
+                + command(run, holdup.unoffered());
+    add(run, holdup.unoffered(), text, unlessRoomIsComing(advice));
+  }
+
+  /**
+   * The readouts that are refused a fragment of the event, have sent nothing later, and serve a
+   * subdetector that it lacks. In its first event, one may serve any that no other is known to.
+   */
+  private static List<Readout> holdingBack(Summary.Run run, Summary.Holdup holdup) {
+    List<Integer> lacking = subdetectors(holdup.unoffered());
+    if (!readouts(run, lacking, State.SILENT).isEmpty()) {
+      return List.of();
+    }
+    Set<Integer> served =
+        run.readouts().stream().flatMap(each -> each.subdetectors().stream()).collect(toSet());
+    return run.readouts().stream()
+        .filter(each -> each.state() == State.REFUSED && each.lastEvent().equals(holdup.event()))
+        .filter(
+            each ->
+                !Collections.disjoint(each.subdetectors(), lacking)
+                    || (each.saved() < each.subdetectors().size() && !served.containsAll(lacking)))
+        .toList();
+  }
+
+  /** However few the built events are, it is they that have had the reserve. */
+  private String unlessRoomIsComing(String advice) {
+    long built = facts.ledger().held() - facts.ledger().filling();
+    return built == 0
+        ? advice
+        : "Give nothing up yet. Get the "
+            + count(built, "built event")
+            + " filtered or archived, which makes room.";
+  }
+
+  private String goOnWithout(Summary.Run run, List<Gap> gaps) {
+    return "Have the readout send what is missing, or go on without that"
+        + (facts.controller().isEmpty() ? ": " : " (drop --through if it stays away): ")
+        + command(run, gaps);
+  }
+
+  /** Adds a holdup, with the readouts that are to blame for the gaps. */
+  private void add(Summary.Run run, List<Gap> gaps, String text, String advice) {
+    List<Integer> subdetectors = subdetectors(gaps);
     String culprit = refusedElsewhere(run, subdetectors);
     String first = culprit.isEmpty() ? "" : "See to that other run first. ";
     culprit = culprit.isEmpty() ? culprit(run, subdetectors) : culprit;
-    // A live readout has yet to offer its later fragments too, so a suspect alone is no proof.
-    List<Gap> sure =
-        covered
-            ? ofSilent(run, gaps)
-            : gaps.stream().map(gap -> widenedIfSilent(run, holdup, gap)).toList();
-    String advice =
-        sure.isEmpty()
-            ? makeRoom(run, holdup)
-            : "Have the readout send what is missing, or go on without that"
-                + (facts.controller().isEmpty() ? ": " : " (drop --through if it stays away): ")
-                + command(run, sure);
     found.add(
         acute(
                 "holdup " + run.run(),
@@ -86,6 +168,16 @@ final class ReadoutFindings {
                 text + (culprit.isEmpty() ? "" : " (" + culprit + ")"),
                 first + advice)
             .about(subdetectors));
+  }
+
+  private static String lacks(Summary.Run run, Summary.Holdup holdup) {
+    return String.format(
+        "event %s of run %s lacks %s",
+        holdup.event(), run.run(), named("subdetector", subdetectors(holdup.unoffered())));
+  }
+
+  private static List<Integer> subdetectors(List<Gap> gaps) {
+    return gaps.stream().map(Gap::subdetector).toList();
   }
 
   private static String highestHalfBuilt(Summary.Holdup holdup) {

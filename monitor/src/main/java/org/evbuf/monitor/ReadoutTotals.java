@@ -36,15 +36,10 @@ final class ReadoutTotals {
         reports.stream().collect(groupingBy(ReadoutReport::name)).values().stream()
             .map(ReadoutTotals::sum)
             .toList();
-    // A late readout goes on for a while after the trigger has stopped.
-    long sinceTriggerMs =
-        all.stream().mapToLong(each -> each.silentMs() + each.lagMs()).min().orElse(0);
-    long newestEvent =
-        all.stream().mapToLong(each -> each.progress().last()).reduce(0, Progress::higher);
-    Predicate<ReadoutReport> isSilent =
-        each -> hasPaused(each, sinceTriggerMs) && isBehind(each, newestEvent);
+    List<ReadoutReport> silent = all.stream().filter(each -> isLeftBehind(each, all)).toList();
+    Predicate<ReadoutReport> isSilent = Set.copyOf(silent)::contains;
     int usualLagMs = median(all.stream().filter(isSilent.negate()).mapToInt(ReadoutReport::lagMs));
-    Set<String> replaced = replaced(all, all.stream().filter(isSilent).toList());
+    Set<String> replaced = replaced(all, silent);
     List<Readout> readouts = new ArrayList<>();
     for (ReadoutReport each : all) {
       State state;
@@ -101,20 +96,30 @@ final class ReadoutTotals {
         recent);
   }
 
-  private static boolean hasPaused(ReadoutReport readout, long sinceTriggerMs) {
+  /**
+   * Whether one that is well ahead of it has been heard much later. One that is late, or resends,
+   * is not ahead of those that have sent all there is.
+   */
+  private static boolean isLeftBehind(ReadoutReport readout, List<ReadoutReport> all) {
     long usualPauseMs = activeMs(readout) / Math.max(1, readout.total().messages() - 1);
-    return readout.silentMs() - sinceTriggerMs > SILENT_AFTER_MS + MISSED_TURNS * usualPauseMs;
+    long overdueMs = readout.silentMs() - SILENT_AFTER_MS - MISSED_TURNS * usualPauseMs;
+    return overdueMs > 0
+        && isBehind(
+            readout,
+            all.stream()
+                .filter(other -> other.silentMs() < overdueMs)
+                .mapToLong(other -> other.progress().last())
+                .reduce(readout.progress().settled(), Progress::higher));
   }
 
-  /** One that is not has sent all there is, though others may still be resending. */
-  private static boolean isBehind(ReadoutReport readout, long newestEvent) {
+  private static boolean isBehind(ReadoutReport readout, long event) {
     Progress progress = readout.progress();
     long turns =
         readout.total().saved() / Math.max(1, BitSet.valueOf(readout.subdetectors()).cardinality());
     long usualStep =
         turns < 2 ? 0 : Long.divideUnsigned(progress.settled() - progress.first(), turns - 1);
     return Long.compareUnsigned(
-            Long.divideUnsigned(newestEvent - progress.settled(), MISSED_TURNS), usualStep)
+            Long.divideUnsigned(event - progress.settled(), MISSED_TURNS), usualStep)
         > 0;
   }
 

@@ -12,6 +12,8 @@ import org.evbuf.protocol.ReadoutReport.Progress;
  * Ten readouts for each subdetector of a {@link ModelCluster}. Readout 173 is "crate173:1", of 17.
  */
 final class ModelReadouts {
+  private static final int USUAL_LAG_MS = 5;
+
   static final class Seen {
     long run = 7;
     String name;
@@ -19,7 +21,7 @@ final class ModelReadouts {
     long knownMs = 600_000;
     long silentMs;
     long messages = 60_000;
-    int lagMs = 5;
+    int lagMs = USUAL_LAG_MS;
     long refused;
     boolean finished;
 
@@ -29,14 +31,13 @@ final class ModelReadouts {
     }
 
     ReadoutReport report() {
+      long reached = 600_000 - silentMs - (lagMs - USUAL_LAG_MS);
       return new ReadoutReport(
           run,
           name,
           subdetectors.toByteArray(),
           new Progress(
-              0,
-              finished ? 600_000 : 600_000 - silentMs,
-              finished || refused > 0 ? 600_000 : 600_000 - silentMs),
+              0, finished ? 600_000 : reached, finished || refused > 0 ? 600_000 : reached),
           knownMs,
           silentMs,
           lagMs,

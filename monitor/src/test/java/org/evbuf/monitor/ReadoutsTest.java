@@ -101,6 +101,79 @@ class ReadoutsTest {
   }
 
   @Test
+  void nothingIsGivenUpBetweenSlowResends() {
+    stopForLackOf();
+    cluster.holdup =
+        cluster.holdup.map(was -> new Holdup(100, List.of(), 0, was.suspects(), new long[0]));
+    readouts.all.get(173).silentMs = 11_000;
+    assertThat(status())
+        .contains("run 7 waits for resends")
+        .doesNotContain("evbuf run leave-out", "mark-incomplete");
+  }
+
+  @Test
+  void nothingIsGivenUpForRoomThatBuiltEventsHold() {
+    stopForLackOf();
+    cluster.ready = 81;
+    assertThat(status())
+        .contains("waits for 9 MB of room", "405 built events")
+        .doesNotContain("leave-out", "mark-incomplete");
+  }
+
+  @Test
+  void aLateReadoutThatDiesAfterTheTriggerHasPausedIsSilent() {
+    readouts.all.forEach(each -> each.silentMs = 37_000);
+    readouts.all.forEach(each -> each.finished = true);
+    ModelReadouts.Seen resending = readouts.all.get(174);
+    resending.silentMs = 0;
+    resending.lagMs = 37_000;
+    resending.refused = 50;
+    ModelReadouts.Seen dead = readouts.all.get(173);
+    dead.finished = false;
+    dead.silentMs = 13_000;
+    dead.lagMs = 24_000;
+    stopForLackOf(17);
+    assertThat(status()).contains("(readout crate173:1 fell silent", "1 silent, 1 refused, 398 ok");
+  }
+
+  /** The model's refused readouts have sent nothing beyond event 600,000. */
+  private void stopAtTheNewestForLackOf(int subdetector) {
+    stopForLackOf();
+    List<Holdup.Suspect> suspects = List.of(new Holdup.Suspect(subdetector, 600_000, 600_900));
+    cluster.holdup =
+        Optional.of(new Holdup(600_000, List.of(subdetector), 0, suspects, new long[0]));
+  }
+
+  @Test
+  void aReadoutThatPutsOneByOneIsNamedAsTheCause() {
+    stopAtTheNewestForLackOf(17);
+    readouts.all.get(160).refused = 50;
+    assertThat(status()).contains("which nobody offers").doesNotContain("crate160");
+
+    readouts.all.get(160).subdetectors.set(17);
+    assertThat(status())
+        .contains(
+            "lacks subdetector 17, which readout crate160:1 seems to hold back until another of its fragments is saved",
+            ": evbuf run leave-out 7 17 --from 600000 --through 600900\n")
+        .doesNotContain("nobody offers", "drop --through");
+
+    cluster.controllerUp = false;
+    assertThat(status()).contains(": evbuf mark-incomplete 7 600900 600900\n");
+    cluster.ready = 81;
+    assertThat(status()).doesNotContain("leave-out", "mark-incomplete");
+  }
+
+  @Test
+  void alsoInItsFirstEventBeforeAnyNodeKnowsItsOtherSubdetectors() {
+    stopAtTheNewestForLackOf(17);
+    readouts.all.removeIf(each -> each.subdetectors.get(17));
+    readouts.all.get(160).refused = 50;
+    assertThat(status()).contains("which nobody offers");
+    readouts.all.get(160).messages = 0;
+    assertThat(status()).contains("which readout crate160:1 seems to hold back");
+  }
+
+  @Test
   void aRestartedReadoutsFormerNameIsNotBlamedForAnothersDeath() {
     cluster.lacking[17] = 60;
     readouts.all.get(171).silentMs = 90_000;
