@@ -46,4 +46,36 @@ With its last resort put off, 0.9.1 stalls in 5 too.
 Two older fault scripts, for a stale checkpoint and a wide burst, passed. A lost node and then a wiped one left two groups without a
 majority, which is beyond the promise.
 
-Not tried: redis-py itself (the script speaks its protocol), the real archiver, cut links, and nodes above 512M.
+## A second tester
+
+Another model went on from `db44f9ec` with the same script, in 23 runs, nearly all of different set-ups. It counted advice that gives data up needlessly as a wrong answer, and fixed its own finds.
+No saved fragment was lost or changed. The nodes' code needed no change.
+
+| | Before | Cause, and change | After |
+|---|---|---|---|
+| 1 | A readout that puts 8 or 20 subdetectors one by one stalled, and the status said that nobody offers them. | The status now names a refused readout whose last event is the lowest, if it serves what that lacks. | It names the readout, also two at once. [The stall stays](bugs/one-by-one-readout-stops-a-full-buffer.md). |
+| 3 | The dead readout was `ok`. | Silence was measured up to the trigger's last event, and a late readout died after that. It is now measured against the readouts that are ahead. | One command drained 1,500, and only the dead one's 470 were incomplete. |
+| 6 | Between resends 12 s apart, it advised leaving out three healthy subdetectors, one of which resent three times a second. | With no holdup to report, the findings for a buffer with room spoke. The status now says that the run waits for resends. | No command in 150 s, and 226 whole events. |
+| 7 | With `--file-time 300s` and results of 8 kB, 21 events drained in 129 s. | A full group takes few results until archivers delete some, and the archiver waited for more. In a full buffer it now writes after a second without an event. | 1,500 in 75 s, with the archiver frozen for 20 s and then killed. The files had all 908 kept events, byte for byte. |
+| 8 | In 7 the status advised `mark-incomplete`, though 106 built events held the reserve. | It ignored built events while they were fewer than half. | It advises finishing them. |
+
+**A wrong guess.** For 1, marking one event seemed cheaper than leaving a healthy subdetector out of fifty. But a mark always costs its event, while the leave-out cost nothing in five stalls,
+even with resends 3 s apart. In a sixth the event lacked more than the reserve, and two marks were needed too.
+
+**Rejected for 7.** Capping the wait at the default 5 s. With that default, 899 events had drained in 120 s. A cap of 1 s would make small files even while events pour in.
+
+| Tried without a find | Drained |
+|---|---|
+| Links cut with nftables, in three runs: one node, one pair, and two nodes for 25 s with a killed gateway after | 2,500 in 14 s; 1,800 in 21 s; 1,800 in 61 s |
+| Nodes of 1G, fragments of 500 kB, four late readouts of ten, and a restart | 900 in 108 s |
+| A run closed while full, with results of 16 kB; also with a node down and the real archiver | All 1,346 and 1,282 that had begun |
+| A salvage while full, with two of three nodes gone; with two of five, which then returned | 1,800 in 9 s; 3,000 in 6 s, all whole |
+| redis-py 4.3.4's pipelines | As the script's own puts |
+
+**What stays.**
+
+- `--full-after 40s` marked 1,035 of 2,000 events while healthy readouts were draining the buffer. That is the plain timeout that was promised, and the manual now says so.
+- Readouts that resend every 30 s pass for dead until the offers' period has grown. The status advised a leave-out at 25 and 55 s, and no longer at 115.
+- For 3 s after an event completes, the general hint for stuck events returns. It mentions `mark-incomplete`, without numbers.
+- A turn-taking readout that never put is unknown, so its span isn't widened. The advice says to drop `--through`.
+- Inferred, not run: readouts that take long turns may now show as silent once the trigger pauses, while another resends newer events.

@@ -5,11 +5,14 @@ Status: open
 **Found by** the tester of [offers and grants](../full-buffer.md), a model, and by an older test of the loans.
 
 **How it shows.** Half-built events fill the buffer. A late readout serves several subdetectors, and sends each fragment until it is saved before it sends the next.
-The buffer may stop after a few events, and the status blames that readout's next subdetector. Nothing is lost. A readout that sends all its fragments of an event at once is not affected.
+The buffer may stop after a few events, until an operator runs the status's command. Nothing is lost. A readout that sends all its fragments of an event at once is not affected.
 
 **Cause.** Such a readout never offers all that an event lacks, so no event is sure to be built. To a node it looks like one live readout beside dead ones.
 
 **What was done.** Each group's lowest offered event may use the room above the last reserve. That drains the buffer while the lowest events of a node's groups fit there together.
+
+The status names the readout, where it blamed the next subdetector. It still advises a leave-out of the held-back subdetectors, which covers the event by the one offered fragment,
+and then waits for each next one. In five stalls on real processes that cost no fragment. A node can't do the same unasked: if the subdetector is dead after all, the reserve is spent on an event that never ends.
 
 **What is left to try.** Let `PUT` say which other fragments of the event its sender holds, with their lengths.
 
