@@ -37,6 +37,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [A full buffer gives nothing up](full-buffer.md): offers and grants in place of the last resort, and who else gets the room.
 - [A leave-out waits for live readouts](leave-out-wait.md): one dead readout of ten, and what the other nine lost.
 - [A salvage changes the members, and discards nothing](salvage.md): learners, replicas that are set aside, and an account of what may be gone.
+- [The controller restores forgotten runs from the groups](forgotten-runs.md): a map that is older than the events.
 - [A sync counts only if a restart would find the file](file-in-place.md): data that is deleted or replaced under a node.
 - [Keeping the index within the heap](index-memory.md): repairs that wait for room, retired runs, and a replica that returns full.
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
