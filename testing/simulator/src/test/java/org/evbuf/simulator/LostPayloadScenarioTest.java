@@ -272,7 +272,10 @@ public class LostPayloadScenarioTest {
         () ->
             SalvageScenarioTest.replicaAt(behind, group())
                 .anyMatch(each -> each.lackingBytes() > 0));
+    // The scrubber has read the payload, and only a restart takes it out of the cache.
+    hung.kill();
     hung.disk().stallReads();
+    hung.start();
     emptied.kill();
     emptied.disk().wipe();
     emptied.start();

@@ -190,8 +190,15 @@ class PassingReadErrorScenarioTest {
     SimNode joiner = failEveryCopyInASwap(leaver, dead);
 
     drain(leaver, false);
+    // The swap ends once this voter catches up, so that must wait until it has been taken back.
+    Host owner = scenario.ownerOf(0).host();
+    Runnable heal =
+        scenario.simulation.network().cut((from, to) -> from == owner && to == dead.host());
     dead.start();
     drain(joiner, true);
+    scenario.passUntil(() -> !target().contains(joiner.report().id()));
+    assertThat(scenario.ownerOf(0)).matches(this::seesSwap);
+    heal.run();
     scenario.pass(LONG_ERROR_MS);
 
     assertThat(members().voters()).hasSize(3).contains(leaver.report().id());
@@ -351,6 +358,10 @@ class PassingReadErrorScenarioTest {
 
   private Answer read() {
     return scenario.simulation.await(scenario.worker.get(Scenario.key(0, 0))).answer();
+  }
+
+  private List<Long> target() {
+    return scenario.cluster.map().groups().get(scenario.groupOf(0)).target();
   }
 
   private Membership members() {
