@@ -48,7 +48,7 @@ majority, which is beyond the promise.
 
 ## A second tester
 
-Another model went on from `db44f9ec` with the same script, in 23 runs, nearly all of different set-ups. It counted advice that gives data up needlessly as a wrong answer, and fixed its own finds.
+Another model went on from `db44f9ec` with the same script, in 24 runs. Most set-ups ran once. It counted advice that gives data up needlessly as a wrong answer, and fixed its own finds.
 No saved fragment was lost or changed. The nodes' code needed no change.
 
 | | Before | Cause, and change | After |
