@@ -61,9 +61,13 @@ class LibrariesTest {
     try (Site site = new Site(LocalCluster.startSecured(folder.resolve("cluster"), 3))) {
       Map<String, String> environment = environment(site, Role.OPERATOR);
       environment.put("EVBUF_OTHER_CA_FILE", other.resolve(Credentials.CA_FILE).toString());
-      assertThat(
-              Program.run(environment, PYTHON, "-m", "unittest", "discover", PY.resolve("tests")))
-          .containsPattern("Ran [1-9]");
+      Path tests = PY.resolve("tests");
+      String[] files = tests.toFile().list((any, name) -> name.startsWith("test_"));
+      assertThat(files).isNotEmpty();
+      for (String file : files) {
+        assertThat(Program.run(environment, PYTHON, "-m", "unittest", "discover", tests, file))
+            .containsPattern("Ran [1-9]");
+      }
       for (String test : CPP_TESTS) {
         assertThat(Program.run(environment, Libraries.compile(test))).endsWith("passed\n");
       }
