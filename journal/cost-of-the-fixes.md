@@ -120,3 +120,15 @@ In the same way. An owner with a slow uplink now resigns, so false elections wer
 | Longest put, ms | 49, 73, 69 | 72, 67, 126 |
 
 By the medians the nodes take 14% and 8% more CPU than 0.6.0's. Other tenants took the most CPU during the fixes' third run. No gateway was timed.
+
+## 0.10.0 against 0.9.1
+
+`main.json` on one 32-core AMD EPYC, alternating `3c4bf8c9` and `fb7abb8f`. Every run was `ok`. Other tenants took much of the host during the first three.
+
+| | 0.9.1 | 0.10.0 |
+|---|---|---|
+| Server CPU, ms an event | 1.88, 1.98, 1.89 | 2.01, 1.91, 2.03 |
+| Client CPU, ms an event | 1.46, 1.53, 1.45 | 1.48, 1.40, 1.48 |
+| Put p99, ms | 53.8, 27.6, 20.7 | 27.2, 21.1, 22.8 |
+
+The servers' median is 6% higher, and the ranges overlap. That was not traced. The candidates are the readouts' names in each put, the check of the file at each sync, and the controller's commit every second.
