@@ -67,18 +67,12 @@ public final class Checker {
     boolean kept = run.plain(PlainClaim.KEPT, index) > 0;
     boolean archived = run.plain(PlainClaim.ARCHIVED, index) > 0;
     boolean claimed = archived || !run.claims(index).isEmpty();
-    boolean surelyKept =
-        kept
-            || run.claims(index).stream()
-                .anyMatch(claim -> claim.endedIn(Ending.KEEP) || claim.queue() == Queue.KEPT);
     boolean inDoubt = false;
     for (ClaimRecord claim : run.claims(index)) {
-      if (claim.queue() == Queue.READY) {
-        // A former holder gets FINISHED too, though its delete did nothing.
-        deleted |= surelyKept ? claim.endedIn(Ending.DELETE) : claim.sawEnd(Ending.DELETE);
-      }
+      boolean deletes = claim.sawEnd(Ending.DELETE) && run.mayHaveDeleted(claim);
+      deleted |= claim.queue() == Queue.READY && deletes;
       kept |= claim.sawEnd(Ending.KEEP) || claim.quarantined();
-      archived |= claim.queue() == Queue.KEPT && claim.sawEnd(Ending.DELETE) && claim.intact();
+      archived |= claim.queue() == Queue.KEPT && deletes && claim.intact();
       inDoubt |= claim.verdictInDoubt();
     }
     if (deleted || (kept && archived)) {

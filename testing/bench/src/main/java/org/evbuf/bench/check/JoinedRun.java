@@ -177,10 +177,16 @@ public final class JoinedRun {
       return plan.trigger().dueUs(index);
     }
     return claims(index).stream()
-        .filter(claim -> claim.ending() == ClaimRecord.Ending.DELETE)
-        .filter(claim -> claim.endAnswer() != Answer.STALE_TOKEN)
+        .filter(this::mayHaveDeleted)
         .mapToLong(ClaimRecord::endSentUs)
         .min()
         .orElse(HistoryClock.NEVER);
+  }
+
+  /** A later claim shows that a delete did nothing, though it may get {@code FINISHED}. */
+  boolean mayHaveDeleted(ClaimRecord claim) {
+    boolean last = claims(claim.index()).stream().noneMatch(other -> other.token() > claim.token());
+    return claim.ending() == ClaimRecord.Ending.DELETE
+        && (claim.endAnswer() == Answer.OK || (last && claim.endAnswer() != Answer.STALE_TOKEN));
   }
 }

@@ -386,7 +386,28 @@ class CheckerTest {
     void aFormerHoldersDeleteDoesNotStandInForTheArchiver() {
       script.claim(1, 30).ends(Ending.DELETE, 40, Answer.FINISHED).answeredAt(15_100);
       script.claim(2, 2_000).kept(2_010);
-      finds(Kind.DRAIN, "not archived intact");
+      findsThatItVanished("not archived intact");
+    }
+
+    @Test
+    void norForALaterFilter() {
+      script.claim(1, 30).ends(Ending.DELETE, 40, Answer.FINISHED).answeredAt(15_100);
+      script.claim(2, 2_000).ends(Ending.RELEASE, 2_010, Answer.OK);
+      findsThatItVanished("no filter's delete or keep was accepted");
+    }
+
+    private void findsThatItVanished(String words) {
+      assertThat(check().sentences())
+          .hasSize(2)
+          .anyMatch(sentence -> sentence.contains("inside the retry window"))
+          .anyMatch(sentence -> sentence.contains(words));
+    }
+
+    @Test
+    void norDoesItBeginTheRetryWindow() {
+      script.claim(1, 30).ends(Ending.DELETE, 40, Answer.UNKNOWN);
+      script.claim(2, 20_000).ends(Ending.DELETE, 20_010, Answer.FINISHED);
+      finds(Kind.FENCE, "inside the retry window");
     }
 
     @Test
