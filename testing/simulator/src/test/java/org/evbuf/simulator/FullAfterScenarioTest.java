@@ -98,12 +98,45 @@ class FullAfterScenarioTest {
 
   @Test
   void alsoBesideKeptEvents() {
-    for (long event = 1_000_000; event < 1_000_020; event++) {
-      buffer.put(new Key(RUN, event, 0), EARLY_BYTES);
-      buffer.put(new Key(RUN, event, 1), 1);
-      assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
-    }
+    keep(buffer, 20, EARLY_BYTES);
     assertThatAClogIsGivenUpInTime();
+  }
+
+  @Test
+  void alsoWhileAnArchiverIsAtWork() {
+    keep(buffer, 20, 1);
+    buffer.clog(RUN, 0);
+    for (int archived = 0; archived < 20 && givenUp(buffer) == 0; archived++) {
+      scenario.act(scenario.claim(Scenario.options(Queue.KEPT)).get(0), Action.Kind.DELETE);
+      scenario.pass(FULL_AFTER_MS / 10);
+    }
+    assertThat(givenUp(buffer)).isPositive();
+  }
+
+  @Test
+  void alsoIfAFewHoldTheSignalUpAndNoPutIsRefused() {
+    Layout usual = Layout.of(3, 1);
+    FullBuffer paused =
+        new FullBuffer(new Layout(usual.shape(), 1, 70, usual.sizes(), usual.indexBytes()), TIMED);
+    Scenario obedient = paused.scenario;
+    keep(paused, 900, 1);
+    long event = 0;
+    while (obedient.await(obedient.readout.unchecked().busy()).fillPermille() < 930) {
+      assertThat(paused.put(new Key(RUN, event++, 0), 58_000)).isEqualTo(Answer.SAVED);
+      obedient.pass(100);
+    }
+    obedient.pass(10_000);
+    assertThat(givenUp(paused)).isZero();
+    obedient.pass(FULL_AFTER_MS);
+    assertThat(givenUp(paused)).isPositive();
+  }
+
+  private static void keep(FullBuffer in, int events, int bytes) {
+    for (long event = 1_000_000; event < 1_000_000 + events; event++) {
+      in.put(new Key(RUN, event, 0), bytes);
+      in.put(new Key(RUN, event, 1), 1);
+      assertThat(in.scenario.act(in.scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
+    }
   }
 
   private void assertThatAClogIsGivenUpInTime() {

@@ -283,7 +283,10 @@ class SalvageScenarioTest {
                   .filteredOn(run -> run.revision() < RunRecord.RESTORED_REVISION)
                   .map(RunRecord::run)
                   .containsExactly(RUN, FIRST);
-              assertThat(node.map().run(SECOND)).isPresent();
+              assertThat(node.map().runs())
+                  .filteredOn(run -> run.revision() >= RunRecord.RESTORED_REVISION)
+                  .map(RunRecord::run)
+                  .containsExactlyElementsOf(LongStream.range(SECOND, SECOND + 8).boxed().toList());
             });
   }
 
