@@ -56,25 +56,26 @@ void a_copy_is_resent_until_its_answer_is_final() {
   CHECK((reported == Reported{{"a", Answer::saved}, {"b", Answer::conflict}}));
 }
 
-// The put itself throws it, if the answer comes before that returns.
-Answer refusal_of_a_put(evbuf::Writer& writer) {
-  return refusal_of([&] {
-    writer.put({5, 2, ""});
-    writer.close();
-  });
+// The reply waits until the put has returned, which could otherwise throw it itself.
+Answer refusal_at_close(const std::string& reply) {
+  std::promise<void> returned;
+  ScriptedGateway gateway({[&](int socket) {
+    returned.get_future().wait_for(60s);
+    answering({reply})(socket);
+  }});
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+  thrown_by<std::invalid_argument>([&] { writer.put({5, 4096, ""}); });
+  writer.put({5, 2, ""});
+  returned.set_value();
+  return refusal_of([&] { writer.close(); });
 }
 
 void without_a_callback_a_refusal_is_thrown() {
-  ScriptedGateway gateway({answering({"*1\r\n-RUN_CLOSED\r\n"})});
-  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
-  thrown_by<std::invalid_argument>([&] { writer.put({5, 4096, ""}); });
-  CHECK(refusal_of_a_put(writer) == Answer::run_closed);
+  CHECK(refusal_at_close("*1\r\n-RUN_CLOSED\r\n") == Answer::run_closed);
 }
 
 void a_fragment_that_is_too_late_is_a_loss() {
-  ScriptedGateway gateway({answering({"*1\r\n-TOO_LATE\r\n"})});
-  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
-  CHECK(refusal_of_a_put(writer) == Answer::too_late);
+  CHECK(refusal_at_close("*1\r\n-TOO_LATE\r\n") == Answer::too_late);
 }
 
 void a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt() {
