@@ -210,7 +210,7 @@ The tester of the last fixes, a model, read these and did not run them.
 ## In 0.10.0
 
 A reviewer, a model that wrote none of the changes, read every changed or deleted test and checker rule, and the CI, from 3c4bf8c9 through fb7abb8f.
-A verdict rests on reading unless it names a run. Nobody has checked [the reviewer's own changes](#the-reviewers-own-changes).
+A verdict rests on reading unless it names a run. [A second reviewer](#the-second-check) checked [the first one's own changes](#the-reviewers-own-changes), and the later ones.
 
 ### Weaker, and restored
 
@@ -262,3 +262,30 @@ A verdict rests on reading unless it names a run. Nobody has checked [the review
 
 These are the restorations above, and one replaced test. `RetryWindowTest.lackOfMemoryHoldsBack...` was wrong under the new rule: its event was refused twice, and so rightly granted room in the reserve.
 It now resends until that is used up too, after 722 events in place of 681. The cap of 1,400 stays. It repeats the first delete 0.5 s before the window ends, which is later than before.
+
+### The second check
+
+Another model, which wrote none of them, checked those changes and every later one through e54e757d. It planted six bugs, and each failed its test.
+Nobody has checked its own four changes, in the first table. They only add demands.
+
+| Test | Weakness | Now |
+|---|---|---|
+| The benchmark's checker | Two more histories of a vanished event passed. A former holder's delete stood in for a later filter that had released it. If in doubt, it also began the retry window | One rule replaces the first reviewer's: a delete that a later claim followed did nothing. Both are violations |
+| `FullAfterScenarioTest` | The restored case of kept events had no archiver at work, and none had a trigger that obeys the signal | Both are back, and pass. Each fills anew for the plain timeout: the first one's old buffer fell to 84% by itself, and the second took 50 s to fill, so that its events were due at once |
+| C++'s `writer_test`, two refusals | Either `put` or `close` could throw. The old race was real, but `close` could now go untested | The reply waits until `put` has returned, and `close` must throw |
+| `SalvageScenarioTest.theMapOfTheHistoryThatIsSalvagedIsKept` | Right for the new rule, but one of eight runs had to be restored, and any other might be | Exactly those eight |
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RetryWindowTest` | It uses up the reserve | Stricter: it fails with a window of 14 s in place of 15 |
+| `MajorityRule` | A dump excuses only earlier puts | Stricter. It catches a survivor that trusts a lone heir's word |
+| The other restored cases, and `CLOG` | See above | They demand what the old ones did, where the rule remains. After a restart, only young events must be spared |
+| `AnchoredFileTest`'s overwrite | The timer must notice, not a sync | **Looser, and left so:** puts may get `SAVED` for a second. The old test was wrong too, as it left only two blocks changed, which is damage. The new one fails without the sample of blocks, and `NodeTest` covers the timer |
+| `OwnTroubleTest` | A silent holder sends 8 KiB | As strict. The old header is a case of its own, which passes, and the stall that is left is expected to fail |
+| `PlantedBugTest`, a survivor that is dropped early | A second patch disables the survivor's own guard | As strict. The early drop alone no longer gives a copy up, but still fails the scenario, with `DAMAGED` |
+| `LostPayloadScenarioTest.intactCopiesOnAHungDisk...` | The node restarts as its disk hangs | The old one was wrong: its read gets `OK`. The new one gets `DAMAGED` under the former rule |
+| `PassingReadErrorScenarioTest.aSwapThatIsTakenBack...` | A cut keeps the swap open | As strict: it fails without `inSwap` in `mustStay` |
+| The audit's `Operator` and long clog | Two runs in five have no timeout | Stricter, as timeouts excuse incomplete events. All four mixes of the two timeouts occur |
+| `SurvivorsScenarioTest`, `RestartScenarioTest` | Shared with new cases | The same demands. The holder that was taken for replaced is looked at after 85 s, not 70 |
+| `LibrariesTest` | Python's tests get 180 s for each file, not for all | A looser guard against hangs. All eight files run, and the 300 s for the whole stay |
+| `ArchitectureTest`, `AccessTest`, `ModelReadouts` | `core` may use `inspect`; `EV.GAPS`; a late readout's last event lags | No fault tests. No cycle, and no demand is dropped |
