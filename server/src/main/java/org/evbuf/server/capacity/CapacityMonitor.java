@@ -112,7 +112,7 @@ public final class CapacityMonitor {
     storedBytes = 0;
     long keptBytes = 0;
     long builtEvents = 0;
-    long lackingBytes = 0;
+    long lackingBytes = lackingBytes();
     long largestBytes = 0;
 
     for (EventReplica replica : replicas.ofEvents()) {
@@ -123,10 +123,7 @@ public final class CapacityMonitor {
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
-      // A damaged copy holds the room of the one that will replace it.
-      long damagedBytes = replica.payloads().damagedCopies().bytes();
-      storedBytes += replica.payloads().storedBytes() + damagedBytes;
-      lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
+      storedBytes += replica.payloads().storedBytes() + replica.payloads().damagedCopies().bytes();
     }
     repairAwaitsArchivers =
         lackingBytes > lateBytes()
@@ -188,6 +185,15 @@ public final class CapacityMonitor {
     overfull = !space.hasLastReserve(lateBytes()) && (overfull || (builtEvents == 0 && rests()));
   }
 
+  /** Late copies and repair. A damaged copy holds the room of the one that will replace it. */
+  private long lackingBytes() {
+    long bytes = 0;
+    for (EventReplica replica : replicas.ofEvents()) {
+      bytes += replica.payloads().lackingBytes() - replica.payloads().damagedCopies().bytes();
+    }
+    return bytes;
+  }
+
   /** The payloads of which the late copy has yet to come. */
   private long lateBytes() {
     long bytes = 0;
@@ -214,7 +220,7 @@ public final class CapacityMonitor {
     if (space.roomForCompletingBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.NONE;
     } else if (space.roomForBegunBytes() <= copiesBytes
-        || space.roomAboveReserveBytes(lateBytes) <= space.keptForFirstEventsBytes()) {
+        || space.roomAboveReserveBytes(lackingBytes()) <= space.keptForFirstEventsBytes()) {
       intake = NodeHealth.Intake.COMPLETING;
     } else if (refusing || space.roomForNewBytes() <= copiesBytes) {
       intake = NodeHealth.Intake.BEGUN_EVENTS;
@@ -285,7 +291,7 @@ public final class CapacityMonitor {
       heapBytes = -overdraftBytes;
     }
     ledger.setFree(
-        new Room(space.roomAboveReserveBytes(lateBytes), heapBytes + overdraftBytes / 2),
+        new Room(space.roomAboveReserveBytes(lackingBytes()), heapBytes + overdraftBytes / 2),
         new Room(space.roomWithReserveBytes(lateBytes), heapBytes + overdraftBytes));
   }
 

@@ -339,9 +339,9 @@ public final class Space {
     return roomWithReserveBytes(lateBytes) >= segmentBytes;
   }
 
-  /** How many of them leave the last reserve whole. */
-  public long roomAboveReserveBytes(long lateBytes) {
-    return roomForBegunBytes() + inOpenSegmentsBytes() - lateBytes;
+  /** How many of them leave the last reserve whole, once all that is lacking has come. */
+  public long roomAboveReserveBytes(long lackingBytes) {
+    return roomForBegunBytes() + inOpenSegmentsBytes() - lackingBytes;
   }
 
   /** The last of that is for each group's lowest event. */
