@@ -26,6 +26,6 @@ On six real nodes, two survived whose maps lacked a run of 200 events. It was re
 
 ## What is left
 
-- [A number can be reused](bugs/run-number-reused-after-a-salvage.md) while no running node knows of it.
+- A number can be reused only [once every group that knew it has been salvaged](bugs/run-number-reused-after-a-salvage.md) without it. Its events are then set aside if their nodes return.
 - A forgotten run that was closed and has left no event isn't restored. Its groups still refuse puts if its number is opened anew.
 - A restored run's summary starts at its restoration.

@@ -48,7 +48,7 @@ Another model then listed those paths, and asked of each whether the guard cover
 | The compactor, the scrub and checkpoints | Yes, by reading, and by the scenario that writes a whole disk beside such a replica |
 | `run discard`, and a run that retires | Yes, in a new scenario |
 | Either of two heirs displaces the other | Yes, in a new scenario |
-| A diverged replica's disk is damaged | [No, and open](bugs/damaged-disk-gives-up-the-first-history.md) |
+| A diverged replica's disk is damaged | [No, and fixed since](bugs/damaged-disk-gives-up-the-first-history.md) |
 
 `ReplicaState.isVouchedForBy` now decides for discards, installs and untrusted disks alike. Each fix's test failed without it.
 

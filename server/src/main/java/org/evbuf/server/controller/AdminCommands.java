@@ -147,7 +147,16 @@ public final class AdminCommands {
                   Math.min(zones, shape.replicas()),
                   shape.replicas()));
     }
-    if (ForgottenRuns.mayInclude(run, map, liveness.freshReports())) {
+    List<Integer> unheard = ForgottenRuns.unheardGroups(map, liveness.freshReports());
+    if (!unheard.isEmpty()) {
+      return new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "the controller may have forgotten a run %d, and can't ask group %d%s. Start the nodes that are down, or run evbuf cluster salvage"
+              .formatted(
+                  run,
+                  unheard.get(0),
+                  unheard.size() > 1 ? " and " + (unheard.size() - 1) + " more" : ""));
+    } else if (ForgottenRuns.mayInclude(run, map, liveness.freshReports())) {
       return new Reply.Busy(
           Answer.NO_MAJORITY,
           "groups may have a run "

@@ -48,6 +48,29 @@ final class ForgottenRuns {
                     || report.forgotten().stream().anyMatch(logged -> logged.run() == run));
   }
 
+  /**
+   * The groups that may know any run that the map lacks. A loss of history marks each group with
+   * {@link ClusterMap.Group#ANY_NODE}, until its owner has a map that {@linkplain #lacksRunOf
+   * lacks} none of its runs. Another replica's word won't do, as it may be behind.
+   */
+  static List<Integer> unheardGroups(ClusterMap map, List<NodeReport> reports) {
+    if (MapMachine.historyOf(map.version()) == 0) {
+      return List.of();
+    }
+    BitSet owned = new ForgottenRuns(map, reports).ownedGroups;
+    return map.groups().stream()
+        .skip(1)
+        .filter(group -> group.dropped().contains(ClusterMap.Group.ANY_NODE))
+        .map(ClusterMap.Group::id)
+        .filter(group -> !owned.get(group))
+        .toList();
+  }
+
+  static boolean lacksRunOf(int group, ClusterMap map, NodeReport report) {
+    return report.forgotten().stream()
+        .anyMatch(logged -> logged.group() == group && logged.in(map) == LoggedRun.InMap.MISSING);
+  }
+
   private static boolean hasCompared(NodeReport report, ClusterMap map) {
     return MapMachine.historyOf(report.mapVersion()) >= MapMachine.historyOf(map.version());
   }

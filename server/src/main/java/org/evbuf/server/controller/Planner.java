@@ -132,6 +132,7 @@ public final class Planner {
               && replica.members().index() == group.members().index()
               && logs.members(group).index() == group.members().index()
               && group.members().isQuorum(informed::contains)
+              && !ForgottenRuns.lacksRunOf(group.id(), map, report)
               && edit.groups().size() < MAX_RECORDS_PER_EDIT) {
             edit.groups().add(new Group(group.id(), group.target(), group.members(), List.of()));
           }

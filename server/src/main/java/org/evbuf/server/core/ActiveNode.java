@@ -397,6 +397,7 @@ final class ActiveNode implements NodeState {
       }
       digest = 31 * digest + (replica.leads() ? replica.committedMembers().index() : 0);
     }
+    replicas.recordDivergence();
     if (digest != ownedMembersDigest) {
       ownedMembersDigest = digest;
       controllerClient.reportSoon();

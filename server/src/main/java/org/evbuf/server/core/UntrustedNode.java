@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * A node whose disk is damaged or has been rolled back. It has forgotten promises, so it takes no
  * part in any group. Once the controller finds that every group can do without its data, it starts
  * empty, under a new identity. One that was declared lost keeps its data instead, and stays idle.
- * So does one that may have events which a salvage has gone on without.
+ * So does one that may have events which a salvage or a second history has gone on without.
  */
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
@@ -112,9 +112,10 @@ final class UntrustedNode implements NodeState {
   }
 
   private boolean mayHoldMoreThan(List<Long> generations) {
-    return generations.stream().anyMatch(Generation::isOfSalvage)
-        && new StoredGroups(environment.disk(), environment.settings().sizes())
-            .mayHoldMoreThan(generations, environment.settings().dumped());
+    return environment.emptyState().recovery.diverged()
+        || (generations.stream().anyMatch(Generation::isOfSalvage)
+            && new StoredGroups(environment.disk(), environment.settings().sizes())
+                .mayHoldMoreThan(generations, environment.settings().dumped()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.List;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -128,6 +129,14 @@ public sealed interface Command {
   /** The group has all its voters again, so the survivors of its salvage may leave. */
   @Tag(107)
   record EndSalvage() implements Command {}
+
+  /** The run may be older than the last salvage, whose heir had never heard of it. */
+  @Tag(118)
+  record AddGap(Placement placement, int slot) implements Command {}
+
+  /** The controller knows of the last salvage, so the runs that it opens from now on are newer. */
+  @Tag(119)
+  record EndGaps() implements Command {}
 
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)

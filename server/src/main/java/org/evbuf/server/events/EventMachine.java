@@ -231,6 +231,10 @@ public final class EventMachine implements StateMachine {
       index.salvage.drop(denied.payloads());
     } else if (command instanceof Command.EndSalvage) {
       index.salvage.end();
+    } else if (command instanceof Command.AddGap missed) {
+      index.salvage.addWholeGap(group, missed);
+    } else if (command instanceof Command.EndGaps) {
+      index.salvage.endGaps();
     } else if (command instanceof Command.Forget forget) {
       CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());

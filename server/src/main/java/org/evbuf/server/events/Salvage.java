@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
@@ -19,7 +21,7 @@ import org.evbuf.server.store.Item;
  * What a group's replicated state has of its salvages: who survived the last, and what they cost.
  */
 public final class Salvage extends Item {
-  private record Saved(boolean open, List<Long> survivors, long salvagedMs) {}
+  private record Saved(boolean open, List<Long> survivors, long salvagedMs, boolean mayLackGaps) {}
 
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
   private static final Codec<Gap> GAP = Codec.of(Gap.class);
@@ -42,7 +44,7 @@ public final class Salvage extends Item {
 
   private final EventIndex index;
   private final NavigableMap<Long, GapItem> gapsByRun = new TreeMap<>();
-  private Saved saved = new Saved(false, List.of(), 0);
+  private Saved saved = new Saved(false, List.of(), 0, false);
 
   Salvage(EventIndex index) {
     this.index = index;
@@ -60,7 +62,7 @@ public final class Salvage extends Item {
 
   /** The heir calls it, before its state starts the new generation. */
   public void begin(int group, List<Long> survivors, ClusterMap map, long nowMs) {
-    save(new Saved(true, survivors, nowMs));
+    save(new Saved(true, survivors, nowMs, true));
     index.payloads.repairAll();
     Queries queries = new Queries(index);
     Stream.concat(
@@ -76,6 +78,35 @@ public final class Salvage extends Item {
     if (!saved.survivors.isEmpty() && config.revision() > RunRecord.RESTORED_REVISION) {
       addGap(group, config);
     }
+  }
+
+  /**
+   * The heir's map may have been stale. So until a map shows the group in this generation, each run
+   * that turns up counts as older than the salvage. The owner proposes these before it learns the
+   * map's runs.
+   */
+  public List<Command> gapsDueBy(
+      ClusterMap map, int group, Predicate<Membership> ofThisGeneration) {
+    if (!saved.mayLackGaps || group >= map.groups().size()) {
+      return List.of();
+    }
+    Queries queries = new Queries(index);
+    Stream<Command> gaps =
+        map.runs().stream()
+            .filter(record -> !gapsByRun.containsKey(record.run()) && !queries.closed(record.run()))
+            .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group)))
+            .map(config -> new Command.AddGap(config.placement(), config.slot()));
+    boolean shown = ofThisGeneration.test(map.groups().get(group).members());
+    return (shown ? Stream.concat(gaps, Stream.of(new Command.EndGaps())) : gaps).toList();
+  }
+
+  void addWholeGap(int group, Command.AddGap missed) {
+    index.snapshot.touch(
+        set(new Gap(group, saved.salvagedMs, 0, 0, missed.placement(), missed.slot())));
+  }
+
+  void endGaps() {
+    save(new Saved(saved.open, saved.survivors, saved.salvagedMs, false));
   }
 
   private void addGap(int group, RunConfig config) {
@@ -112,7 +143,7 @@ public final class Salvage extends Item {
   }
 
   void end() {
-    save(new Saved(false, saved.survivors, saved.salvagedMs));
+    save(new Saved(false, saved.survivors, saved.salvagedMs, saved.mayLackGaps));
   }
 
   private void save(Saved next) {

@@ -32,6 +32,7 @@ import org.evbuf.server.events.Timers;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.RaftLog;
@@ -389,6 +390,7 @@ public final class OwnerState {
         && !replica.events().awaitsMap()) {
       mapVersion = cachedMap.map().version();
       runsWait = false;
+      proposeGaps();
       for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {
         if (endedHere(record)) {
           continue;
@@ -410,6 +412,15 @@ public final class OwnerState {
         mapVersion = 0;
       }
     }
+  }
+
+  private void proposeGaps() {
+    long start = Generation.start(Generation.ofTerm(replica.term())).index();
+    replica
+        .events()
+        .lastSalvage()
+        .gapsDueBy(cachedMap.map(), replica.group, members -> members.index() >= start)
+        .forEach(command -> propose(command, reply -> {}));
   }
 
   /** A new owner asks this of every run there ever was, so it unpacks no retired one. */

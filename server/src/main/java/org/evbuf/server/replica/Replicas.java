@@ -381,4 +381,16 @@ public final class Replicas {
       relist();
     }
   }
+
+  /** A replica that waits has yet to compare its log again, so the last finding stands. */
+  public void recordDivergence() {
+    boolean diverged = false;
+    for (EventReplica replica : ofEvents) {
+      NodeReport.Trust trust = replica.rollbackGuard().trust();
+      diverged |=
+          trust == NodeReport.Trust.DIVERGED
+              || (trust == NodeReport.Trust.WAITING && node.store().diverged());
+    }
+    node.store().setDiverged(diverged);
+  }
 }

@@ -55,6 +55,11 @@ public final class Recovery {
     return found == null ? Superblock.FORMAT_VERSION : found.format();
   }
 
+  /** See {@link Store#setDiverged}. */
+  public boolean diverged() {
+    return found != null && found.diverged();
+  }
+
   public StoreSizes sizes() {
     return sizes;
   }

@@ -173,6 +173,20 @@ public final class Store {
     return queue.syncWaits.copy();
   }
 
+  public boolean diverged() {
+    return superblocks.diverged();
+  }
+
+  /**
+   * Records whether the disk has events of a history that their group has left. Every superblock
+   * says so, since it must be known when the checkpoint can't be read.
+   */
+  public void setDiverged(boolean diverged) {
+    if (diverged != diverged()) {
+      superblocks.setDiverged(diverged);
+    }
+  }
+
   public boolean checkpointing() {
     return checkpointing;
   }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * torn write.
  *
  * <pre>
- * "evbuflog" | format version u32 | length u32 | this record | synced position | CRC of all before
+ * "evbuflog" | format version u32 | length u32 | this record | synced position
+ *     | a byte of 1, only if diverged | CRC of all before
  * </pre>
  *
  * @param revision the greater is the newer
@@ -51,8 +52,9 @@ public record Superblock(
    * What one copy holds.
    *
    * @param synced how far the log was synced
+   * @param diverged see {@link Store#setDiverged}
    */
-  record Content(Superblock root, int format, LogPosition synced) {
+  record Content(Superblock root, int format, LogPosition synced, boolean diverged) {
     boolean hasPosition() {
       return format >= FIRST_FORMAT_WITH_POSITION;
     }
@@ -62,11 +64,11 @@ public record Superblock(
     }
 
     Content withRevision(long revision) {
-      return new Content(root.withRevision(revision), format, synced);
+      return new Content(root.withRevision(revision), format, synced, diverged);
     }
 
     Content withSynced(LogPosition position) {
-      return new Content(root, format, position);
+      return new Content(root, format, position, diverged);
     }
 
     void write(ByteBuf block) {
@@ -74,6 +76,9 @@ public record Superblock(
       CODEC.write(block.writeLong(MAGIC).writeInt(format).writeInt(0), root);
       if (hasPosition()) {
         POSITION.write(block, synced);
+      }
+      if (diverged) {
+        block.writeBoolean(true);
       }
       block.setInt(12, block.writerIndex() - HEADER_BYTES);
       block.writeInt(Checksums.of(block, 0, block.writerIndex()));
@@ -100,7 +105,8 @@ public record Superblock(
           format,
           format < FIRST_FORMAT_WITH_POSITION
               ? new LogPosition(root.tail.lsn, root.tail.sequence)
-              : POSITION.read(fields));
+              : POSITION.read(fields),
+          fields.isReadable() && fields.readBoolean());
     }
   }
 

@@ -21,6 +21,7 @@ final class SuperblockWriter {
   private int nextCopy;
   private int copiesDue;
   private boolean promisesDue;
+  private boolean diverged;
   private Runnable onAllDurable = () -> {};
 
   /** Its first write repeats what a start has found, which is null on a blank disk. */
@@ -31,6 +32,7 @@ final class SuperblockWriter {
       root = found.root();
       format = found.format();
       synced = found.synced();
+      diverged = found.diverged();
       revision = root.revision();
       copiesDue = 1;
     }
@@ -52,6 +54,15 @@ final class SuperblockWriter {
     onAllDurable = onDurable;
   }
 
+  boolean diverged() {
+    return diverged;
+  }
+
+  void setDiverged(boolean now) {
+    diverged = now;
+    copiesDue = SuperblockCopies.COUNT;
+  }
+
   boolean due() {
     return copiesDue > 0 || promisesDue;
   }
@@ -64,7 +75,8 @@ final class SuperblockWriter {
   /** The writes that are due. They may start only once every sealed batch has been synced. */
   List<WriteQueue.Job> takeDue() {
     Objects.requireNonNull(root, "a promise before the first checkpoint");
-    new Superblock.Content(root.withRevision(++revision), format, synced).write(block.bytes());
+    new Superblock.Content(root.withRevision(++revision), format, synced, diverged)
+        .write(block.bytes());
     recordedSequence = synced.sequence();
     List<WriteQueue.Job> jobs = promisesDue ? List.of(next(), next()) : List.of(next());
     promisesDue = false;

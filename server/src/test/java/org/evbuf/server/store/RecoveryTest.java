@@ -270,7 +270,7 @@ class RecoveryTest {
         new SuperblockCopies(disk, image.length - Disk.BLOCK_BYTES).newest();
     for (int copy = 0; copy < 2; copy++) {
       Superblock root = newest.root().withRevision(newest.root().revision() + copy);
-      new Superblock.Content(root, 3, newest.synced())
+      new Superblock.Content(root, 3, newest.synced(), false)
           .write(Unpooled.wrappedBuffer(image, copy * Disk.BLOCK_BYTES, Disk.BLOCK_BYTES));
     }
     Arrays.fill(image, image.length - Disk.BLOCK_BYTES, image.length, (byte) 0);

@@ -15,6 +15,7 @@ import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
@@ -27,7 +28,6 @@ import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes crash before a checkpoint has the map's last edit, and the controller's stay down. */
 class ForgottenRunScenarioTest {
@@ -96,11 +96,17 @@ class ForgottenRunScenarioTest {
         .flatMap(NodeReport::forgotten)
         .map(LoggedRun::run)
         .contains(run);
+    assertThat(scenario.cluster.reports())
+        .flatMap(NodeReport::forgotten)
+        .map(logged -> scenario.cluster.map().groups().get(logged.group()))
+        .as("the groups that would be awaited if they stopped now")
+        .allMatch(group -> group.dropped().contains(ClusterMap.Group.ANY_NODE));
 
     assertThat(open(run, RunSettings.of(5))).isEqualTo(Answer.NO_MAJORITY);
-    assertThat(open(run + 1, SETTINGS)).isEqualTo(Answer.OK);
+    assertThat(open(run + 1, SETTINGS)).isEqualTo(Answer.NO_MAJORITY);
     salvageAll(survivors);
 
+    assertThat(open(run + 1, SETTINGS)).isEqualTo(Answer.OK);
     assertThat(open(run, RunSettings.of(5))).isEqualTo(Answer.INVALID);
     assertThat(open(run, SETTINGS)).isEqualTo(Answer.OK);
     ClusterMap map = scenario.cluster.map();
@@ -130,40 +136,81 @@ class ForgottenRunScenarioTest {
   }
 
   @Test
-  void eventsWhoseRunsNumberWasUsedAnewAreKeptAndReported() {
-    reuseUnknownNumber();
+  void aNumberThatOnlyStoppedGroupsKnowIsNotUsedAnew() {
+    int[] groups = putARunThatTheSurvivorMisses();
+    List<SimNode> survivors = crashAndRestart(1);
+    salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);
+    salvageIfStopped(scenario, 1, survivors);
+    scenario.pass(5_000);
 
-    assertThat(scenario.cluster.reports())
-        .flatMap(NodeReport::forgotten)
-        .isNotEmpty()
-        .allMatch(logged -> logged.in(scenario.cluster.map()) == LoggedRun.InMap.OTHER_RUN);
+    assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.NO_MAJORITY);
+    startTheRest();
+
+    ClusterMap map = scenario.cluster.map();
+    RunRecord restored = map.run(RUN + 1).orElseThrow();
+    assertThat(map.groupListOf(restored)).isEqualTo(groups);
+    List<Long> owed =
+        LongStream.range(0, EVENTS)
+            .filter(event -> groups[map.placementOf(restored).slotOf(event)] != 1)
+            .boxed()
+            .toList();
+    assertThat(order(admin -> admin.ledger(RUN + 1)).value().begun())
+        .isPositive()
+        .isEqualTo(owed.size());
+    for (long event : owed) {
+      assertThat(scenario.await(scenario.worker.unchecked().get(RUN + 1, event, 0)))
+          .contains(bytes("old"));
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/run-number-reused-after-a-salvage.md",
-      withExceptions = AssertionError.class)
-  void andCanBeRead() {
-    reuseUnknownNumber();
+  void aGroupThatStopsAfterItWasHeardHoldsUpNoNewRun() {
+    List<SimNode> survivors = crashAndRestart(others.size());
+    salvageAll(survivors);
+    scenario.cluster.addNodes(3);
+    scenario.pass(60_000);
+    List<SimNode> spared = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    scenario.cluster.upNodes().stream()
+        .filter(node -> !spared.contains(node))
+        .forEach(SimNode::kill);
+    scenario.pass(4_000);
 
-    assertThat(order(admin -> admin.ledger(RUN + 1)).value().begun()).isPositive();
+    assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
+    assertThat(scenario.cluster.groupsOf(RUN + 1))
+        .hasSizeLessThan(scenario.cluster.map().groups().size() - 1);
   }
 
-  private void reuseUnknownNumber() {
-    SimNode ignorant = others.get(0);
-    ignorant.kill();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anHeirThatNeverHeardOfARunHasAGapInIt(boolean closed) {
+    putARunThatTheSurvivorMisses();
+    if (closed) {
+      assertThat(order(admin -> admin.closeRun(RUN + 1)).answer()).isEqualTo(Answer.OK);
+    }
+    salvageIfStopped(scenario, 1, crashAndRestart(1));
+    startTheRest();
+
+    assertThat(order(admin -> admin.gaps(RUN + 1, 0, EVENTS)).value())
+        .extracting(Gap::group)
+        .containsExactly(1);
+    assertThat(open(RUN + 2, SETTINGS)).isEqualTo(Answer.OK);
+    assertThat(order(admin -> admin.gaps(RUN + 2, 0, EVENTS)).value()).isEmpty();
+  }
+
+  /** Returns its groups. */
+  private int[] putARunThatTheSurvivorMisses() {
+    others.get(0).kill();
     scenario.pass(4_000);
     assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
     for (long event = 0; event < EVENTS; event++) {
       scenario.await(scenario.readout.unchecked().put(RUN + 1, event, 0, bytes("old")));
     }
-    List<SimNode> survivors = crashAndRestart(1);
-    salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);
-    salvageIfStopped(scenario, 1, survivors);
-    scenario.pass(5_000);
-    assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
+    return scenario.cluster.groupsOf(RUN + 1);
+  }
+
+  private void startTheRest() {
     for (SimNode node : scenario.cluster.nodes()) {
-      if (node != ignorant) {
+      if (node != others.get(0)) {
         node.start();
         scenario.pass(4_000);
       }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica asks its voters, unless its marker shows that its disk is as it left it. */
 class RestartScenarioTest {
@@ -259,9 +258,6 @@ class RestartScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/damaged-disk-gives-up-the-first-history.md",
-      withExceptions = AssertionError.class)
   void laterWitnessKeepsItsHistoryThroughAReadError() {
     RolledBack fault = assertKeepsItsHistoryOnceReplaced();
     long identity = fault.witness.report().id();
@@ -272,6 +268,26 @@ class RestartScenarioTest {
     fault.scenario.pass(20_000);
 
     assertThat(fault.witness.report().id()).as("its identity").isEqualTo(identity);
+  }
+
+  @Test
+  void alsoAfterARestartWithNobodyToCompareWith() {
+    RolledBack fault = assertKeepsItsHistoryOnceReplaced();
+    Scenario scenario = fault.scenario;
+    Runnable reconnect = scenario.simulation.network().isolate(List.of(fault.witness.host()));
+    restart(fault.witness);
+    scenario.pass(20_000);
+    fault.witness.cutPower();
+    reconnect.run();
+    Runnable mend = fault.witness.disk().failReadsOf(bytes(fault.older.host().address()));
+    fault.witness.start();
+    scenario.pass(20_000);
+    assertThat(fault.witness.report().replicas()).isEmpty();
+
+    mend.run();
+    restart(fault.witness);
+
+    assertThat(fault.witnessCopy().heldEvents()).isEqualTo(EVENTS);
   }
 
   private static RolledBack assertKeepsItsHistoryOnceReplaced() {

@@ -189,6 +189,9 @@ class SalvageScenarioTest {
     List<SimNode> gone = killOtherHolders(scenario, ClusterMap.CONTROLLER, survivor);
 
     assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
+    for (int group : scenario.cluster.groupsOf(RUN)) {
+      salvageIfStopped(scenario, group, scenario.cluster.upNodes());
+    }
 
     scenario.simulation.insist(
         () -> scenario.simulation.operator().openRun(RUN + 1, RunSettings.of(1)));
@@ -196,6 +199,26 @@ class SalvageScenarioTest {
     scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
     scenario.simulation.awaitFullCopies();
     scenario.drain();
+  }
+
+  @Test
+  void aStoppedGroupsSurvivorCannotVouchThatARunNumberIsFree() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    Simulation simulation = scenario.simulation;
+    SimNode survivor = scenario.cluster.nodes().get(2);
+    scenario.pass(10_000);
+    survivor.kill();
+    scenario.pass(4_000);
+    simulation.insist(() -> simulation.operator().openRun(RUN + 1, RunSettings.of(1)));
+    scenario.cluster.upNodes().forEach(SimNode::kill);
+    survivor.start();
+    scenario.pass(3_000);
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
+    assertThat(salvage(scenario, 1, survivor)).isEqualTo(Answer.OK);
+    scenario.pass(5_000);
+
+    assertThat(simulation.await(simulation.operator().openRun(RUN + 1, RunSettings.of(2))).answer())
+        .isEqualTo(Answer.NO_MAJORITY);
   }
 
   @Test
