@@ -451,3 +451,35 @@ What the records show of each promise, with the counts of seeds 51 and 52:
 
 `BOUNDED` rests on the soak above. Of the worker loops' promises the audit sees only `RENEWED` and `VERDICT`, in Java. It says nothing of `SLOTS`, `SILENCE`,
 `STALL`, `SUSPECT` and `STOP`, of power cuts, or of a stalled burst; [its page](../testing/README.md#the-audit) lists the rest.
+
+## The check of 0.10.0
+
+A model that wrote none of the release ran these.
+
+**The audit could hardly see an event given up by default.** Its rule was right, but nearly every run set `--full-after`, and `CLOG` ended after 5 s. Now two runs in five have no timeout,
+nor has `CHURN`'s, and `testing/audit/run` clogs for 40 s. A planted bug that takes the stored 30 s for a timeout broke `COMPLETE` 165 times.
+
+Each ran once, with `--worker-loops` and the folders in memory. All but the last shared their four cores with three or more fault scripts.
+
+| Commit | Seed | Nodes, replicas | Faults | Puts saved | Result |
+|---|--:|---|---|--:|---|
+| `b21b9807` | 61 | 5, 3 | All 40, with the short clog | 1,649,000 | Passed |
+| `698a2949` | 62 | 6, 5 | All 40 | 1,251,000 | Passed |
+| `7ada83d1` | 64 | 4, 3 | The 16 basic | 74,000 | **Failed:** puts went unserved for 5.3 s in `LAG_NODE`, where 5 are allowed |
+| `7ada83d1` | 64 | 4, 3 | `LAG_NODE` six times, on free cores | 47,000 | Passed |
+
+The failed run broke no other rule. During the stall a node reported syncs of 193 ms on a file in memory, so starvation is the likely cause. That isn't proved:
+the stall began just after a `CUT_PAIR` of 12 s, which the last run lacks. Nothing was changed for it.
+
+**Of 119 scripts that reproduce earlier bugs, 107 exited 0.** 98 ran on `b21b9807` and 21 on `7ada83d1`, nearly all without the warm-up and the optimising compiler. The other twelve:
+
+| Script | Why |
+|---|---|
+| `cpp-signal-close-in-put-hangs` | Changed on purpose: `close` in a handler hung 2 times of 5 when it had losses to throw. With `try_close`, none of 80 hung |
+| `last_resort_while_filters_busy`, `marks_before_full_after` | Changed on purpose: `--full-after` is a plain timeout. Copies of the first showed no mark before that age, and none without the setting |
+| `move_folder_to_other_disk` | The stated limit of `mv` |
+| `known09_returns_without_room` | Bug 9, with the same figures on 0.9.1 |
+| `known16_unordered_numbers` | Cut off at 8 minutes, before its verdict. The buffer was full, as bug 16 says |
+| `added_small_node_fills_the_buffer`, `lone_node_in_a_rack`, `one_client_unseats_healthy_nodes`, `name_on_two_lines_of_hosts` | Bugs of 0.9.1 that this release doesn't address |
+| `histories_map` | Stops in its set-up, as on 0.9.1 |
+| `big_events_block_archiver` | Just missed its 8 s on busy cores. Then run side by side, 0.9.1 took 7 s and `7ada83d1` just under 8 |
