@@ -215,7 +215,9 @@ class LibrariesTest {
       site.operator.admin().closeRun(1).join();
       RunSummary summary = site.operator.admin().summary(1).join();
       RefusalCounts refused = summary.refused();
-      assertThat(refused.full() + refused.overloaded() + refused.closed()).isZero();
+      assertThat(refused.full() + refused.overloaded() + refused.closed())
+          .as("%s", refused)
+          .isZero();
       assertThat(summary.busy().fullMs()).isBetween(1L, summary.stoppedMs() - summary.startedMs());
       assertThat(site.operator.claim(1, 700, ClaimOptions.of(Queue.KEPT)).join().orElseThrow())
           .satisfies(claim -> assertThat(claim.grant().result()).hasSize(16))
