@@ -33,3 +33,10 @@ The first two now save, and the two C++ records are right. The last two [are onl
 Setting the handler again once a batch still lost fragments in one pool of nine. So each put in a child looks at it, which takes 3 µs on Python 3.10 and 0.1 µs on 3.13.
 
 **Not tried:** NFS, automounters and TLS. The list of volumes is the user's and not the machine's. So with a shared home, a mount point of one machine is probably demanded on another.
+
+## An obedient trigger had puts refused once
+
+`LibrariesTest.aTriggerThatObeysTheBusySignal…` failed at `4e2d29ea` with 1,971 refusals, on 32 cores at a load of 90. It then passed 18 of 18 times on the busy machine, and 0.9.1 passed 12 of 12.
+Its buffer fills in 3 s, and its nodes and gateway share one JVM, so a pause of that JVM hides the signal while the trigger goes on.
+With a freeze of 1.2 s at 60% full, 2 of 12 runs had refusals (560 and 3,106), and 1 of 12 on 0.9.1 (8). So a pause is the likely cause, though that run's is not proved.
+The larger counts may mean that a slight overshoot now costs more resends. The test's limits are unchanged.

@@ -14,20 +14,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 12 | [12. Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) | |
 | 16 | [16. Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
 | 20 | [20. No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
-| | [A busy node misses an overwrite of its file in place](busy-node-misses-an-overwrite.md) | |
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
-| | [A writer that closes while its gateway is frozen is listed as unclosed](close-in-a-freeze-counts-as-unclosed.md) | |
 | | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
-| | [Connections that send only a batch's header hold other batches up](headers-hold-batches-up.md) | |
 | | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) | Obey the busy signal |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
-| | [A salvage of the controller can forget a run whose events survive](salvage-forgets-a-young-run.md) | |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | Leave room for the loss of a node |
 | | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) | Lower the rate |
 | | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) | Mend either fault |
+| | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) | |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) | Log to a file |
 
@@ -138,15 +135,18 @@ No program can prevent these. Each file says why.
 | | [A broken filter can send one of the last events to quarantine](broken-worker-quarantines-a-last-event.md) |
 | | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
 | | [An intact fragment is called `DAMAGED` while its holders' disks are busy](busy-holder-taken-for-damage.md) |
+| | [A busy node misses an overwrite of its file in place](busy-node-misses-an-overwrite.md) |
 | | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
 | | [A rebooted node waits for a dead founder of a group that is younger than the reboot](census-after-the-layout.md) |
 | | [A child that sent itself SIGTERM could hang, and lose its writer's fragments](child-that-terminates-itself.md) |
 | | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
+| | [A writer that closes while its gateway is frozen is listed as unclosed](close-in-a-freeze-counts-as-unclosed.md) |
 | | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
 | | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
 | | [A node in a crash loop puts off the last resort](crash-loop-puts-off-the-last-resort.md) |
 | | [A batch that never arrived whole counts in the run's summary](cut-off-batch-is-counted.md) |
 | | [A read gets `DAMAGED` while a peer has the good copy in its log](damaged-beside-an-unapplied-copy.md) |
+| | [A damaged disk gives up the first of two histories](damaged-disk-gives-up-the-first-history.md) |
 | | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
 | | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
 | | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
@@ -189,7 +189,9 @@ No program can prevent these. Each file says why.
 | | [A node that gets no large packets tells triggers that an empty buffer is full](half-deaf-node-keeps-busy-up.md) |
 | | [Python printed a loss at the exit that the program had handled](handled-loss-printed-again.md) |
 | | [An owner offers its group, for ever, to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
+| | [Connections that send only a batch's header hold other batches up](headers-hold-batches-up.md) |
 | | [A healthy run kept a clogged one from being given up](healthy-run-stops-the-last-resort.md) |
+| | [An heir with a stale map records no gap](heir-with-a-stale-map-records-no-gap.md) |
 | | [In a full index, higher events took the loans that the lowest needed](higher-loans-keep-the-lowest-out.md) |
 | | [The page's history charges a second fault to the first one's node](history-blames-the-first-of-a-kind.md) |
 | | [The page's history starts empty after a restart with other seeds](history-lost-with-other-seeds.md) |
@@ -236,6 +238,7 @@ No program can prevent these. Each file says why.
 | | [A new controller accepts a drain that leaves too few zones](new-controller-drains-too-far.md) |
 | | [New events borrow a full index without end](new-events-overdraw-the-index.md) |
 | | [A new owner didn't know that a waiting event had been lent room](new-owner-forgets-loans.md) |
+| | [A new owner prolongs a leave-out's wait](new-owner-prolongs-a-leave-outs-wait.md) |
 | | [The log's newest entries can leave memory first](newest-entries-leave-memory.md) |
 | | [A busy node stops while its folder is given a link](node-stops-while-a-link-is-made.md) |
 | | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
@@ -243,10 +246,12 @@ No program can prevent these. Each file says why.
 | | [A broken farm's older handlers send healthy events to quarantine](older-handlers-prove-a-broken-farm.md) |
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
 | | [One dropped fragment stopped a late readout for all of `--full-after`](one-dropped-fragment-ends-loans.md) |
+| | [Only a name's first address is dialed](only-a-names-first-address-is-dialed.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
 | | [The simulator's operator ignores a voter that was rebooted behind a cut](operator-ignores-a-voter-behind-a-cut.md) |
 | | [An order that waited at the controller acted after its deadline](order-acts-after-waiting.md) |
 | | [Ordinary events stall an archiver on a slow link](ordinary-events-over-a-slow-link.md) |
+| | [Overdue late copies lose their room, and a full buffer stops](overdue-copies-lose-their-room.md) |
 | | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
 | | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
 | | [The page calls resent puts lost, omits an outage's dead time, and blames archiving](page-misreads-an-outage.md) |
@@ -281,6 +286,7 @@ No program can prevent these. Each file says why.
 | | [A swap never ends once the target has neither of its nodes](retargeted-swap-never-ends.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
+| | [After a partial salvage, a forgotten run's number can be opened anew](run-number-reused-after-a-salvage.md) |
 | | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |
 | | [Salvage can't keep what two survivors hold, if the newer can't fit both](salvage-cannot-join-two-survivors.md) |
 | | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
@@ -288,6 +294,7 @@ No program can prevent these. Each file says why.
 | | [Salvage drops fragments that a running learner has](salvage-drops-a-learners-copies.md) |
 | | [Salvage drops copies that a running node can't read just then](salvage-drops-copies-behind-a-read-error.md) |
 | | [Salvage drops fragments that a running node holds](salvage-drops-what-a-running-node-holds.md) |
+| | [A salvage of the controller can forget a run whose events survive](salvage-forgets-a-young-run.md) |
 | | [Salvage into a full heir leaves only advice that loses fragments](salvage-into-a-full-heir.md) |
 | | [Salvage drops what a node holds that its heir can't hear](salvage-misses-a-holder-behind-a-cut.md) |
 | | [Salvage picks a stale voter, and destroys events that a running learner holds](salvage-picks-a-stale-voter.md) |
@@ -310,6 +317,7 @@ No program can prevent these. Each file says why.
 | | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
 | | [Terminating a freshly forked helper kills the readout, and a paused child outlives SIGTERM](sigterm-of-a-helper-kills-the-readout.md) |
 | | [A child whose SIGTERM raises `KeyboardInterrupt` lost its writer's fragments](sigterm-taken-for-ctrl-c.md) |
+| | [The status and salvage get no map when most nodes are silent](silent-nodes-hide-the-map.md) |
 | | [Old nodes take puts again when a seed of the new cluster falls silent](silent-seed-of-a-new-cluster.md) |
 | | [Silent seeds used up leases](silent-seeds-eat-leases.md) |
 | | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
