@@ -19,6 +19,23 @@ Each was run once.
 | Audit, [a soak of 25 minutes](promises-before-release.md) | `2e7160e` | 165 faults | Every promise kept |
 | Audit, `--soak --nodes 5 --seconds 1800` | `9d65074`, before 0.5.0 | 334 faults, 1,076,000 puts saved | Every promise kept |
 
+## The sweeps of 0.10.0
+
+A seed takes about 0.85 s of one AMD EPYC core, once the JVM is warm.
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds from 11,000,000, unfinished | `bf940835` | Seed 11000508 failed; [fixed](bugs/overdue-copies-lose-their-room.md) |
+| 1,000 seeds from 11,100,000 | `a51460a0` | None failed |
+| `FullBufferDrain` alone, on 450 drawn clusters | `1edafac4` | None failed |
+| 2,000 seeds from 11,101,000 | `698a2949` | None failed |
+| `-Devbuf.spaceSeeds=100 -Devbuf.drainSeeds=80 -Devbuf.salvageSeeds=600` | `3963dc94` | Salvage seed 326 failed; [fixed](bugs/silent-nodes-hide-the-map.md) |
+| 9,000 seeds | `aaecfb30` | None failed |
+| 600 seeds from 11,103,000 | `30d1d959` | None failed |
+| Seed 13003959, of a longer sweep | `2af78177` | A full buffer stopped, with two of four nodes overfull |
+
+12,000 seeds passed while the bug of seed 11000508 was still there. So a failing seed must be traced at its own commit, even if it passes at a later one.
+
 ## The simulator
 
 Seeds 1 to 100,000 at commit `670a943` ran 1.4 million simulated seconds and saved 24.7 million events. None failed. A seed takes
