@@ -29,6 +29,8 @@ import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
@@ -181,21 +183,28 @@ class SalvageScenarioTest {
     scenario.drain();
   }
 
-  @Test
-  void salvagedControllerKeepsItsRunsAndOpensNewOnes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void salvagedControllerKeepsItsRunsAndOpensNewOnes(boolean stoppedGroupsReturn) {
     Scenario scenario = new Scenario(6, RunSettings.of(1));
     scenario.save(0);
     SimNode survivor = scenario.cluster.holdersOf(ClusterMap.CONTROLLER).get(1);
     List<SimNode> gone = killOtherHolders(scenario, ClusterMap.CONTROLLER, survivor);
 
     assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
-    for (int group : scenario.cluster.groupsOf(RUN)) {
-      salvageIfStopped(scenario, group, scenario.cluster.upNodes());
+    if (stoppedGroupsReturn) {
+      gone.forEach(SimNode::start);
+    } else {
+      for (int group : scenario.cluster.groupsOf(RUN)) {
+        salvageIfStopped(scenario, group, scenario.cluster.upNodes());
+      }
     }
 
     scenario.simulation.insist(
         () -> scenario.simulation.operator().openRun(RUN + 1, RunSettings.of(1)));
-    gone.forEach(SimNode::start);
+    if (!stoppedGroupsReturn) {
+      gone.forEach(SimNode::start);
+    }
     scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
     scenario.simulation.awaitFullCopies();
     scenario.drain();
