@@ -32,7 +32,7 @@ A seed takes about 0.85 s of one AMD EPYC core, once the JVM is warm.
 | `-Devbuf.spaceSeeds=100 -Devbuf.drainSeeds=80 -Devbuf.salvageSeeds=600` | `3963dc94` | Salvage seed 326 failed; [fixed](bugs/silent-nodes-hide-the-map.md) |
 | 9,000 seeds | `aaecfb30` | None failed |
 | 600 seeds from 11,103,000 | `30d1d959` | None failed |
-| Seed 13003959, of a longer sweep | `2af78177` | A full buffer stopped, with two of four nodes overfull |
+| Seed 13003959, of a longer sweep | `2af78177` | A full buffer stopped; [open](bugs/reserve-wears-away-without-a-restart.md) |
 
 12,000 seeds passed while the bug of seed 11000508 was still there. So a failing seed must be traced at its own commit, even if it passes at a later one.
 
