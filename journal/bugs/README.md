@@ -6,20 +6,21 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 
 | | Bug | Meanwhile |
 |--:|---|---|
-| 1 | [1. The full load is not lossless](01-full-load-not-lossless.md) | |
-| 2 | [2. A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) | |
-| 3 | [3. Three nodes near their capacity collapse](03-collapse-near-capacity.md) | Obey the busy signal |
-| 9 | [9. A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) | Give all nodes one size |
-| 11 | [11. In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) | Keep a node's worth of room |
-| 12 | [12. Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) | |
-| 16 | [16. Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
-| 20 | [20. No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
+| 1 | [The full load is not lossless](01-full-load-not-lossless.md) | |
+| 2 | [A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) | |
+| 3 | [Three nodes near their capacity collapse](03-collapse-near-capacity.md) | Obey the busy signal |
+| 9 | [A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) | Give all nodes one size |
+| 11 | [In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) | Keep a node's worth of room |
+| 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) | |
+| 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
+| 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
 | | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
 | | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) | Obey the busy signal |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
+| | [A full buffer stops, as two nodes' last reserves wear away](reserve-wears-away-without-a-restart.md) | |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | Leave room for the loss of a node |
 | | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) | Lower the rate |
@@ -34,92 +35,92 @@ No program can prevent these. Each file says why.
 
 | | Bug |
 |--:|---|
-| 33 | [33. Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
 
 ## Fixed
 
 | | Bug |
 |--:|---|
-| 4 | [4. A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
-| 5 | [5. `FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
-| 6 | [6. The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
-| 7 | [7. A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
-| 8 | [8. A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
-| 10 | [10. A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
-| 13 | [13. A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
-| 14 | [14. A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
-| 15 | [15. An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
-| 17 | [17. Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
-| 18 | [18. Refusals below the capacity](18-unexplained-refusals.md) |
-| 19 | [19. A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
-| 21 | [21. Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
-| 22 | [22. Strangers can keep new links from opening](22-strangers-block-new-links.md) |
-| 23 | [23. The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
-| 24 | [24. The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
-| 25 | [25. Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
-| 26 | [26. Late changes of behaviour had no test](26-changes-without-tests.md) |
-| 27 | [27. The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
-| 28 | [28. The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
-| 29 | [29. Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
-| 30 | [30. The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
-| 31 | [31. A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
-| 32 | [32. Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
-| 34 | [34. Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
-| 35 | [35. A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
-| 36 | [36. A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
-| 37 | [37. A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
-| 38 | [38. Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
-| 39 | [39. Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
-| 40 | [40. A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
-| 41 | [41. Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
-| 42 | [42. One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
-| 43 | [43. One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
-| 44 | [44. Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
-| 45 | [45. A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
-| 46 | [46. A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
-| 47 | [47. A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
-| 48 | [48. Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
-| 49 | [49. A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
-| 50 | [50. A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
-| 51 | [51. The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
-| 52 | [52. An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
-| 53 | [53. An acknowledged order was not yet in force](53-orders-in-force.md) |
-| 54 | [54. Events were marked `SPACE` too soon](54-space-too-soon.md) |
-| 55 | [55. "Nothing was done" after something was](55-refused-but-done.md) |
-| 55 | [55. Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
-| 56 | [56. A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
-| 57 | [57. In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
-| 58 | [58. One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
-| 58 | [58. The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
-| 59 | [59. Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
-| 60 | [60. One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
-| 61 | [61. A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
-| 62 | [62. A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
-| 63 | [63. Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
-| 64 | [64. A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
-| 65 | [65. An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
-| 66 | [66. A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
-| 67 | [67. When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
-| 68 | [68. A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
-| 69 | [69. Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
-| 70 | [70. One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
-| 71 | [71. With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
-| 72 | [72. An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
-| 73 | [73. A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
-| 74 | [74. A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
-| 75 | [75. Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
-| 76 | [76. Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
-| 77 | [77. Writers drop fragments at exit](77-writers-at-exit.md) |
-| 78 | [78. `close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
-| 79 | [79. With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
-| 80 | [80. One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
-| 81 | [81. A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
-| 82 | [82. Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
-| 83 | [83. A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
-| 84 | [84. Five more things that the status got wrong](84-false-status-left.md) |
-| 84 | [84. The page and the status said false things](84-false-status.md) |
-| 85 | [85. Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
-| 86 | [86. `cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+| 4 | [A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
+| 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
+| 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
+| 7 | [A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
+| 8 | [A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
+| 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
+| 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
+| 15 | [An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
+| 17 | [Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
+| 18 | [Refusals below the capacity](18-unexplained-refusals.md) |
+| 19 | [A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
+| 21 | [Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
+| 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
+| 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
+| 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
+| 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
+| 26 | [Late changes of behaviour had no test](26-changes-without-tests.md) |
+| 27 | [The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
+| 28 | [The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
+| 29 | [Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
+| 30 | [The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
+| 31 | [A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
+| 32 | [Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
+| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
+| 35 | [A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
+| 36 | [A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
+| 37 | [A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
+| 38 | [Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
+| 39 | [Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
+| 40 | [A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
+| 41 | [Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
+| 42 | [One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
+| 43 | [One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
+| 44 | [Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
+| 45 | [A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
+| 46 | [A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
+| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
+| 48 | [Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
+| 49 | [A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
+| 50 | [A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
+| 51 | [The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
+| 52 | [An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
+| 53 | [An acknowledged order was not yet in force](53-orders-in-force.md) |
+| 54 | [Events were marked `SPACE` too soon](54-space-too-soon.md) |
+| 55 | ["Nothing was done" after something was](55-refused-but-done.md) |
+| 55 | [Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
+| 56 | [A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
+| 57 | [In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
+| 58 | [One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
+| 58 | [The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
+| 59 | [Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
+| 60 | [One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
+| 61 | [A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
+| 62 | [A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
+| 63 | [Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
+| 64 | [A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
+| 65 | [An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
+| 66 | [A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
+| 67 | [When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
+| 68 | [A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
+| 69 | [Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
+| 70 | [One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
+| 71 | [With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
+| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
+| 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
+| 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
+| 75 | [Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
+| 76 | [Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
+| 77 | [Writers drop fragments at exit](77-writers-at-exit.md) |
+| 78 | [`close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
+| 79 | [With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
+| 80 | [One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
+| 81 | [A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
+| 82 | [Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
+| 83 | [A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
+| 84 | [Five more things that the status got wrong](84-false-status-left.md) |
+| 84 | [The page and the status said false things](84-false-status.md) |
+| 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
+| 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
 | | [An action by token that looks its run up is overtaken by one on the `Claim`](action-by-token-is-overtaken.md) |
 | | [An operator's call outlives its deadline](admin-call-outlives-its-deadline.md) |
 | | [Files beneath an unmounted volume, or in a folder named `s3:`, count as archived](archive-beneath-a-volume.md) |
