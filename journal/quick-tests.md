@@ -48,3 +48,5 @@ suites shared the four cores, and passed beside two.
 Of 16 bugs that any seed may catch, 11 fell to seeds 0 to 2, and the worst to seed 89. Trying the recorded seed first spares about 160 trials,
 until a change deals the seeds anew. The next changes to the server did so for five, and moved the worst to 170. So the search runs
 in growing batches, side by side, and finds the same lowest seed on any machine. With those five searches, the class took 245 s.
+
+**The whole of `.ci/run`** then took 8 min 34 s and 9 min 20 s on 32 cores that other work shared, with its packages already installed.
