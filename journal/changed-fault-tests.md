@@ -265,8 +265,8 @@ It now resends until that is used up too, after 722 events in place of 681. The 
 
 ### The second check
 
-Another model, which wrote none of them, checked those changes and every later one through e54e757d. It planted six bugs, and each failed its test.
-Nobody has checked its own four changes, in the first table. They only add demands.
+Another model, which wrote none of them, checked those changes and every later one through 0ea1f0c6. It planted six bugs, and each failed its test.
+Nobody has checked its own five changes, in the first table. They only add demands.
 
 | Test | Weakness | Now |
 |---|---|---|
@@ -274,6 +274,7 @@ Nobody has checked its own four changes, in the first table. They only add deman
 | `FullAfterScenarioTest` | The restored case of kept events had no archiver at work, and none had a trigger that obeys the signal | Both are back, and pass. Each fills anew for the plain timeout: the first one's old buffer fell to 84% by itself, and the second took 50 s to fill, so that its events were due at once |
 | C++'s `writer_test`, two refusals | Either `put` or `close` could throw. The old race was real, but `close` could now go untested | The reply waits until `put` has returned, and `close` must throw |
 | `SalvageScenarioTest.theMapOfTheHistoryThatIsSalvagedIsKept` | Right for the new rule, but one of eight runs had to be restored, and any other might be | Exactly those eight |
+| `SalvageScenarioTest.salvagedControllerKeepsItsRuns...` | A new run now waits for stopped groups, so it salvaged them. None returned unsalvaged, to be drained | It does both, and passes |
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -281,6 +282,7 @@ Nobody has checked its own four changes, in the first table. They only add deman
 | `MajorityRule` | A dump excuses only earlier puts | Stricter. It catches a survivor that trusts a lone heir's word |
 | The other restored cases, and `CLOG` | See above | They demand what the old ones did, where the rule remains. After a restart, only young events must be spared |
 | `AnchoredFileTest`'s overwrite | The timer must notice, not a sync | **Looser, and left so:** puts may get `SAVED` for a second. The old test was wrong too, as it left only two blocks changed, which is damage. The new one fails without the sample of blocks, and `NodeTest` covers the timer |
+| `ForgottenRunScenarioTest` | A number's reuse is refused, where two cases made it happen | Stricter: an exact ledger, and every fragment is read. **But no test now reaches `OTHER_RUN`,** by which the status names a number that was used twice |
 | `OwnTroubleTest` | A silent holder sends 8 KiB | As strict. The old header is a case of its own, which passes, and the stall that is left is expected to fail |
 | `PlantedBugTest`, a survivor that is dropped early | A second patch disables the survivor's own guard | As strict. The early drop alone no longer gives a copy up, but still fails the scenario, with `DAMAGED` |
 | `LostPayloadScenarioTest.intactCopiesOnAHungDisk...` | The node restarts as its disk hangs | The old one was wrong: its read gets `OK`. The new one gets `DAMAGED` under the former rule |
