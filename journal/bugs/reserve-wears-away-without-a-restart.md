@@ -7,7 +7,22 @@ Status: open
 **How it shows.** Four nodes of 47 segments fill with half-built events, and none restarts. Two end up overfull, so a group that has both can't do without them. One has no room to grant,
 and the buffer stops though readouts offer their lowest events. No loss was reported.
 
-**Cause.** Not yet known. On that node `roomWithReserveBytes` was 83 kB when ordinary puts were cut off, with 758 kB of late copies due. It ended at -66 kB, though its payloads grew by only 37 kB.
-A guess, untested: late copies are charged without the ends of segments that they leave, and thin garbage takes the rest.
+**Cause.** Puts that complete nothing take an overfull node's last reserve. The figures are that node's `roomWithReserveBytes`, with segments of 65.5 kB.
 
-**Test.** None yet.
+1. Ordinary puts may leave just one segment, and a node at rest with any less is overfull. Nothing lies between the two levels.
+2. Late copies and survivors are booked at their bare length, but leave padding and unused ends. The node had 83 kB at 14.5 s, with 758 kB of late copies due.
+   At 18.0 s it had 64.7 kB, and was overfull. Waste that counts as no room grew by 41 kB until the last copy had come.
+3. Each group's lowest event may have ordinary room, and `Reservations` asks the same members for that as for a grant. Those leave out an overfull node (`OwnerState.followingMembers`).
+   So by 22.5 s it was sent 40 kB more, and had nothing left. No event was covered yet, as the last readout started at 23.2 s.
+4. A second node ended overfull, with 61.5 kB. Groups with both must ask the first again, which refuses every grant.
+
+The death of another node would do as well for the last step. A large node's reserve is many segments, so there the levels of step 1 lie far apart.
+
+**Tried.** Ask an overfull node for ordinary room, and leave it out only for grants. The seed and the failing test then pass.
+But one overfull node then stops [a readout that puts one by one](one-by-one-readout-stops-a-full-buffer.md), which gets through today. That trades one stall for another, so it wasn't kept.
+
+**Left to try.** Book copies with their waste (`Segments.wasteOf`), and keep a margin between the two levels.
+Or leave out as many overfull nodes as a majority can spare, the fullest first, where today it is all or none.
+
+**Tests.** In `RoomGrantScenarioTest`, `alsoAfterPutsThatCompleteNothing` is expected to fail. It shows step 3; a half-used grant stands in for the waste.
+`anOverfullNodeGrantsWhatItHasLeft` is the same without those puts, and passes. `anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne` fails with the change that was tried.

@@ -16,6 +16,7 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of offers and grants, each in a buffer that has only its last reserve left. */
 @Tag("slow")
@@ -217,6 +218,48 @@ public class RoomGrantScenarioTest {
     scenario.simulation.network().cut((from, to) -> to == deaf.host());
     scenario.pass(5_000);
     buffer.readout(0, ids(RUN, BASE, 1), 1, 1_000);
+    assertThatItIsBuilt(0, 1_000);
+  }
+
+  @Test
+  void anOverfullNodeGrantsWhatItHasLeft() {
+    makeBarelyOverfull();
+    assertThatItIsBuiltWithoutALargeNode();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/reserve-wears-away-without-a-restart.md",
+      withExceptions = AssertionError.class)
+  void alsoAfterPutsThatCompleteNothing() {
+    makeBarelyOverfull();
+    IntStream.range(1, LATE).forEach(each -> buffer.readout(each, ids(RUN, 0, 3), 3, 3_000));
+    buffer.goOnFor(10_000, ROUND_MS);
+    assertThatItIsBuiltWithoutALargeNode();
+  }
+
+  @Test
+  void anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne() {
+    makeBarelyOverfull();
+    FullBuffer.Readout readout = buffer.readout(1, List.of(), 1, 3_000);
+    IntStream.range(1, SUBDETECTORS).forEach(each -> readout.unsent.add(new Key(RUN, 0, each)));
+    buffer.goOnFor(30_000, ROUND_MS);
+    assertThat(buffer.whole).as(BUILT).containsExactlyElementsOf(ids(RUN, 0, 1));
+  }
+
+  /** A granted event's last readout dies, which leaves the small node most of a segment. */
+  private void makeBarelyOverfull() {
+    fill(SETTINGS);
+    int bytes = shareOfReserve(0.5);
+    offer(1, 1, bytes);
+    IntStream.range(1, LATE).forEach(each -> put(1, each, bytes));
+    scenario.pass(25_000);
+    assertThat(LongStream.range(0, 3).mapToObj(scenario::ownerOf)).doesNotContain(small);
+  }
+
+  private void assertThatItIsBuiltWithoutALargeNode() {
+    scenario.cluster.nodes().get(1).kill();
+    scenario.pass(5_000);
     assertThatItIsBuilt(0, 1_000);
   }
 
