@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** seed 13003959, at `2af78177`. It replays only there.
+**Found by** seed 13003959, at `2af78177`. It replays only there. Seed 13013300 of that sweep failed for [another cause](rolled-back-copy-passes-for-a-late-one.md).
 
 **How it shows.** Four nodes of 47 segments fill with half-built events, and none restarts. Two end up overfull, so a group that has both can't do without them. One has no room to grant,
 and the buffer stops though readouts offer their lowest events. No loss was reported.

@@ -16,10 +16,12 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payload goes to a majority at once, and to the spare only if it lives on. */
 class LateCopyScenarioTest {
@@ -74,6 +76,40 @@ class LateCopyScenarioTest {
     scenario.pass(500);
 
     assertThat(fetchedBytes(spare)).isEqualTo(VALUE.length);
+  }
+
+  @Test
+  void aCopyThatARolledBackOwnerForgotIsMadeAgain() {
+    rollBackOneOfTwoHolders();
+    scenario.pass(10_000);
+
+    assertThat(holdersOf(1)).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rolled-back-copy-passes-for-a-late-one.md",
+      withExceptions = AssertionError.class)
+  void andItsGroupIsDegradedWhileOnlyOneIsLeft() {
+    rollBackOneOfTwoHolders();
+
+    assertThat(holdersOf(1)).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  /** Of event 1. The other loses power before it has saved the sequence that would show this. */
+  private void rollBackOneOfTwoHolders() {
+    scenario.pass(10_000);
+    spare.cutPower();
+    scenario.pass(400);
+    SimDisk.Backup backup = owner.disk().backUp();
+    assertThat(scenario.put(1, 0, VALUE)).isEqualTo(Answer.SAVED);
+    // This entry records that the last is committed.
+    assertThat(scenario.put(2, 0, VALUE)).isEqualTo(Answer.SAVED);
+    owner.kill();
+    scenario.simulation.rollBack(owner, backup);
+    chosen.cutPower();
+    List.of(owner, spare, chosen).forEach(SimNode::start);
+    scenario.awaitThat("no group is degraded", () -> scenario.cluster.degradedGroups().isEmpty());
   }
 
   @Test
