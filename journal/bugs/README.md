@@ -286,6 +286,7 @@ No program can prevent these. Each file says why.
 | | [After a restart, a full buffer of large fragments drops the busy signal](restart-takes-segment-ends-for-room.md) |
 | | [A swap never ends once the target has neither of its nodes](retargeted-swap-never-ends.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
+| | [A copy that a rolled-back disk forgot passes for a late one](rolled-back-copy-passes-for-a-late-one.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
 | | [After a partial salvage, a forgotten run's number can be opened anew](run-number-reused-after-a-salvage.md) |
 | | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |

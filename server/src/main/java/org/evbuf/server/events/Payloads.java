@@ -327,7 +327,7 @@ public final class Payloads {
   }
 
   /** Nothing that it lacks is a late copy any more, which might take the node's reserves. */
-  void repairAll() {
+  public void repairAll() {
     repairing = lackingBytes > 0;
   }
 

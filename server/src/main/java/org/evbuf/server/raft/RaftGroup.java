@@ -514,4 +514,9 @@ public final class RaftGroup<E extends LogEntry> {
     guard.checkTakesPart();
     follower.acknowledge(leader);
   }
+
+  /** Whether a rollback may have taken this entry's payloads from the majority that had them. */
+  public boolean mayHaveForgotten(long index) {
+    return wait.mayHaveForgotten(index);
+  }
 }

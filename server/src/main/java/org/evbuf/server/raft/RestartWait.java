@@ -47,6 +47,9 @@ final class RestartWait {
   private long highestTerm;
   private Position floor = Position.NONE;
 
+  /** The highest that the floor has been. It outlasts the wait. */
+  private long forgottenThrough;
+
   /** The term that it skipped to when it last gave up on a witness, or 0. */
   private long eraTerm;
 
@@ -81,6 +84,11 @@ final class RestartWait {
   /** Whether this replica may have acknowledged an entry that a log which ends here lacks. */
   boolean isAbove(Position last) {
     return floor.compareTo(last) > 0;
+  }
+
+  /** Whether this replica may once have had this entry with its payloads. */
+  boolean mayHaveForgotten(long index) {
+    return waiting() || index <= forgottenThrough;
   }
 
   Position atLeastFloor(Position last) {
@@ -208,6 +216,7 @@ final class RestartWait {
       }
       floor = atLeastFloor(witness.word());
     }
+    forgottenThrough = Math.max(forgottenThrough, floor.index());
     return lapsed;
   }
 

@@ -110,6 +110,9 @@ public final class EventReplica extends Replica {
   @Override
   void apply(StoredEntry entry) {
     super.apply(entry);
+    if (raft.mayHaveForgotten(log().commit())) {
+      payloads().repairAll();
+    }
     space.index.onGrown(events().takeBegunBytes());
   }
 

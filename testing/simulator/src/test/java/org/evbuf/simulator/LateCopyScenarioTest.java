@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payload goes to a majority at once, and to the spare only if it lives on. */
 class LateCopyScenarioTest {
@@ -87,9 +86,6 @@ class LateCopyScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rolled-back-copy-passes-for-a-late-one.md",
-      withExceptions = AssertionError.class)
   void andItsGroupIsDegradedWhileOnlyOneIsLeft() {
     rollBackOneOfTwoHolders();
 
