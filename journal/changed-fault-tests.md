@@ -266,7 +266,7 @@ It now resends until that is used up too, after 722 events in place of 681. The 
 ### The second check
 
 Another model, which wrote none of them, checked those changes and every later one through 0ea1f0c6. It planted six bugs, and each failed its test.
-Nobody has checked its own five changes, in the first table. They only add demands.
+Its own five changes, in the first table, had [a third check](#the-third-check).
 
 | Test | Weakness | Now |
 |---|---|---|
@@ -291,3 +291,16 @@ Nobody has checked its own five changes, in the first table. They only add deman
 | `SurvivorsScenarioTest`, `RestartScenarioTest` | Shared with new cases | The same demands. The holder that was taken for replaced is looked at after 85 s, not 70 |
 | `LibrariesTest` | Python's tests get 180 s for each file, not for all | A looser guard against hangs. All eight files run, and the 300 s for the whole stay |
 | `ArchitectureTest`, `AccessTest`, `ModelReadouts` | `core` may use `inspect`; `EV.GAPS`; a late readout's last event lags | No fault tests. No cycle, and no demand is dropped |
+
+### The third check
+
+A third model, which wrote none of them, read those five changes and every later one through 1c802ab5. It ran nothing. None is weaker than what it replaced.
+
+| Change | Verdict |
+|---|---|
+| The benchmark's checker | Stricter: fewer deletes begin the retry window or stand in for an archiver. A filter's `FINISHED` delete after a keep now counts as a finish, but its claim is still a violation |
+| C++'s `writer_test` | Stricter: only `close` may throw |
+| `FullAfterScenarioTest` | Two added cases, with the assertions of 0.9.1. The case of kept events is the same |
+| `SalvageScenarioTest`, both | Stricter: exactly eight restored runs, and the former case stays beside the added one |
+| `LateCopyScenarioTest`, `RoomGrantScenarioTest` | Only added cases. One expected failure became an ordinary test, with the same body |
+| 1c802ab5, [a fix in the server](bugs/rolled-back-copy-passes-for-a-late-one.md) | No harm to data was found: it only turns late copies into repair. But a repair gets less room, so in a full buffer a rebooted node may now stay short of copies for longer. The fix's own test has no full buffer |
