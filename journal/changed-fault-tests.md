@@ -304,3 +304,5 @@ A third model, which wrote none of them, read those five changes and every later
 | `SalvageScenarioTest`, both | Stricter: exactly eight restored runs, and the former case stays beside the added one |
 | `LateCopyScenarioTest`, `RoomGrantScenarioTest` | Only added cases. One expected failure became an ordinary test, with the same body |
 | 1c802ab5, [a fix in the server](bugs/rolled-back-copy-passes-for-a-late-one.md) | No harm to data was found: it only turns late copies into repair. But a repair gets less room, so in a full buffer a rebooted node may now stay short of copies for longer. The fix's own test has no full buffer |
+
+That fix may also leave a gap. Its mark is only in memory, and a replay of the log doesn't set it. So a second, plain restart after the wait, but before the fetch or a checkpoint, seems to make the copy a late one again.
