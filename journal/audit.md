@@ -483,3 +483,5 @@ the stall began just after a `CUT_PAIR` of 12 s, which the last run lacks. Nothi
 | `added_small_node_fills_the_buffer`, `lone_node_in_a_rack`, `one_client_unseats_healthy_nodes`, `name_on_two_lines_of_hosts` | Bugs of 0.9.1 that this release doesn't address |
 | `histories_map` | Stops in its set-up, as on 0.9.1 |
 | `big_events_block_archiver` | Just missed its 8 s on busy cores. Then run side by side, 0.9.1 took 7 s and `7ada83d1` just under 8 |
+
+At `1c802ab5` the basic round kept every promise, on eight cores of its own.

@@ -32,7 +32,8 @@ A seed takes about 0.85 s of one AMD EPYC core, once the JVM is warm.
 | `-Devbuf.spaceSeeds=100 -Devbuf.drainSeeds=80 -Devbuf.salvageSeeds=600` | `3963dc94` | Salvage seed 326 failed; [fixed](bugs/silent-nodes-hide-the-map.md) |
 | 9,000 seeds | `aaecfb30` | None failed |
 | 600 seeds from 11,103,000 | `30d1d959` | None failed |
-| Seed 13003959, of a longer sweep | `2af78177` | A full buffer stopped; [open](bugs/reserve-wears-away-without-a-restart.md) |
+| 20,000 seeds from 13,000,000 | `2af78177` | Two failed. In 13003959 a full buffer stopped; [open](bugs/reserve-wears-away-without-a-restart.md). 13013300 lost a fragment to two disk faults; [fixed](bugs/rolled-back-copy-passes-for-a-late-one.md) |
+| 20,000 seeds from 14,000,000 | `1c802ab5` | In 14013249 a delete got `FULL`; [open](bugs/delete-gets-full-as-a-stop-ends.md) |
 
 12,000 seeds passed while the bug of seed 11000508 was still there. So a failing seed must be traced at its own commit, even if it passes at a later one.
 

@@ -16,12 +16,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
 | | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
+| | [A delete gets `FULL` just as its group's stop ends](delete-gets-full-as-a-stop-ends.md) | |
 | | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) | Obey the busy signal |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A full buffer stops, as two nodes' last reserves wear away](reserve-wears-away-without-a-restart.md) | |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
+| | [A second restart makes a forgotten copy pass for a late one again](second-restart-forgets-a-repair.md) | |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | Leave room for the loss of a node |
 | | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) | Lower the rate |
 | | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) | Mend either fault |

@@ -13,7 +13,7 @@ Two disks of three failed, which is beyond [the assumption](../../server/rollbac
 Committed entries go bare (`Replicator.bareThrough`), as a majority is taken to have their payloads. So both other replicas take the payload for a late copy, and count as whole.
 In the scenario one copy was all for 2.2 s after that. A late copy may wait for 30 s while the farm drains a backlog, and is urgent only after 60 s.
 
-**Fix.** A replica whose marker doesn't vouch for it counts what it lacks as repair, through the best log that its witnesses reported. So it fetches at once, and its group is short of a copy until then.
+**Fix.** A replica whose marker doesn't vouch for it counts what it lacks as repair, through the best log that its witnesses reported. So it fetches at once if it has room, and its group is short of a copy until then.
 A reboot looks the same, so a rebooted node's late copies are now repair too.
 
 **Test.** `LateCopyScenarioTest.andItsGroupIsDegradedWhileOnlyOneIsLeft` failed before.
