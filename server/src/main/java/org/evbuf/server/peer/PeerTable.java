@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
@@ -196,6 +197,20 @@ public final class PeerTable {
       waiting.add(peer);
     }
     return true;
+  }
+
+  public Fitness ownFitness() {
+    return fitnessOf(self.id());
+  }
+
+  /** The verdict on a node, as seen from this one. */
+  public Fitness fitnessOf(long node) {
+    if (node != self.id() && !live(node)) {
+      return new Fitness(Fitness.Reason.SILENT, 0);
+    } else if (sick(node)) {
+      return new Fitness(Fitness.Reason.DEAF, 0);
+    }
+    return healthOf(node).slow() ? new Fitness(Fitness.Reason.SLOW_DISK, 0) : Fitness.USUAL;
   }
 
   public boolean live(long node) {
