@@ -144,7 +144,7 @@ final class FarmCommand implements Callable<Integer> {
     Workload workload =
         read.withSeed(Objects.requireNonNullElse(seed, read.seed()))
             .scaled(scale)
-            .withCluster(new Workload.Cluster(count, capacityMb));
+            .withCluster(read.cluster().with(count, capacityMb));
     Path launcher = Path.of(System.getProperty("evbuf.launcher"));
     return new Farm(
         workload,

@@ -101,6 +101,23 @@ class BenchCommandTest {
   }
 
   @Test
+  void aFaultTakesAWholeServerWhoseNodesShareNoGroup() throws IOException {
+    Path workload =
+        Files.writeString(
+            folder.resolve("server.json"),
+            """
+      {"name": "server", "seconds": 4, "readout_memory_ms": 60000,
+       "cluster": {"nodes": 6, "nodes_per_server": 2, "capacity_mb": 1},
+       "runs": [{"start_s": 2.5, "rate_hz": 300, "subdetectors": 2, "readouts": 2, "numbering": {"step": 64}}],
+       "faults": [{"at_s": 3, "do": "kill", "target": "controller", "whole_server": true, "for_s": 8}]}
+      """);
+
+    assertThat(bench(workload, "--no-warmup")).as(output.toString()).isZero();
+    assertThat(output.toString())
+        .containsPattern("kill hits node (0 \\S+ node 3|1 \\S+ node 4|2 \\S+ node 5) \\S+\\.\\n");
+  }
+
+  @Test
   void aFreezeIsExplainedByItsPutsAndElections() throws IOException {
     Path workload =
         Files.writeString(

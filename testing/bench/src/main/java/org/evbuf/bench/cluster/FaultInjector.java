@@ -159,15 +159,24 @@ public final class FaultInjector implements AutoCloseable {
             .toArray();
     KeyedRandom random = Targets.random(workload, number);
     synchronized (afflicted) {
-      List<Victim> targets =
+      Map<Integer, List<Integer>> units =
           IntStream.range(0, nodes.size())
               .boxed()
               .filter(i -> canSuffer(nodes.get(i)) && Targets.mayHit(workload, number, i))
+              .collect(Collectors.groupingBy(i -> Targets.unitOf(workload, fault, i)));
+      List<Victim> targets =
+          units.entrySet().stream()
               .sorted(
-                  Comparator.<Integer, Boolean>comparing(i -> afflicted.containsKey(nodes.get(i)))
-                      .thenComparingLong(i -> -merit[i])
-                      .thenComparingLong(i -> random.bits(i)))
+                  Comparator.<Map.Entry<Integer, List<Integer>>, Boolean>comparing(
+                          unit ->
+                              unit.getValue().stream()
+                                  .map(nodes::get)
+                                  .anyMatch(afflicted::containsKey))
+                      .thenComparingLong(
+                          unit -> -unit.getValue().stream().mapToLong(i -> merit[i]).sum())
+                      .thenComparingLong(unit -> random.bits(unit.getKey())))
               .limit(fault.count())
+              .flatMap(unit -> unit.getValue().stream())
               .<Victim>map(nodes::get)
               .toList();
       targets.forEach(node -> afflicted.put(node, fault));

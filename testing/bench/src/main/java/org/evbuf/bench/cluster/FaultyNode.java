@@ -70,19 +70,19 @@ public final class FaultyNode implements Wiring {
 
   /**
    * Takes the folder, the capacity in bytes, where to listen, its address, the seeds, its
-   * credentials or an empty word, and then the kinds of fault.
+   * credentials or an empty word, its zone, and then the kinds of fault.
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     FaultyNode wiring =
         new FaultyNode(
-            Arrays.stream(args).skip(6).map(Fault.Kind::valueOf).collect(Collectors.toSet()));
+            Arrays.stream(args).skip(7).map(Fault.Kind::valueOf).collect(Collectors.toSet()));
     Thread orders = new Thread(wiring::obeyUntilInputCloses, "bench-orders");
     orders.setDaemon(true);
     orders.start();
     NodeOptions options =
         NodeOptions.of(Path.of(args[0]), Long.parseLong(args[1]), args[2])
             .withAdvertise(args[3])
-            .withZone(args[3])
+            .withZone(args[6])
             .withSeeds(List.of(args[4].split(",")))
             .withCredentials(
                 args[5].isEmpty()

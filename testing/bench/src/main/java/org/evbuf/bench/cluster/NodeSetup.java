@@ -65,10 +65,12 @@ public record NodeSetup(
     String folder = folderOf(number).toString();
     String capacity = Long.toString(capacityBytes(workload));
     String seedList = String.join(",", seeds);
+    Workload.Cluster cluster = workload.cluster();
+    String zone = cluster.nodesPerServer() == 1 ? address : "server" + cluster.serverOf(number);
     if (own != null && ordinary(number)) {
       List<String> command = new ArrayList<>(List.of("sh", own.launcher.toString(), "node"));
       command.addAll(List.of("--dir", folder, "--capacity", capacity, "--seeds", seedList));
-      command.addAll(List.of("--listen", listen, "--advertise", address, "--zone", address));
+      command.addAll(List.of("--listen", listen, "--advertise", address, "--zone", zone));
       command.addAll(List.of("--credentials", own.credentials.toString()));
       ProcessBuilder builder = new ProcessBuilder(command);
       builder
@@ -81,7 +83,7 @@ public record NodeSetup(
     flags.addAll(Jvm.words(extraFlags));
     String credentials = own == null ? "" : own.credentials.toString();
     List<String> arguments =
-        new ArrayList<>(List.of(folder, capacity, listen, address, seedList, credentials));
+        new ArrayList<>(List.of(folder, capacity, listen, address, seedList, credentials, zone));
     wiringOf(number).forEach(kind -> arguments.add(kind.name()));
     return Jvm.running(FaultyNode.class, flags, arguments);
   }

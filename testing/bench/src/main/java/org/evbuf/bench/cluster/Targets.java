@@ -21,10 +21,17 @@ final class Targets {
     return workload.random().fork("faults").fork(fault);
   }
 
+  /** What the fault chooses if it hits this node: the node's number, or its server's. */
+  static int unitOf(Workload workload, Fault fault, int node) {
+    return fault.wholeServer() ? workload.cluster().serverOf(node) : node;
+  }
+
   /** A fault for {@code any} node takes the first in its order that other faults have spared. */
   static boolean mayHit(Workload workload, int number, int node) {
     Fault fault = workload.faults().get(number);
-    if (fault.target() != Fault.Target.ANY || !FaultyNode.WIRED.contains(fault.kind())) {
+    if (fault.target() != Fault.Target.ANY
+        || !FaultyNode.WIRED.contains(fault.kind())
+        || workload.faults().stream().anyMatch(Fault::wholeServer)) {
       return true;
     }
     KeyedRandom random = random(workload, number);

@@ -19,7 +19,21 @@ public record Workload(
   /** An overloaded warm-up may not get to close its run, and must leave no half-built events. */
   private static final int WARM_UP_INCOMPLETE_MS = 5_000;
 
-  public record Cluster(int nodes, long capacityMb) {}
+  /** The nodes are dealt to the servers in turn, so that the first few, the seeds, are apart. */
+  public record Cluster(int nodes, int nodesPerServer, long capacityMb) {
+    public Cluster {
+      // Older records lack it.
+      nodesPerServer = Math.max(1, nodesPerServer);
+    }
+
+    public int serverOf(int node) {
+      return node % Math.max(1, nodes / nodesPerServer);
+    }
+
+    public Cluster with(int otherNodes, long otherCapacityMb) {
+      return new Cluster(otherNodes, nodesPerServer, otherCapacityMb);
+    }
+  }
 
   public record Run(
       long run,
@@ -82,6 +96,7 @@ public record Workload(
   /**
    * A fault.
    *
+   * @param wholeServer whether it chooses and counts servers, and hits all their nodes
    * @param forS null if it is for good
    * @param cores what {@code SLOW_CPU} leaves a node; null for half of all that it has
    */
@@ -90,6 +105,7 @@ public record Workload(
       Kind kind,
       Target target,
       int count,
+      boolean wholeServer,
       @Nullable Double forS,
       @Nullable Double cores) {
     /** Whether it stands for a machine that is always starved, and so begins before the warm-up. */
@@ -128,7 +144,7 @@ public record Workload(
         name,
         seed,
         seconds,
-        new Cluster(cluster.nodes, Math.round(cluster.capacityMb * scale)),
+        cluster.with(cluster.nodes, Math.round(cluster.capacityMb * scale)),
         runs.stream().map(run -> run.with(run.run, run.rateHz * scale)).toList(),
         readoutMemoryMs,
         expectRefusals,

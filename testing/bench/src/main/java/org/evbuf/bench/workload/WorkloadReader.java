@@ -69,6 +69,11 @@ public final class WorkloadReader {
     double seconds = top.number("seconds", MAX_SECONDS, 0.001, MAX_SECONDS);
     Fields cluster = top.object("cluster");
     int nodes = cluster.integer("nodes", 3, 1, 10_000);
+    int perServer = cluster.integer("nodes_per_server", 1, 1, nodes);
+    cluster.check(
+        perServer == 1 || (nodes % perServer == 0 && nodes / perServer >= 3),
+        "nodes_per_server",
+        "must divide the " + nodes + " nodes among three servers or more");
     List<Workload.Run> runs = new ArrayList<>();
     for (Fields fields : top.objects("runs")) {
       Workload.Run run = run(fields, seconds);
@@ -84,7 +89,7 @@ public final class WorkloadReader {
         top.text("name", ""),
         top.whole("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
         seconds,
-        new Workload.Cluster(nodes, cluster.whole("capacity_mb", 2048, 1, 1L << 30)),
+        new Workload.Cluster(nodes, perServer, cluster.whole("capacity_mb", 2048, 1, 1L << 30)),
         List.copyOf(runs),
         top.integer("readout_memory_ms", 2000, 1, MAX_MS),
         top.flag("expect_refusals"),
@@ -94,7 +99,7 @@ public final class WorkloadReader {
             scanners.integer("count", 0, 0, MAX_CLIENTS),
             scanners.integer("events", 100, 1, 100_000),
             scanners.number("per_s", 1, 0, 10_000)),
-        top.objects("faults").stream().map(fault -> fault(fault, nodes)).toList());
+        top.objects("faults").stream().map(fault -> fault(fault, nodes, perServer)).toList());
   }
 
   private static Workload.Run run(Fields run, double seconds) {
@@ -186,7 +191,7 @@ public final class WorkloadReader {
         workers.integer("first_read_subdetectors", 0, 0, Limits.MAX_SUBDETECTORS));
   }
 
-  private static Fault fault(Fields fault, int nodes) {
+  private static Fault fault(Fields fault, int nodes, int perServer) {
     fault.require("at_s", "do");
     Fault.Kind kind = fault.choice("do", Fault.Kind.KILL);
     if (NEED_DURATION.contains(kind)) {
@@ -198,11 +203,13 @@ public final class WorkloadReader {
         kind == Fault.Kind.SLOW_CPU || !fault.has("cores"),
         "cores",
         "must be left out unless the fault is slow_cpu");
+    boolean wholeServer = fault.flag("whole_server");
     return new Fault(
         fault.number("at_s", 0, 0, MAX_SECONDS),
         kind,
         fault.choice("target", Fault.Target.ANY),
-        fault.integer("count", 1, 1, nodes),
+        fault.integer("count", 1, 1, wholeServer ? nodes / perServer : nodes),
+        wholeServer,
         fault.has("for_s") ? forS : null,
         fault.has("cores") ? cores : null);
   }

@@ -65,6 +65,7 @@ class WorkloadReaderTest {
       'runs': [{}], 'workers': {'lease_ms': null}         | workers.lease_ms must be a whole number
       'runs': [{}], 'faults': [{'at_s': 1, 'do': 'melt'}] | faults[0].do must be one of kill, pause
       'runs': [{}], 'faults': [{'at_s': 1, 'do': 'wipe'}] | faults[0].for_s is required
+      'runs': [{}], 'cluster': {'nodes_per_server': 2}    | nodes_per_server must divide the 3 nodes
       'runs': [{}], 'seconds': 5                          | Duplicate field
       'runs': [{}                                         | bad JSON on line 1
       """)
