@@ -72,7 +72,7 @@ public final class RaftGroup<E extends LogEntry> {
     hardState = new HardState(host, replayed.term, replayed.votedFor);
     syncState = new SyncState<>(log, host);
     follower = new LogFollower<>(log, host, hardState);
-    wait = new RestartWait(self, replayed.term, restart, random);
+    wait = new RestartWait(self, replayed.term, log.lastIndex(), restart, random);
     election = new Election(self, log, hardState, syncState, wait);
     guard =
         new RollbackGuard(

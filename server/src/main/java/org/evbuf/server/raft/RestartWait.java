@@ -47,7 +47,7 @@ final class RestartWait {
   private long highestTerm;
   private Position floor = Position.NONE;
 
-  /** The highest that the floor has been. It outlasts the wait. */
+  /** The highest that the floor has been, or may have been after an earlier restart. */
   private long forgottenThrough;
 
   /** The term that it skipped to when it last gave up on a witness, or 0. */
@@ -58,14 +58,15 @@ final class RestartWait {
    */
   private Position ownersEnd = Position.NONE;
 
-  /** {@code term} is the one on the disk. */
-  RestartWait(long self, long term, RestartHost host, RandomGenerator random) {
+  /** {@code term} and {@code lastIndex} are those on the disk. */
+  RestartWait(long self, long term, long lastIndex, RestartHost host, RandomGenerator random) {
     this.self = self;
     this.host = host;
     this.random = random;
     stage = host.mayHaveForgotten() ? Stage.WAITING : Stage.OVER;
     // An earlier wait may have ended in this term, with a forgotten vote in it.
     highestTerm = over() ? term : 0;
+    forgottenThrough = lastIndex;
   }
 
   boolean waiting() {

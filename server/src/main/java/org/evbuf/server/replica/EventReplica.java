@@ -44,6 +44,8 @@ public final class EventReplica extends Replica {
     space = node.space();
     cachedMap = node.cachedMap();
     clockMs = node.clockMs();
+    // The disk doesn't say whether a payload is merely late.
+    payloads().repairAll();
   }
 
   public EventMachine events() {

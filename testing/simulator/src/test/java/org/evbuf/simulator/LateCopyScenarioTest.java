@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** A payload goes to a majority at once, and to the spare only if it lives on. */
 class LateCopyScenarioTest {
@@ -80,6 +81,7 @@ class LateCopyScenarioTest {
   @Test
   void aCopyThatARolledBackOwnerForgotIsMadeAgain() {
     rollBackOneOfTwoHolders();
+    awaitNoDegradedGroup();
     scenario.pass(10_000);
 
     assertThat(holdersOf(1)).hasSize(3);
@@ -88,6 +90,24 @@ class LateCopyScenarioTest {
   @Test
   void andItsGroupIsDegradedWhileOnlyOneIsLeft() {
     rollBackOneOfTwoHolders();
+    awaitNoDegradedGroup();
+
+    assertThat(holdersOf(1)).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 75)
+  void alsoIfThoseThatLackItRestartAgain(int msIntoRepair) {
+    rollBackOneOfTwoHolders();
+    List<SimNode> lacking = List.of(owner, spare);
+    scenario.pass(1);
+    scenario.awaitThat(
+        "both repair",
+        () -> lacking.stream().allMatch(node -> node.report().gauges().repairPendingBytes() > 0));
+    scenario.pass(msIntoRepair);
+    lacking.forEach(SimNode::kill);
+    lacking.forEach(SimNode::start);
+    awaitNoDegradedGroup();
 
     assertThat(holdersOf(1)).hasSizeGreaterThanOrEqualTo(2);
   }
@@ -105,6 +125,9 @@ class LateCopyScenarioTest {
     scenario.simulation.rollBack(owner, backup);
     chosen.cutPower();
     List.of(owner, spare, chosen).forEach(SimNode::start);
+  }
+
+  private void awaitNoDegradedGroup() {
     scenario.awaitThat("no group is degraded", () -> scenario.cluster.degradedGroups().isEmpty());
   }
 
