@@ -45,12 +45,15 @@ class ArchitectureTest {
           uses("scheduler", "support"),
           uses("raft", "support"),
           uses("store", "support"),
-          uses("events", "support store"),
+          uses("rulings", "support store"),
+          uses("events", "support store rulings"),
           uses("controller", "support raft store"),
           uses("config", "support store"),
           uses("metrics", "support store"),
-          uses("peer", "support scheduler raft store events controller metrics"),
-          uses("replica", "support scheduler raft store events controller config metrics peer"),
+          uses("peer", "support scheduler raft store rulings events controller metrics"),
+          uses(
+              "replica",
+              "support scheduler raft store rulings events controller config metrics peer"),
           uses("inspect", "raft store events controller config replica"),
           uses("capacity", "support scheduler store events controller config metrics peer replica"),
           uses(
@@ -60,10 +63,12 @@ class ArchitectureTest {
               "cluster",
               "support scheduler raft store events controller config metrics peer replica capacity maintenance"),
           uses("session", "support scheduler"),
-          uses("admission", "support scheduler raft store events metrics peer replica session"),
+          uses(
+              "admission",
+              "support scheduler raft store rulings events metrics peer replica session"),
           uses(
               "request",
-              "support scheduler raft store events controller metrics peer replica capacity cluster session admission"),
+              "support scheduler raft store rulings events controller metrics peer replica capacity cluster session admission"),
           uses(
               "core",
               "support scheduler raft store controller config metrics peer replica inspect capacity maintenance cluster admission request"),

@@ -36,6 +36,7 @@ import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.rulings.Holder;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -299,6 +300,14 @@ public final class OwnerState {
     RunConfig known = knownConfig(run);
     RunRecord record = known != null ? null : cachedMap.map().run(run).orElse(null);
     return record == null ? known : learn(record);
+  }
+
+  /** Which group holds an event of this group's own slot, or of the one that it stands in for. */
+  public Holder holderOf(long run, long event) {
+    RunConfig config = knownConfig(run);
+    return config == null
+        ? Holder.UNKNOWN
+        : config.placement().slotOf(event) == config.slot() ? Holder.HERE : Holder.ELSEWHERE;
   }
 
   private @Nullable RunConfig knownConfig(long run) {
