@@ -17,6 +17,7 @@ import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.share.LoadJvm;
 import org.evbuf.bench.share.ShareBench;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.LoadLimitException;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.WorkloadReader;
@@ -197,9 +198,14 @@ public final class BenchCommand implements Callable<Integer> {
                       "Trying a scale of %.3f%s.",
                       trialScale,
                       trialScale == ceiling ? ", the most that the disk has room for" : ""));
-              Report trial = bench.withScale(trialScale).run(listener);
-              listener.onNote(trial.summary().replaceFirst("RESULT", "TRIAL"));
-              return trial;
+              try {
+                Report trial = bench.withScale(trialScale).run(listener);
+                listener.onNote(trial.summary().replaceFirst("RESULT", "TRIAL"));
+                return trial;
+              } catch (LoadLimitException e) {
+                listener.onNote("TRIAL stopped, as " + e.getMessage() + ".");
+                throw e;
+              }
             });
     return output.deliver(best, out);
   }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.bench.report.Report;
+import org.evbuf.bench.workload.LoadLimitException;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the highest lossless scale: doubles or halves until it has both sides, then bisects. */
 final class MaxSearch {
@@ -32,31 +34,46 @@ final class MaxSearch {
     double passed = 0;
     double failed = Double.POSITIVE_INFINITY;
     double scale = Math.min(firstScale, ceiling);
+    Report last = null;
     while (true) {
-      Report report = runner.run(scale);
-      trials.add(
-          new Report.Trial(scale, report.eventsPerS(), report.lossless(), report.shortfalls()));
-      if (report.lossless() && report.violations().isEmpty()) {
-        best = report;
-        passed = scale;
-      } else {
+      try {
+        last = runner.run(scale);
+        trials.add(new Report.Trial(scale, last.eventsPerS(), last.lossless(), last.shortfalls()));
+        if (!last.violations().isEmpty()) {
+          return withTrials(last, best, trials);
+        } else if (last.lossless()) {
+          best = last;
+          passed = scale;
+        } else {
+          failed = scale;
+        }
+      } catch (LoadLimitException e) {
+        trials.add(
+            new Report.Trial(scale, 0, false, List.of("Stopped, as " + e.getMessage() + ".")));
         failed = scale;
+        // Or the next trial would find the heap as full as the last collection left it.
+        System.gc();
       }
-      boolean narrow = failed <= passed * PRECISION || passed >= ceiling;
-      if (narrow
-          || !report.violations().isEmpty()
+      if (failed <= passed * PRECISION
+          || passed >= ceiling
           || (best == null && trials.size() > MAX_HALVINGS)) {
-        Report shown = best == null || !report.violations().isEmpty() ? report : best;
-        Report.Local local = shown.local();
-        return shown.with(
-            new Report.Local(
-                local.scale(),
-                best == null ? 0 : best.eventsPerS(),
-                trials,
-                local.faults(),
-                local.nodeDeaths()));
+        if (last == null) {
+          throw new LoadLimitException("it can't make even a scale of " + scale);
+        }
+        return withTrials(best == null ? last : best, best, trials);
       }
       scale = Double.isInfinite(failed) ? Math.min(2 * passed, ceiling) : (passed + failed) / 2;
     }
+  }
+
+  private static Report withTrials(Report shown, @Nullable Report best, List<Report.Trial> trials) {
+    Report.Local local = shown.local();
+    return shown.with(
+        new Report.Local(
+            local.scale(),
+            best == null ? 0 : best.eventsPerS(),
+            trials,
+            local.faults(),
+            local.nodeDeaths()));
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.evbuf.bench.cluster.Jvm;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.workload.WorkloadReader;
@@ -115,6 +116,41 @@ class BenchCommandTest {
     assertThat(bench(workload, "--no-warmup")).as(output.toString()).isZero();
     assertThat(output.toString())
         .containsPattern("kill hits node (0 \\S+ node 3|1 \\S+ node 4|2 \\S+ node 5) \\S+\\.\\n");
+  }
+
+  /** The command as a process, whose heap can be chosen. */
+  static final class Program {
+    public static void main(String[] arguments) {
+      System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+    }
+  }
+
+  @Test
+  void aLoadThatCannotBeMadeEndsByItselfAndSaysWhy() throws Exception {
+    Path workload =
+        Files.writeString(
+            folder.resolve("flood.json"),
+            """
+      {"name": "flood", "seconds": 5, "cluster": {"nodes": 1, "capacity_mb": 1},
+       "runs": [{"rate_hz": 1000000, "size": {"mean": 16}}]}
+      """);
+    Path data = folder.resolve("data");
+    Path log = folder.resolve("log");
+    Process process =
+        Jvm.running(
+                Program.class,
+                List.of("-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy", "-Xms600m", "-Xmx600m"),
+                List.of(workload.toString(), "--no-warmup", "--data", data.toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor()).as(Files.readString(log)).isEqualTo(2);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+    assertThat(log).content().contains("the load generator is the limit");
+    assertThat(data).isEmptyDirectory();
   }
 
   @Test

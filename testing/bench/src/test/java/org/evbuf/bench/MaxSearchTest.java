@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.evbuf.bench.report.Report;
+import org.evbuf.bench.workload.LoadLimitException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,23 @@ class MaxSearchTest {
     assertThat(best.local().losslessRate())
         .isBetween(950 * limit, 1000 * limit)
         .isEqualTo(best.eventsPerS());
+  }
+
+  @Test
+  void searchesBelowTheGeneratorsLimitAndNamesIt() throws Exception {
+    Report best =
+        MaxSearch.find(
+            8,
+            100,
+            scale -> {
+              if (scale > 3) {
+                throw new LoadLimitException("it is slow");
+              }
+              return trial(scale, true);
+            });
+
+    assertThat(best.local().losslessRate()).isEqualTo(3000);
+    assertThat(best.local().trials().toString()).contains("the load generator is the limit");
   }
 
   @Test

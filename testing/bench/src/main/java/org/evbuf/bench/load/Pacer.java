@@ -22,6 +22,9 @@ final class Pacer implements Runnable {
    */
   private static final long LEAST_SLEEP_US = 750;
 
+  /** A pacer that is behind catches up in such steps, so that its readouts stay abreast. */
+  private static final long LONGEST_ROUND_US = 5_000;
+
   private final LoadContext context;
   private final List<Readout> readouts;
 
@@ -56,16 +59,20 @@ final class Pacer implements Runnable {
 
   @Override
   public void run() {
-    while (!Thread.currentThread().isInterrupted()) {
+    LoadLimit limit = new LoadLimit(context.plan.workload().readoutMemoryMs());
+    long nextUs = 0;
+    while (!Thread.currentThread().isInterrupted() && nextUs != Long.MAX_VALUE) {
       long nowUs = context.nowUs();
-      long nextUs = Long.MAX_VALUE;
+      limit.check(nextUs, nowUs);
+      long untilUs = Math.min(nowUs, nextUs + LONGEST_ROUND_US);
+      nextUs = Long.MAX_VALUE;
       for (Readout readout : readouts) {
-        nextUs = Math.min(nextUs, readout.sendDue(nowUs));
+        nextUs = Math.min(nextUs, readout.sendDue(untilUs));
       }
-      if (nextUs == Long.MAX_VALUE) {
-        return;
+      if (nextUs != Long.MAX_VALUE) {
+        LockSupport.parkNanos(
+            1000 * (Math.max(nextUs, untilUs + LEAST_SLEEP_US) - context.nowUs()));
       }
-      LockSupport.parkNanos(1000 * (Math.max(nextUs, nowUs + LEAST_SLEEP_US) - context.nowUs()));
     }
   }
 }

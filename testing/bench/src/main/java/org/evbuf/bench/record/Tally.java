@@ -24,9 +24,8 @@ public final class Tally {
   private static final int FEW_SHARES = 16;
 
   private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
-  private final Histogram putWaits = new AtomicHistogram(Waits.LONGEST_US, 3);
+  private final PutWaits putWaits;
   private final Histogram sendLags = new AtomicHistogram(Waits.LONGEST_US, 2);
-  private final List<Histogram> putWaitsBySecond;
   private final Map<Integer, LongAdder> finishedBySecond = new ConcurrentHashMap<>();
   private final LongAccumulator longestPutWaitUs = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestRecentWaitUs = new LongAccumulator(Math::max, 0);
@@ -38,11 +37,7 @@ public final class Tally {
   public Tally(Plan plan, int shares) {
     Arrays.stream(Count.values()).forEach(count -> counts.put(count, new LongAdder()));
     long lastDueUs = plan.runs().stream().mapToLong(RunPlan::lastDueUs).max().orElseThrow();
-    putWaitsBySecond =
-        Stream.<Histogram>generate(
-                () -> new AtomicHistogram(Waits.LONGEST_US, shares <= FEW_SHARES ? 2 : 1))
-            .limit(secondOf(lastDueUs) + 1L)
-            .toList();
+    putWaits = new PutWaits(secondOf(lastDueUs) + 1, shares <= FEW_SHARES ? 2 : 1);
   }
 
   public void add(Count count, long amount) {
@@ -60,8 +55,7 @@ public final class Tally {
 
   public void firstPutAnswered(long dueUs, long nowUs, int bytes, Answer answer, int fillPermille) {
     long waitUs = nowUs - dueUs;
-    putWaits.recordValue(Math.min(waitUs, Waits.LONGEST_US));
-    putWaitsBySecond.get(secondOf(dueUs)).recordValue(Math.min(waitUs, Waits.LONGEST_US));
+    putWaits.add(secondOf(dueUs), waitUs);
     longestPutWaitUs.accumulate(waitUs);
     longestRecentWaitUs.accumulate(waitUs);
     if (answer == Answer.SAVED) {
@@ -101,8 +95,8 @@ public final class Tally {
     return new Totals(
         sums,
         Waits.encode(sendLags),
-        Waits.encode(putWaits),
-        putWaitsBySecond.stream().map(Waits::encode).toList(),
+        putWaits.encodeAll(),
+        putWaits.encodeBySecond(),
         longestPutWaitUs.get(),
         latePuts,
         finished,

@@ -18,6 +18,9 @@ public final class LoadJvm {
    */
   private static final int HEAP_PER_QUEUED_BYTE = 5;
 
+  /** The objects of a put that waits, besides its value. */
+  private static final int BYTES_PER_PUT = 180;
+
   private LoadJvm() {}
 
   /** The flags for a benchmark that makes its load in its own process. */
@@ -30,7 +33,10 @@ public final class LoadJvm {
     double bytesPerS = 0;
     for (Workload.Run run : workload.runs()) {
       bytesPerS +=
-          run.rateHz() * run.burst().factor() * run.readouts().subdetectors() * run.size().mean();
+          run.rateHz()
+              * run.burst().factor()
+              * run.readouts().subdetectors()
+              * (run.size().mean() + BYTES_PER_PUT);
     }
     return (long) (bytesPerS * QUEUED_S) >> 20;
   }

@@ -1,7 +1,7 @@
 package org.evbuf.bench.workload;
 
 /** A benchmark that can't be run or merged. The message is for the user and names the cause. */
-public final class BenchException extends RuntimeException {
+public sealed class BenchException extends RuntimeException permits LoadLimitException {
   private static final long serialVersionUID = 1;
 
   public BenchException(String message) {
