@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
@@ -67,7 +68,8 @@ class SalvageFindingsTest {
 
   private static List<Finding> findingsOfRun(long run) {
     ModelCluster cluster = new ModelCluster(5);
-    cluster.forgotten.add(new LoggedRun(3, run, RunSettings.of(1), 5, 2, 1, false, false, 10));
+    cluster.forgotten.add(
+        new LoggedRun(3, run, RunSettings.of(1), 5, 2, 1, false, false, 10, Judges.NONE));
     return cluster.diagnose().findings();
   }
 

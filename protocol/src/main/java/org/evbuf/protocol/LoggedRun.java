@@ -4,6 +4,7 @@ package org.evbuf.protocol;
  * A run as one group's log has it. A controller that has lost part of its history may know less.
  *
  * @param slot the group's place in the run's list of {@code slots} groups
+ * @param judges none once the group has retired the run
  */
 public record LoggedRun(
     int group,
@@ -14,7 +15,8 @@ public record LoggedRun(
     int revision,
     boolean closed,
     boolean leavesOut,
-    long heldEvents) {
+    long heldEvents,
+    Judges judges) {
 
   /** A report has so many of each replica at most, those with the lowest numbers. */
   public static final int MOST_REPORTED = 16;
@@ -36,7 +38,9 @@ public record LoggedRun(
       return InMap.MISSING;
     }
     int[] groups = map.groupListOf(record);
-    if (!isCutLike(record.settings(), groups.length) || groups[slot] != group) {
+    if (!isCutLike(record.settings(), groups.length)
+        || groups[slot] != group
+        || (judges.exist() && !judges.equals(record.judges()))) {
       return InMap.OTHER_RUN;
     }
     boolean open = record.state() == RunRecord.State.OPEN;

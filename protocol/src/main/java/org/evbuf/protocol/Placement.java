@@ -10,6 +10,11 @@ public record Placement(long run, long rangeWidth, int slots) {
     return Long.divideUnsigned(event, rangeWidth);
   }
 
+  /** A slot has one range in each round. */
+  public long roundOf(long event) {
+    return Long.divideUnsigned(rangeOf(event), slots);
+  }
+
   public int slotOf(long event) {
     return slotOfRange(rangeOf(event));
   }
@@ -34,8 +39,7 @@ public record Placement(long run, long rangeWidth, int slots) {
 
   /** Numbers the events of one slot without the gaps that the other slots' ranges leave. */
   public long ordinalInSlot(long event) {
-    return Long.divideUnsigned(rangeOf(event), slots) * rangeWidth
-        + Long.remainderUnsigned(event, rangeWidth);
+    return roundOf(event) * rangeWidth + Long.remainderUnsigned(event, rangeWidth);
   }
 
   /** How many of the slot's events are below this event, which may be any slot's. */
@@ -49,7 +53,7 @@ public record Placement(long run, long rangeWidth, int slots) {
   }
 
   /** SplitMix64's finalizer. Stored data depends on it. */
-  private static long mix(long value) {
+  static long mix(long value) {
     long z = value + 0x9e3779b97f4a7c15L;
     z = (z ^ (z >>> 30)) * 0xbf58476d1ce4e5b9L;
     z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;

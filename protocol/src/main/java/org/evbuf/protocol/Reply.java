@@ -77,7 +77,7 @@ public sealed interface Reply {
   record Run(RunRecord run) implements Reply {}
 
   /**
-   * An {@link Answer#code} for each fragment or action, or {@link #AGAIN}.
+   * An {@link Answer#code} for each fragment or action, or one of the constants here.
    *
    * @param fillPermille the fill level of the group's fullest live replica
    * @param message why the first {@code INVALID} one is invalid
@@ -91,6 +91,24 @@ public sealed interface Reply {
       implements Reply {
     /** Not stored, as there is no room for it just yet: a {@link Busy} for one fragment. */
     public static final byte AGAIN = -1;
+
+    /** Not stored: the range belongs to the slot's other group, for good. */
+    public static final byte ELSEWHERE = -2;
+
+    /** Not stored, and the group doesn't know whose the range is. Ask again, or ask the other. */
+    public static final byte UNRULED = -3;
+
+    /**
+     * The group has closed the run without this event. Only both groups' word is {@code
+     * RUN_CLOSED}.
+     */
+    public static final byte CLOSED_HERE = -4;
+
+    /**
+     * As {@link #CLOSED_HERE}, but the event may have finished here. Both groups' word is {@code
+     * TOO_LATE}.
+     */
+    public static final byte TOO_LATE_HERE = -5;
 
     public Answers(byte[] codes, int fillPermille, String message) {
       this(codes, fillPermille, message, 0);

@@ -16,8 +16,9 @@ import org.evbuf.protocol.wire.Codec;
  * <pre>
  * the page   count: small | the records | zeros to the end of the byte
  * a record   run: change | group list: change | state: small | revision: small | settings | leave-outs
- * those two  0, length: small, and their bytes; or which of the page's earlier ones, the last as 1
- * a byte     of leave-outs, 8 bits. Of settings, 0 if it is as in the last ones, else 1 and 8 bits
+ *            | judges, if it has any. Its state is then 3 more
+ * those      0, length: small, and their bytes; or which of the page's earlier ones, the last as 1
+ * a byte     of the last two, 8 bits. Of settings, 0 if it is as in the last ones, else 1 and 8 bits
  * </pre>
  */
 final class RunPage {
@@ -46,23 +47,25 @@ final class RunPage {
     BitWriter out = new BitWriter().writeSmall(records.size());
     Map<RunSettings, Integer> settings = new HashMap<>();
     Map<ByteBuffer, Integer> leftOuts = new HashMap<>();
+    Map<Judges, Integer> judges = new HashMap<>();
     byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
     long run = 0;
     int groupList = 0;
     for (RunRecord record : records) {
       out.writeChange(run + 1, record.run())
           .writeChange(groupList, record.groupList())
-          .writeSmall(STATES.indexOf(record.state()))
+          .writeSmall(
+              STATES.indexOf(record.state()) + (record.judges().exist() ? STATES.size() : 0))
           .writeSmall(record.revision());
       if (isNew(out, settings, record.settings())) {
         writeSettings(out, SETTINGS.encode(record.settings()), lastSettings);
       }
       byte[] leftOut = LEFT_OUTS.pack(record.leftOut());
       if (isNew(out, leftOuts, ByteBuffer.wrap(leftOut))) {
-        out.writeSmall(leftOut.length);
-        for (byte each : leftOut) {
-          out.writeBits(each, Byte.SIZE);
-        }
+        writeBytes(out, leftOut);
+      }
+      if (record.judges().exist() && isNew(out, judges, record.judges())) {
+        writeBytes(out, record.judges().packed());
       }
       run = record.run();
       groupList = record.groupList();
@@ -75,6 +78,13 @@ final class RunPage {
     Integer place = earlier.putIfAbsent(value, earlier.size());
     out.writeSmall(place == null ? 0 : earlier.size() - place);
     return place == null;
+  }
+
+  private static void writeBytes(BitWriter out, byte[] bytes) {
+    out.writeSmall(bytes.length);
+    for (byte each : bytes) {
+      out.writeBits(each, Byte.SIZE);
+    }
   }
 
   private static void writeSettings(BitWriter out, byte[] settings, byte[] last) {
@@ -94,17 +104,23 @@ final class RunPage {
     List<RunRecord> records = new ArrayList<>(count);
     List<RunSettings> settings = new ArrayList<>();
     List<LeftOuts> leftOuts = new ArrayList<>();
+    List<Judges> earlierJudges = new ArrayList<>();
     byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
     long run = 0;
     int groupList = 0;
     while (records.size() < count) {
       run = in.readChange(run + 1);
       groupList = (int) in.readChange(groupList);
-      RunRecord.State state = STATES.get(in.readUpTo(STATES.size() - 1));
+      int stateCode = in.readUpTo(2 * STATES.size() - 1);
+      RunRecord.State state = STATES.get(stateCode % STATES.size());
       int revision = in.readSmall();
       RunSettings own = earlierOrNew(in, settings, from -> readSettings(from, lastSettings));
-      LeftOuts leftOut = earlierOrNew(in, leftOuts, RunPage::readLeftOuts);
-      records.add(new RunRecord(run, own, groupList, state, revision, leftOut));
+      LeftOuts leftOut = earlierOrNew(in, leftOuts, from -> LEFT_OUTS.unpack(readBytes(from)));
+      Judges judges =
+          stateCode < STATES.size()
+              ? Judges.NONE
+              : earlierOrNew(in, earlierJudges, from -> new Judges(readBytes(from)));
+      records.add(new RunRecord(run, own, groupList, state, revision, leftOut, judges));
     }
     return new RunPage(records, in.readSoFar());
   }
@@ -125,11 +141,11 @@ final class RunPage {
     return SETTINGS.decode(Arrays.copyOf(last, length));
   }
 
-  private static LeftOuts readLeftOuts(BitReader in) {
+  private static byte[] readBytes(BitReader in) {
     byte[] packed = new byte[in.readLength()];
     for (int at = 0; at < packed.length; at++) {
       packed[at] = (byte) in.readBits(Byte.SIZE);
     }
-    return LEFT_OUTS.unpack(packed);
+    return packed;
   }
 }

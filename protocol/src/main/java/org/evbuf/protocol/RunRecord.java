@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Packed;
 
 /**
@@ -15,13 +16,26 @@ public record RunRecord(
     int groupList,
     State state,
     int revision,
-    @Packed(LeftOuts.Form.class) List<LeftOut> leftOut) {
+    @Packed(LeftOuts.Form.class) List<LeftOut> leftOut,
+    Judges judges) {
 
   /** A run that the controller forgot, and rebuilt from its groups, goes on above this revision. */
   public static final int RESTORED_REVISION = 1 << 24;
 
   public RunRecord {
     leftOut = LeftOuts.of(leftOut);
+  }
+
+  /** A run without judges. */
+  @FormerComponents(before = 9)
+  public RunRecord(
+      long run,
+      RunSettings settings,
+      int groupList,
+      State state,
+      int revision,
+      @Packed(LeftOuts.Form.class) List<LeftOut> leftOut) {
+    this(run, settings, groupList, state, revision, leftOut, Judges.NONE);
   }
 
   public enum State {

@@ -19,6 +19,7 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
  *     The automatic width follows from it
  * @param maxStoppedPercent the busy signal is up while more of the open run's groups are stopped
+ * @param standIns whether the run gets {@link Judges}, if the cluster is large enough for them
  */
 public record RunSettings(
     int subdetectors,
@@ -28,11 +29,13 @@ public record RunSettings(
     int retryWindowMs,
     int quarantineAfter,
     long eventSpacing,
-    int maxStoppedPercent) {
+    int maxStoppedPercent,
+    boolean standIns) {
 
   /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
 
+  private static final boolean DEFAULT_STAND_INS = false;
   private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -51,6 +54,29 @@ public record RunSettings(
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
     check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
     check("max-stopped percentage", maxStoppedPercent, 0, 100);
+  }
+
+  /** With the default for the rest. */
+  @FormerComponents(before = 9)
+  public RunSettings(
+      int subdetectors,
+      long rangeWidth,
+      int incompleteAfterMs,
+      int storedFullAfterMs,
+      int retryWindowMs,
+      int quarantineAfter,
+      long eventSpacing,
+      int maxStoppedPercent) {
+    this(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        DEFAULT_STAND_INS);
   }
 
   /** With the defaults for the rest. */
@@ -101,7 +127,8 @@ public record RunSettings(
         ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms,
         quarantineAfter,
         eventSpacing,
-        maxStoppedPercent);
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withRangeWidth(long width) {
@@ -113,7 +140,8 @@ public record RunSettings(
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
-        maxStoppedPercent);
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withIncompleteAfterMs(int ms) {
@@ -125,7 +153,8 @@ public record RunSettings(
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
-        maxStoppedPercent);
+        maxStoppedPercent,
+        standIns);
   }
 
   /**
@@ -147,7 +176,8 @@ public record RunSettings(
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
-        maxStoppedPercent);
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withQuarantineAfter(int claims) {
@@ -159,7 +189,8 @@ public record RunSettings(
         retryWindowMs,
         claims,
         eventSpacing,
-        maxStoppedPercent);
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withEventSpacing(long spacing) {
@@ -171,7 +202,8 @@ public record RunSettings(
         retryWindowMs,
         quarantineAfter,
         spacing,
-        maxStoppedPercent);
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withMaxStoppedPercent(int percent) {
@@ -183,7 +215,21 @@ public record RunSettings(
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
-        percent);
+        percent,
+        standIns);
+  }
+
+  public RunSettings withStandIns(boolean wanted) {
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        wanted);
   }
 
   /** These settings, with the given width unless they name one. */

@@ -3,6 +3,7 @@ package org.evbuf.protocol.wire;
 import io.netty.buffer.ByteBuf;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Parameter;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,9 +19,7 @@ final class ChangedLayout implements Layout {
       constructor.setAccessible(true);
       return new Former(
           constructor,
-          Arrays.stream(constructor.getGenericParameterTypes())
-              .map(ChangedLayout::readerOf)
-              .toList(),
+          Arrays.stream(constructor.getParameters()).map(ChangedLayout::readerOf).toList(),
           -constructor.getAnnotation(FormerComponents.class).before());
     }
 
@@ -58,13 +57,20 @@ final class ChangedLayout implements Layout {
     return formers.isEmpty() ? current : new ChangedLayout(current, formers);
   }
 
-  private static Function<ByteBuf, Object> readerOf(Type type) {
+  private static Function<ByteBuf, Object> readerOf(Parameter parameter) {
+    Type type = parameter.getParameterizedType();
     if (type == boolean.class) {
       return ByteBuf::readBoolean;
     } else if (type == int.class) {
       return ByteBuf::readInt;
+    } else if (type == long.class) {
+      return ByteBuf::readLong;
     }
-    return type == long.class ? ByteBuf::readLong : Layouts.of(type)::read;
+    try {
+      return PackedLayout.around(Layouts.of(type), parameter)::read;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot lay out " + parameter, e);
+    }
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.lang.annotation.Target;
  * before 7 stored, and which is still read.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target(ElementType.RECORD_COMPONENT)
+@Target({ElementType.RECORD_COMPONENT, ElementType.PARAMETER})
 public @interface Packed {
   /** A class with a public constructor without parameters. */
   Class<? extends Packer<?>> value();

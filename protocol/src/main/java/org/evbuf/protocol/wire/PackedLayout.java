@@ -1,13 +1,13 @@
 package org.evbuf.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
-import java.lang.reflect.RecordComponent;
+import java.lang.reflect.AnnotatedElement;
 import java.util.List;
 
 /** The layout of a {@link Packed} list. */
 record PackedLayout<T>(Layout plain, Packer<T> packer) implements Layout {
   /** The plain layout is all of it, unless the component is packed. */
-  static Layout around(Layout plain, RecordComponent component)
+  static Layout around(Layout plain, AnnotatedElement component)
       throws ReflectiveOperationException {
     Packed packed = component.getAnnotation(Packed.class);
     if (packed == null) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
@@ -67,6 +68,8 @@ public final class AdminCommands {
 
   /** The group list that new runs get, once it has been worked out. */
   private int @Nullable [] newGroupList;
+
+  private @Nullable Judges newJudges;
 
   public AdminCommands(
       ClusterMap committed,
@@ -189,7 +192,15 @@ public final class AdminCommands {
     if (index == map.groupLists().size()) {
       edit.groupLists().add(groupList);
     }
-    return record(new RunRecord(run, withWidth(settings), index, State.OPEN, 1, List.of()));
+    Judges judges = settings.standIns() ? judgesOf(groupList) : Judges.NONE;
+    return record(new RunRecord(run, withWidth(settings), index, State.OPEN, 1, List.of(), judges));
+  }
+
+  private Judges judgesOf(int[] groupList) {
+    if (newJudges == null) {
+      newJudges = JudgeChoice.choose(map, groupList);
+    }
+    return newJudges;
   }
 
   private RunSettings withWidth(RunSettings asked) {
@@ -319,7 +330,14 @@ public final class AdminCommands {
 
   private Reply revise(RunRecord run, RunSettings settings, State state, List<LeftOut> leftOut) {
     return record(
-        new RunRecord(run.run(), settings, run.groupList(), state, run.revision() + 1, leftOut));
+        new RunRecord(
+            run.run(),
+            settings,
+            run.groupList(),
+            state,
+            run.revision() + 1,
+            leftOut,
+            run.judges()));
   }
 
   private Reply record(RunRecord run) {

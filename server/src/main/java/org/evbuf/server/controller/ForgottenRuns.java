@@ -129,7 +129,8 @@ final class ForgottenRuns {
               index,
               State.OPEN,
               RunRecord.RESTORED_REVISION,
-              List.of());
+              List.of(),
+              newest.judges());
       edit.runs().add(overtaking(record, logs));
     }
   }
@@ -143,7 +144,8 @@ final class ForgottenRuns {
         record.groupList(),
         closes ? State.CLOSING : record.state(),
         1 + logs.stream().mapToInt(LoggedRun::revision).reduce(record.revision(), Math::max),
-        record.leftOut());
+        record.leftOut(),
+        record.judges());
   }
 
   /**

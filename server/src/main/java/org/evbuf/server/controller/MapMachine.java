@@ -189,6 +189,7 @@ public final class MapMachine extends Item implements StateMachine {
         .filter(same -> same.revision() >= run.revision())
         .filter(same -> same.settings().subdetectors() == run.settings().subdetectors())
         .filter(same -> same.settings().rangeWidth() == run.settings().rangeWidth())
+        .filter(same -> same.judges().equals(run.judges()))
         .isPresent();
   }
 

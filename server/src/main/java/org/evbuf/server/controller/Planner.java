@@ -163,7 +163,8 @@ public final class Planner {
                       run.groupList(),
                       RunRecord.State.CLOSED,
                       run.revision(),
-                      run.leftOut()));
+                      run.leftOut(),
+                      run.judges()));
         }
       }
     }

@@ -27,7 +27,7 @@ public record Footprint(
 
   /** What a checkpoint takes for a run that isn't retired, without its events. */
   public static long ofSavedRun(RunConfig config) {
-    return (long) Run.SNAPSHOT_BYTES + config.leftOutBytes();
+    return (long) Run.SNAPSHOT_BYTES + config.leftOutBytes() + config.judges().packed().length;
   }
 
   /** The heap of one deleted event. */

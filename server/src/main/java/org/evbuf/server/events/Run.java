@@ -25,7 +25,7 @@ final class Run extends Item {
   /** Estimates for a run without its events. */
   static final int HEAP_BYTES = 1200;
 
-  static final int SNAPSHOT_BYTES = 136;
+  static final int SNAPSHOT_BYTES = 176;
 
   private static final int NARROW_SUBDETECTORS = 256;
 

@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Placement;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param leftOutInMap the run has leave-outs, but {@code leftOut} is empty. The owner reads them in
  *     the map, and marks events after a {@link LeftOutWait}. Only formats before 8 stored
  *     leave-outs, and those build an event at once
+ * @param judges all slots', for a controller that has forgotten the run. A retired run keeps none
  */
 public record RunConfig(
     long run,
@@ -27,10 +29,36 @@ public record RunConfig(
     int revision,
     boolean closed,
     @Packed(LeftOuts.Form.class) List<RunRecord.LeftOut> leftOut,
-    boolean leftOutInMap) {
+    boolean leftOutInMap,
+    Duties duties,
+    Judges judges) {
 
   public RunConfig {
     leftOut = LeftOuts.of(leftOut);
+  }
+
+  /** In a run without judges. */
+  @FormerComponents(before = 9)
+  public RunConfig(
+      long run,
+      RunSettings settings,
+      int slots,
+      int slot,
+      int revision,
+      boolean closed,
+      @Packed(LeftOuts.Form.class) List<RunRecord.LeftOut> leftOut,
+      boolean leftOutInMap) {
+    this(
+        run,
+        settings,
+        slots,
+        slot,
+        revision,
+        closed,
+        leftOut,
+        leftOutInMap,
+        Duties.NONE,
+        Judges.NONE);
   }
 
   @FormerComponents(before = 7)
@@ -58,18 +86,51 @@ public record RunConfig(
             slot,
             record.revision(),
             closed,
-            record.leftOut());
+            record.leftOut(),
+            false,
+            Duties.of(record.judges(), groupList, slot),
+            record.judges());
       }
     }
     return null;
   }
 
   public RunConfig withLeftOut(List<RunRecord.LeftOut> spans) {
-    return new RunConfig(run, settings, slots, slot, revision, closed, spans);
+    return new RunConfig(
+        run, settings, slots, slot, revision, closed, spans, false, duties, judges);
   }
 
   public RunConfig withLeftOutInMap() {
-    return new RunConfig(run, settings, slots, slot, revision, closed, List.of(), true);
+    return new RunConfig(
+        run, settings, slots, slot, revision, closed, List.of(), true, duties, judges);
+  }
+
+  /** Without what only its events had a use for, so that all retired runs' records are alike. */
+  RunConfig retired() {
+    return new RunConfig(
+        run, settings, slots, slot, revision, closed, List.of(), false, duties, Judges.NONE);
+  }
+
+  /** If not, all of the slot's ranges are this group's, and no others. */
+  public boolean judged() {
+    return duties.guestSlot() >= 0;
+  }
+
+  /** Whether the event is of the slot for which this group stands in. */
+  public boolean isGuest(long event) {
+    return judged() && placement().slotOf(event) == duties.guestSlot();
+  }
+
+  /** Whether the group is the event's home or its stand-in. */
+  public boolean mayHold(long event) {
+    int its = placement().slotOf(event);
+    return its == slot || its == duties.guestSlot();
+  }
+
+  /** As {@link #mayHold}, for any event of the span. */
+  public boolean mayHoldAny(long firstEvent, long lastEvent) {
+    return placement().slotHasAny(slot, firstEvent, lastEvent)
+        || (judged() && placement().slotHasAny(duties.guestSlot(), firstEvent, lastEvent));
   }
 
   /** What its leave-outs take, in the heap and in a checkpoint alike. */
@@ -80,7 +141,7 @@ public record RunConfig(
   LoggedRun loggedBy(int group, long heldEvents) {
     boolean leavesOut = leftOutInMap || !leftOut.isEmpty();
     return new LoggedRun(
-        group, run, settings, slots, slot, revision, closed, leavesOut, heldEvents);
+        group, run, settings, slots, slot, revision, closed, leavesOut, heldEvents, judges);
   }
 
   public Placement placement() {

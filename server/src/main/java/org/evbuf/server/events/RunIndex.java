@@ -90,9 +90,8 @@ final class RunIndex {
     }
   }
 
-  /** Without its leave-outs, which only its events had a use for. */
   private void addRetired(Run run) {
-    run.setConfig(run.config().withLeftOut(List.of()));
+    run.setConfig(run.config().retired());
     RetiredRuns bucket = buckets.computeIfAbsent(bucketOf(run.number), RetiredRuns::new);
     retiredBytes -= bucket.bytes();
     bucket.add(run.number, run.record());
@@ -101,7 +100,7 @@ final class RunIndex {
   }
 
   /**
-   * Before format 7 records had another length, and before 6 they kept their leave-outs. A new
+   * Before format 9 records had another length, and before 6 they kept their leave-outs. A new
    * record would differ from such a one in most of its bytes.
    */
   private void repackOldRecords() {

@@ -76,6 +76,6 @@ public final class Addressing {
       }
       config = RunConfig.of(map, record, replica.group);
     }
-    return config == null || !config.placement().slotHasAny(config.slot(), firstEvent, lastEvent);
+    return config == null || !config.mayHoldAny(firstEvent, lastEvent);
   }
 }

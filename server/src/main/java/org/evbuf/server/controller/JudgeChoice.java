@@ -1,0 +1,115 @@
+package org.evbuf.server.controller;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Judges;
+import org.evbuf.server.raft.Generation;
+
+/**
+ * Chooses a run's {@link Judges}, so that the nodes whose loss stops one of a slot's three groups
+ * stop neither of the others. It mends a shuffle by swaps. The same groups always get the same
+ * judges, so runs share their record.
+ */
+final class JudgeChoice {
+  /** With fewer, a slot's groups overlap too much to help each other. */
+  private static final int LEAST_NODES = 7;
+
+  private static final int MOST_PASSES = 400;
+
+  /** Swaps that gain nothing lead out of dead ends, but each lengthens the record. */
+  private static final int PASSES_THAT_MUST_GAIN = 100;
+
+  private static final int SAME_GROUP = 1000;
+  private static final int STOP_TOGETHER = 4;
+
+  /** By slot. */
+  private final List<List<Long>> members;
+
+  private final Judges.Table table;
+  private final Random random = new Random(0);
+
+  private JudgeChoice(ClusterMap map, int[] groups) {
+    members = Arrays.stream(groups).mapToObj(group -> map.groups().get(group).target()).toList();
+    table = Judges.shuffled(groups.length);
+    for (int group : groups) {
+      long generation = Generation.ofIndex(map.groups().get(group).members().index());
+      if (generation != 0) {
+        table.generations().put(group, generation);
+      }
+    }
+  }
+
+  static Judges choose(ClusterMap map, int[] groups) {
+    JudgeChoice choice = new JudgeChoice(map, groups);
+    if (map.shape().replicas() == 1
+        || choice.members.stream().flatMap(List::stream).distinct().count() < LEAST_NODES) {
+      return Judges.NONE;
+    }
+    return Arrays.stream(choice.mend()).anyMatch(slot -> choice.flawOf(slot) >= SAME_GROUP)
+        ? Judges.NONE
+        : choice.table.pack();
+  }
+
+  /** 0 if no two of a slot's groups share a majority, and home and stand-in share no node. */
+  static int flawOf(List<Long> home, List<Long> standIn, List<Long> referee) {
+    return shared(home, standIn)
+        + STOP_TOGETHER
+            * (beyondMinority(home, standIn)
+                + beyondMinority(home, referee)
+                + beyondMinority(standIn, referee));
+  }
+
+  private int flawOf(int slot) {
+    int standIn = table.standIns()[slot];
+    int referee = table.referees()[slot];
+    return slot == standIn || slot == referee || standIn == referee
+        ? SAME_GROUP
+        : flawOf(members.get(slot), members.get(standIn), members.get(referee));
+  }
+
+  private static int beyondMinority(List<Long> one, List<Long> other) {
+    return Math.max(0, shared(one, other) - one.size() / 2);
+  }
+
+  private static int shared(List<Long> one, List<Long> other) {
+    int nodes = 0;
+    for (Long node : one) {
+      nodes += other.contains(node) ? 1 : 0;
+    }
+    return nodes;
+  }
+
+  /** Returns the slots that are left with a flaw. */
+  private int[] mend() {
+    BitSet flawed = new BitSet();
+    flawed.set(0, members.size());
+    for (int pass = 0; pass < MOST_PASSES && !flawed.isEmpty(); pass++) {
+      for (int slot : flawed.stream().toArray()) {
+        if (flawOf(slot) == 0) {
+          flawed.clear(slot);
+        } else {
+          int other = random.nextInt(members.size());
+          if (trySwap(slot, other, pass < PASSES_THAT_MUST_GAIN ? 1 : 0)) {
+            flawed.set(other);
+          }
+        }
+      }
+    }
+    return flawed.stream().toArray();
+  }
+
+  private boolean trySwap(int slot, int other, int leastGain) {
+    int[] judges = random.nextBoolean() ? table.standIns() : table.referees();
+    int before = flawOf(slot) + flawOf(other);
+    IntArrays.swap(judges, slot, other);
+    boolean stays = before - flawOf(slot) - flawOf(other) >= leastGain;
+    if (!stays) {
+      IntArrays.swap(judges, slot, other);
+    }
+    return stays;
+  }
+}
