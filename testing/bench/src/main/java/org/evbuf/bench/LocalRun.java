@@ -62,7 +62,8 @@ final class LocalRun implements AutoCloseable {
   History play(int shares) throws IOException, InterruptedException {
     Pass.insist(
         "form the cluster",
-        () -> watch.form(cluster.addresses().get(0), cluster.addresses().size()));
+        () ->
+            watch.form(cluster.addresses().get(0), cluster.addresses().size(), workload.cluster()));
     if (!watch.awaitReady(FORMING)) {
       throw new BenchException("the cluster hasn't formed in " + FORMING.toSeconds() + " s");
     }

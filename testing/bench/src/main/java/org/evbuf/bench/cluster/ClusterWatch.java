@@ -154,9 +154,8 @@ public final class ClusterWatch implements AutoCloseable {
   }
 
   /** Forms a cluster of so many nodes on the one at {@code seed}. */
-  public CompletableFuture<Void> form(String seed, int nodes) {
-    int replicas =
-        nodes < ClusterMap.Shape.DEFAULT_REPLICAS ? 1 : ClusterMap.Shape.DEFAULT_REPLICAS;
+  public CompletableFuture<Void> form(String seed, int nodes, Workload.Cluster wanted) {
+    int replicas = wanted.replicasOn(nodes);
     return admin.form(
         seed, new ClusterMap.Shape(nodes, replicas, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE));
   }

@@ -35,7 +35,7 @@ public final class FaultInjector implements AutoCloseable {
 
   /** A node with one of these still runs, so it can suffer another fault. */
   private static final Set<Fault.Kind> GREY =
-      EnumSet.of(Fault.Kind.ISOLATE, Fault.Kind.SLOW_DISK, Fault.Kind.SLOW_CPU);
+      EnumSet.of(Fault.Kind.ISOLATE, Fault.Kind.SLOW_DISK, Fault.Kind.SLOW_CPU, Fault.Kind.STEAL);
 
   private final Workload workload;
   private final List<? extends Victim> nodes;

@@ -3,6 +3,7 @@ package org.evbuf.bench.cluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.util.Objects;
 import org.evbuf.bench.cluster.FaultyNode.Order;
 import org.evbuf.bench.workload.KeyedRandom;
 import org.evbuf.bench.workload.Workload;
@@ -49,6 +50,12 @@ public final class LocalVictim implements Victim {
       case KILL -> node.kill();
       case PAUSE -> node.signaller().setPaused(true);
       case SLOW_CPU -> node.signaller().slowDown(fault.cores());
+      case STEAL ->
+          node.thief()
+              .begin(
+                  node.cores(),
+                  Objects.requireNonNull(fault.theft()),
+                  fault.nodes().indexOf(node.number()));
       case ISOLATE -> node.order(Order.ISOLATE, true);
       case SLOW_DISK -> node.order(Order.SLOW_DISK, true);
       case POWER_LOSS -> {
@@ -85,6 +92,7 @@ public final class LocalVictim implements Victim {
     switch (fault.kind()) {
       case PAUSE -> node.signaller().setPaused(false);
       case SLOW_CPU -> node.signaller().speedUp();
+      case STEAL -> node.thief().end();
       case ISOLATE -> node.order(Order.ISOLATE, false);
       case SLOW_DISK -> node.order(Order.SLOW_DISK, false);
       default -> {

@@ -43,6 +43,8 @@ public final class NodeProcess {
   private final boolean ordinary;
   private final Consumer<String> onDeath;
   private final List<Life> lives = new CopyOnWriteArrayList<>();
+  private final Thief thief = new Thief();
+  private Cores cores = Cores.allowed();
   private boolean retired;
 
   /** One process. An empty reply stands for its end. */
@@ -68,8 +70,27 @@ public final class NodeProcess {
             .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()));
   }
 
+  int number() {
+    return number;
+  }
+
   String address() {
     return address;
+  }
+
+  /** Call before it starts. */
+  void confineTo(Cores own) {
+    cores = own;
+    command.command().addAll(0, List.of("taskset", "--cpu-list", own.list()));
+  }
+
+  Cores cores() {
+    return cores;
+  }
+
+  /** It belongs to the node's machine, and so outlasts a restart. */
+  Thief thief() {
+    return thief;
   }
 
   Path dataFile() {
@@ -93,7 +114,7 @@ public final class NodeProcess {
             new LinkedBlockingQueue<>(),
             new CompletableFuture<>(),
             new AtomicBoolean(),
-            new CopyOnWriteArrayList<>(List.of(Usage.atStart())));
+            new CopyOnWriteArrayList<>(List.of(Usage.atStart().plusStolen(thief.stolenMs()))));
     lives.add(life);
     Thread listener = new Thread(() -> listen(life), "bench-node-" + number);
     listener.setDaemon(true);
@@ -184,6 +205,7 @@ public final class NodeProcess {
   /** Asks it to exit for good, which lets a profiler write its output. */
   public synchronized void retire() {
     retired = true;
+    thief.end();
     if (!lives.isEmpty()) {
       life().endedByUs.set(true);
       life().process.destroy();
@@ -205,7 +227,9 @@ public final class NodeProcess {
 
   public void sampleUsage() {
     Life life = life();
-    Usage.of(life.process.toHandle()).ifPresent(life.usage::add);
+    Usage.of(life.process.toHandle())
+        .map(usage -> usage.plusStolen(thief.stolenMs()))
+        .ifPresent(life.usage::add);
   }
 
   /** The samples of each of its processes. */

@@ -33,6 +33,7 @@ public final class ProcessCluster implements AutoCloseable {
 
   private final Path folder;
   private final Workload workload;
+  private final Cores cores = Cores.allowed();
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final List<String> deaths = new CopyOnWriteArrayList<>();
   private final Thread onShutdown = new Thread(this::remove, "bench-cleanup");
@@ -113,6 +114,7 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Starts all nodes at once, and returns when they listen. */
   public void start() throws IOException, InterruptedException {
+    setVictimsApart();
     for (NodeProcess node : nodes) {
       node.start();
     }
@@ -120,6 +122,18 @@ public final class ProcessCluster implements AutoCloseable {
       if (!node.awaitReady()) {
         throw new BenchException(node + " didn't start");
       }
+    }
+  }
+
+  /** A thief takes from all that runs on a core, so its victims get cores of their own. */
+  private void setVictimsApart() throws IOException {
+    List<Integer> victims = Targets.ofTheft(workload);
+    if (!victims.isEmpty()) {
+      List<Cores> parts = cores.setApart(victims.size(), nodes.size());
+      for (int i = 0; i < victims.size(); i++) {
+        nodes.get(victims.get(i)).confineTo(parts.get(i));
+      }
+      parts.get(victims.size()).confineThisProcess();
     }
   }
 
@@ -155,6 +169,13 @@ public final class ProcessCluster implements AutoCloseable {
   public void close() {
     remove();
     Runtime.getRuntime().removeShutdownHook(onShutdown);
+    try {
+      if (!Targets.ofTheft(workload).isEmpty()) {
+        cores.confineThisProcess();
+      }
+    } catch (IOException e) {
+      throw new BenchException("can't take the victims' cores back: " + e.getMessage(), e);
+    }
   }
 
   private synchronized void remove() {

@@ -1,5 +1,6 @@
 package org.evbuf.bench.cluster;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.bench.workload.KeyedRandom;
 import org.evbuf.bench.workload.Workload;
@@ -29,6 +30,9 @@ final class Targets {
   /** A fault for {@code any} node takes the first in its order that other faults have spared. */
   static boolean mayHit(Workload workload, int number, int node) {
     Fault fault = workload.faults().get(number);
+    if (!fault.nodes().isEmpty()) {
+      return fault.nodes().contains(node);
+    }
     if (fault.target() != Fault.Target.ANY
         || !FaultyNode.WIRED.contains(fault.kind())
         || workload.faults().stream().anyMatch(Fault::wholeServer)) {
@@ -44,6 +48,16 @@ final class Targets {
             .filter(other -> overlap(fault, other))
             .mapToInt(Fault::count)
             .sum();
+  }
+
+  /** The nodes that any fault steals from. */
+  static List<Integer> ofTheft(Workload workload) {
+    return workload.faults().stream()
+        .filter(fault -> fault.kind() == Fault.Kind.STEAL)
+        .flatMap(fault -> fault.nodes().stream())
+        .filter(node -> node < workload.cluster().nodes())
+        .distinct()
+        .toList();
   }
 
   private static boolean overlap(Fault one, Fault other) {

@@ -135,7 +135,8 @@ public final class Coordinator {
         FaultInjector faults = new FaultInjector(farm.workload(), nodes, watch, this::onFault)) {
       Admin admin = client.admin();
       forming = true;
-      Pass.insist("form the cluster", () -> watch.form(seed, living.size()));
+      Pass.insist(
+          "form the cluster", () -> watch.form(seed, living.size(), farm.workload().cluster()));
       if (!watch.awaitReady(FORMING)) {
         throw new BenchException("the cluster isn't ready after " + FORMING.toSeconds() + " s");
       }

@@ -65,6 +65,17 @@ public record Usage(
             machine.resentPackets - from.machine.resentPackets));
   }
 
+  /** Counts as stolen what a {@code steal} fault has taken, which the machine counted as busy. */
+  public Usage plusStolen(long ms) {
+    return new Usage(
+        epochMs,
+        cpuMs,
+        writtenBytes,
+        peakRssBytes,
+        new Machine(
+            machine.busyMs - ms, machine.stolenMs + ms, machine.packets, machine.resentPackets));
+  }
+
   /** Nothing if the process has ended, or the system doesn't tell. */
   public static Optional<Usage> of(ProcessHandle process) {
     Path proc = Path.of("/proc", Long.toString(process.pid()));

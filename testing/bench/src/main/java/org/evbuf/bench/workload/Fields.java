@@ -103,6 +103,23 @@ final class Fields {
     return exact.longValue();
   }
 
+  /** A list of different whole numbers, which is empty only if it is left out. */
+  List<Integer> integers(String name, int min, int max) {
+    JsonNode value = get(name);
+    List<Integer> numbers =
+        IntStream.range(0, value.size())
+            .mapToObj(value::path)
+            .filter(each -> each.isInt() && each.asInt() >= min && each.asInt() <= max)
+            .map(JsonNode::asInt)
+            .distinct()
+            .toList();
+    check(
+        value.isMissingNode() || (!numbers.isEmpty() && numbers.size() == value.size()),
+        name,
+        "must be a list of different whole numbers from " + min + " to " + max);
+    return numbers;
+  }
+
   long unsigned(String name, long fallback, long min) {
     return whole(name, fallback, min, MAX_UNSIGNED);
   }

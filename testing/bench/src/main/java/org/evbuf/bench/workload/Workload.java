@@ -1,6 +1,8 @@
 package org.evbuf.bench.workload;
 
 import java.util.List;
+import java.util.Objects;
+import org.evbuf.protocol.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
 /** A workload file with its defaults filled in. testing/benchmark.md describes every field. */
@@ -19,9 +21,18 @@ public record Workload(
   /** An overloaded warm-up may not get to close its run, and must leave no half-built events. */
   private static final int WARM_UP_INCOMPLETE_MS = 5_000;
 
-  /** The nodes are dealt to the servers in turn, so that the first few, the seeds, are apart. */
-  public record Cluster(int nodes, int nodesPerServer, long capacityMb) {
+  /**
+   * The nodes are dealt to the servers in turn, so that the first few, the seeds, are apart.
+   *
+   * @param replicas null for the usual number
+   */
+  public record Cluster(
+      int nodes, int nodesPerServer, long capacityMb, @Nullable Integer replicas) {
     public Cluster {
+      if (replicas != null && replicas > nodes) {
+        throw new BenchException(
+            "cluster.replicas must be at most the " + nodes + " nodes, not " + replicas);
+      }
       // Older records lack it.
       nodesPerServer = Math.max(1, nodesPerServer);
     }
@@ -31,7 +42,13 @@ public record Workload(
     }
 
     public Cluster with(int otherNodes, long otherCapacityMb) {
-      return new Cluster(otherNodes, nodesPerServer, otherCapacityMb);
+      return new Cluster(otherNodes, nodesPerServer, otherCapacityMb, replicas);
+    }
+
+    /** How many each group has, if so many nodes form the cluster. */
+    public int replicasOn(int formingNodes) {
+      int usual = ClusterMap.Shape.DEFAULT_REPLICAS;
+      return Objects.requireNonNullElse(replicas, formingNodes < usual ? 1 : usual);
     }
   }
 
@@ -94,20 +111,37 @@ public record Workload(
   public record Scanners(int count, int events, double perS) {}
 
   /**
+   * What {@code STEAL} takes: a {@code share} of each core, for {@code onS} of every period.
+   *
+   * @param staggerS how much later each victim's periods begin than those of the one before
+   */
+  public record Theft(double share, double onS, double periodS, double staggerS) {
+    /** Whether the victim at this place is robbed so long after the fault began. */
+    public boolean isOn(int place, double afterS) {
+      double periods = (afterS - place * staggerS) / periodS;
+      return (periods - Math.floor(periods)) * periodS < onS;
+    }
+  }
+
+  /**
    * A fault.
    *
+   * @param nodes the numbers of the only nodes that it may hit; empty for all
    * @param wholeServer whether it chooses and counts servers, and hits all their nodes
    * @param forS null if it is for good
    * @param cores what {@code SLOW_CPU} leaves a node; null for half of all that it has
+   * @param theft null unless it is {@code STEAL}
    */
   public record Fault(
       double atS,
       Kind kind,
       Target target,
+      List<Integer> nodes,
       int count,
       boolean wholeServer,
       @Nullable Double forS,
-      @Nullable Double cores) {
+      @Nullable Double cores,
+      @Nullable Theft theft) {
     /** Whether it stands for a machine that is always starved, and so begins before the warm-up. */
     public boolean standing() {
       return kind == Kind.SLOW_CPU && atS == 0 && forS == null;
@@ -122,7 +156,8 @@ public record Workload(
       ROLLBACK,
       CORRUPT,
       SLOW_DISK,
-      SLOW_CPU
+      SLOW_CPU,
+      STEAL
     }
 
     public enum Target {

@@ -74,6 +74,8 @@ public final class WorkloadReader {
         perServer == 1 || (nodes % perServer == 0 && nodes / perServer >= 3),
         "nodes_per_server",
         "must divide the " + nodes + " nodes among three servers or more");
+    int replicas = cluster.integer("replicas", 1, 1, 5);
+    cluster.check(replicas % 2 == 1, "replicas", "must be 1, 3 or 5");
     List<Workload.Run> runs = new ArrayList<>();
     for (Fields fields : top.objects("runs")) {
       Workload.Run run = run(fields, seconds);
@@ -89,7 +91,11 @@ public final class WorkloadReader {
         top.text("name", ""),
         top.whole("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
         seconds,
-        new Workload.Cluster(nodes, perServer, cluster.whole("capacity_mb", 2048, 1, 1L << 30)),
+        new Workload.Cluster(
+            nodes,
+            perServer,
+            cluster.whole("capacity_mb", 2048, 1, 1L << 30),
+            cluster.has("replicas") ? replicas : null),
         List.copyOf(runs),
         top.integer("readout_memory_ms", 2000, 1, MAX_MS),
         top.flag("expect_refusals"),
@@ -204,13 +210,28 @@ public final class WorkloadReader {
         "cores",
         "must be left out unless the fault is slow_cpu");
     boolean wholeServer = fault.flag("whole_server");
+    List<Integer> named = fault.integers("nodes", 0, nodes - 1);
+    fault.check(!wholeServer || named.isEmpty(), "nodes", "must be left out with whole_server");
+    int most = wholeServer ? nodes / perServer : named.isEmpty() ? nodes : named.size();
     return new Fault(
         fault.number("at_s", 0, 0, MAX_SECONDS),
         kind,
         fault.choice("target", Fault.Target.ANY),
-        fault.integer("count", 1, 1, wholeServer ? nodes / perServer : nodes),
+        named,
+        fault.integer("count", Math.max(1, named.size()), 1, most),
         wholeServer,
         fault.has("for_s") ? forS : null,
-        fault.has("cores") ? cores : null);
+        fault.has("cores") ? cores : null,
+        kind == Fault.Kind.STEAL ? theft(fault) : null);
+  }
+
+  private static Workload.Theft theft(Fields fault) {
+    fault.require("nodes");
+    double periodS = fault.number("period_s", 20, 0.1, MAX_SECONDS);
+    return new Workload.Theft(
+        fault.number("share", 0.5, 0.01, 0.9),
+        fault.number("on_s", periodS, 0.01, periodS),
+        periodS,
+        fault.number("stagger_s", 0, 0, MAX_SECONDS));
   }
 }

@@ -15,7 +15,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WorkloadReaderTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {"deep", "faults", "full", "halden", "main", "majority", "steady", "storm"})
+      strings = {
+        "deep",
+        "faults",
+        "full",
+        "halden",
+        "main",
+        "majority",
+        "starved-30",
+        "starved-only-30",
+        "steady",
+        "storm"
+      })
   void standardWorkloadsCanBePlanned(String name) {
     Workload workload = WorkloadReader.read(Path.of("../../workloads", name + ".json"));
 
@@ -66,6 +77,11 @@ class WorkloadReaderTest {
       'runs': [{}], 'faults': [{'at_s': 1, 'do': 'melt'}] | faults[0].do must be one of kill, pause
       'runs': [{}], 'faults': [{'at_s': 1, 'do': 'wipe'}] | faults[0].for_s is required
       'runs': [{}], 'cluster': {'nodes_per_server': 2}    | nodes_per_server must divide the 3 nodes
+      'runs': [{}], 'faults': [{'at_s': 1, 'do': 'steal'}] | faults[0].nodes is required
+      'runs': [{}], 'faults': [{'at_s': 1, 'do': 'steal', 'nodes': [3]}] | different whole numbers from 0 to 2, not [3]
+      'runs': [{}], 'faults': [{'at_s': 1, 'do': 'kill', 'share': 0.5}] | unknown field faults[0].share
+      'runs': [{}], 'cluster': {'replicas': 2}            | cluster.replicas must be 1, 3 or 5
+      'runs': [{}], 'cluster': {'replicas': 5}            | cluster.replicas must be at most the 3 nodes
       'runs': [{}], 'seconds': 5                          | Duplicate field
       'runs': [{}                                         | bad JSON on line 1
       """)
