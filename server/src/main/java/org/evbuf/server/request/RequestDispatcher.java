@@ -117,8 +117,7 @@ public final class RequestDispatcher {
       String name = request.getClass().getSimpleName();
       caller.accept(
           new Reply.Refused(Answer.DENIED, "the role " + link.role() + " may not ask for " + name));
-    } else if (session.overloaded()
-        && !(request instanceof Request.Put || request instanceof Request.Compare)) {
+    } else if (session.overloaded() && !boundsItself(request)) {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
@@ -136,6 +135,16 @@ public final class RequestDispatcher {
     } else {
       toNode(session, request, caller);
     }
+  }
+
+  /**
+   * The reply is shorter than the call, and its handler limits how many are under way. A worker's
+   * link is often full of payloads, which must not cost it a verdict or a lease.
+   */
+  private static boolean boundsItself(Request request) {
+    return request instanceof Request.Put
+        || request instanceof Request.Compare
+        || request instanceof Request.Act;
   }
 
   private void onOrder(
