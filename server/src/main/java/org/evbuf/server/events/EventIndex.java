@@ -103,12 +103,13 @@ final class EventIndex {
     Event event = new Event(run, number);
     run.events.put(number, event);
     run.held.put(number, event);
-    run.begun++;
-    run.spacing.onBegun(number);
+    Share share = run.shareOf(number);
+    share.onBegun(number);
+    if (share.equals(run.own)) {
+      run.spacing.onBegun(number);
+    }
     begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);
-    run.lowest = Long.compareUnsigned(number, run.lowest) < 0 ? number : run.lowest;
-    run.highest = Long.compareUnsigned(number, run.highest) > 0 ? number : run.highest;
     run.count(event, 1);
     advance(event, Stage.FILLING);
     return event;
@@ -176,7 +177,7 @@ final class EventIndex {
 
   void forget(Event event) {
     Run run = event.run;
-    run.finished.add(run.config().placement().ordinalInSlot(event.number));
+    run.shareOf(event.number).onForgotten(event.number);
     snapshot.remove(event);
     run.events.remove(event.number);
     EventList.unlink(event);
@@ -203,7 +204,10 @@ final class EventIndex {
 
   private static Stream<Item> itemsOf(Run run) {
     return Stream.concat(
-        Stream.of(run), Stream.concat(run.finished.items(), run.events.values().stream()));
+        Stream.of(run),
+        Stream.concat(
+            run.shares().stream().flatMap(share -> share.finished.items()),
+            run.events.values().stream()));
   }
 
   Item readItem(ByteBuf in) {
@@ -219,12 +223,15 @@ final class EventIndex {
     } else if (kind == ItemKind.RETIRED_RUNS) {
       return runs.readRetired(in);
     }
-    Run run = runs.getOrAdd(in.readLong());
+    long shareId = in.readLong();
+    Run run = runs.getOrAdd(Share.runOf(shareId));
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
     }
-    return kind.isEvent() ? readEvent(kind, run, in) : run.finished.read(kind, in);
+    return kind.isEvent()
+        ? readEvent(kind, run, in)
+        : run.shareWithId(shareId).finished.read(kind, in);
   }
 
   /** Passes over the next item if it is an event. */
@@ -258,7 +265,7 @@ final class EventIndex {
     if (!runsRead) {
       runsRead = true;
       runs.loaded();
-      runs.from(0).forEach(run -> run.finished.dropMerged());
+      runs.from(0).forEach(run -> run.shares().forEach(share -> share.finished.dropMerged()));
     }
   }
 
@@ -276,6 +283,7 @@ final class EventIndex {
     clockMs.resume();
     for (Event event : unlinked) {
       event.run.count(event, 1);
+      event.run.shareOf(event.number).listed++;
       if (event.token == 0 && event.dueMs > counters.timeMs) {
         backoff.add(event);
       } else {

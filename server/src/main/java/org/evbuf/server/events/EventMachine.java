@@ -215,9 +215,9 @@ public final class EventMachine implements StateMachine {
           .filter(event -> event != null && event.stage == Stage.FILLING)
           .forEach(event -> makeReady(event, mark.reason()));
     } else if (command instanceof Command.MergeFinished merge) {
-      Run run = runOf(merge.run());
+      Run run = runOf(Share.runOf(merge.run()));
       if (!run.retired) {
-        SpanMerger.merge(run, merge.spans());
+        SpanMerger.merge(run.shareWithId(merge.run()), merge.spans());
       }
     } else if (command instanceof Command.Discard discard) {
       Discards.begin(index, discard.run());
@@ -358,7 +358,7 @@ public final class EventMachine implements StateMachine {
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);
-      digest += run.finished.events();
+      digest += run.own.finished.events() + 31 * run.guests.finished.events();
       digest += run.events.values().stream().mapToLong(Event::digest).sum();
     }
     return digest;

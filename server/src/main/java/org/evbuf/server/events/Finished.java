@@ -13,8 +13,8 @@ import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's events in one group that are past their retry window, by their ordinals in its slot. A
- * page of bits is cheapest when they are close, but takes 230 bytes for its first. So pages are
+ * A {@link Share}'s events that are past their retry window, by their ordinals in its slot. A page
+ * of bits is cheapest when they are close, but takes 230 bytes for its first. So pages are
  * rationed, and an event without one goes in a list, for 8 bytes. When they take too much, {@link
  * SpanMerger} replaces old pages and lists with spans.
  */
@@ -22,9 +22,10 @@ final class Finished {
   private static final int FREE_PAGES = 4;
   private static final int EVENTS_PER_PAGE = 256;
 
-  private final long run;
+  private final long share;
   private final IncrementalSnapshot snapshot;
-  private final Long2ObjectOpenHashMap<FinishedPage> pages = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<FinishedPage> pages =
+      new Long2ObjectOpenHashMap<>(FREE_PAGES);
   private final NavigableMap<Long, FinishedList> lists = new TreeMap<>();
 
   /** By first ordinal. No two overlap, and none holds a live event. */
@@ -35,8 +36,8 @@ final class Finished {
   private long events;
   private long bytes;
 
-  Finished(long run, IncrementalSnapshot snapshot) {
-    this.run = run;
+  Finished(long share, IncrementalSnapshot snapshot) {
+    this.share = share;
     this.snapshot = snapshot;
   }
 
@@ -74,7 +75,7 @@ final class Finished {
     additions++;
     FinishedPage page = pages.get(FinishedPage.numberOf(ordinal));
     if (page == null && pages.size() < FREE_PAGES + events / EVENTS_PER_PAGE) {
-      page = put(new FinishedPage(run, FinishedPage.numberOf(ordinal)));
+      page = put(new FinishedPage(share, FinishedPage.numberOf(ordinal)));
     }
     if (page == null) {
       addToList(ordinal);
@@ -91,7 +92,7 @@ final class Finished {
   private void addToList(long ordinal) {
     FinishedList found = listOf(ordinal);
     FinishedList list =
-        found != null ? found : put(new FinishedList(run, Long.MIN_VALUE, new long[0]));
+        found != null ? found : put(new FinishedList(share, Long.MIN_VALUE, new long[0]));
     snapshot.touch(list);
     bytes -= list.bytes();
     list.add(ordinal);
@@ -109,7 +110,8 @@ final class Finished {
 
   /** Shuts every ordinal of these spans out, and forgets which of them have finished. */
   void merge(List<Command.Ordinals> merged) {
-    merged.forEach(span -> snapshot.touch(join(new FinishedSpan(run, span.first(), span.last()))));
+    merged.forEach(
+        span -> snapshot.touch(join(new FinishedSpan(share, span.first(), span.last()))));
     dropMerged();
   }
 
@@ -123,7 +125,7 @@ final class Finished {
     replaced.values().forEach(this::drop);
     replaced.clear();
     mergedThrough = Math.max(mergedThrough, last);
-    FinishedSpan joined = new FinishedSpan(run, first, last);
+    FinishedSpan joined = new FinishedSpan(share, first, last);
     return replace(spans.put(first, joined), joined);
   }
 
@@ -173,9 +175,9 @@ final class Finished {
   /** Reads a page, a list or a span, in place of any earlier copy. */
   Item read(ItemKind kind, ByteBuf in) {
     return switch (kind) {
-      case FINISHED -> put(FinishedPage.read(run, in));
-      case FINISHED_SPAN -> join(FinishedSpan.read(run, in));
-      default -> put(FinishedList.read(run, in));
+      case FINISHED -> put(FinishedPage.read(share, in));
+      case FINISHED_SPAN -> join(FinishedSpan.read(share, in));
+      default -> put(FinishedList.read(share, in));
     };
   }
 

@@ -10,7 +10,7 @@ public final class FinishedEvents {
     void accept(long run, long firstEvent, long lastEvent, boolean certain);
   }
 
-  private final Run run;
+  private final Share share;
   private final Placement placement;
   private final Sink sink;
 
@@ -19,27 +19,29 @@ public final class FinishedEvents {
   private long firstEvent;
   private long lastEvent;
 
-  private FinishedEvents(Run run, Sink sink) {
-    this.run = run;
+  private FinishedEvents(Share share, Sink sink) {
+    this.share = share;
     this.sink = sink;
-    placement = run.config().placement();
+    placement = share.run.config().placement();
   }
 
-  static void list(Run run, Sink sink) {
-    FinishedEvents events = new FinishedEvents(run, sink);
-    run.finished.blocks().forEach(block -> events.addPart(block, block.first(), block.last()));
+  static void list(Share share, Sink sink) {
+    Run run = share.run;
+    FinishedEvents events = new FinishedEvents(share, sink);
+    share.finished.blocks().forEach(block -> events.addPart(block, block.first(), block.last()));
     run.gone.all().stream()
         .mapToLong(event -> event.number)
+        .filter(share::has)
         .sorted()
         .forEach(event -> events.add(event, event));
     events.endSpan();
-    for (Command.Ordinals span : run.finished.mergedSpans()) {
+    for (Command.Ordinals span : share.finished.mergedSpans()) {
       // Ordinals are ordered as signed, and events as unsigned.
       boolean wraps = span.first() < 0 && span.last() >= 0;
       sink.accept(
           run.number,
-          wraps ? run.lowest : events.eventAt(span.first()),
-          wraps ? run.highest : events.eventAt(span.last()),
+          wraps ? share.lowest : events.eventAt(span.first()),
+          wraps ? share.highest : events.eventAt(span.last()),
           false);
     }
   }
@@ -69,8 +71,7 @@ public final class FinishedEvents {
   private long eventAt(long ordinal) {
     long width = placement.rangeWidth();
     long roundStart = Long.divideUnsigned(ordinal, width) * placement.slots();
-    int place =
-        Math.floorMod(run.config().slot() - placement.slotOfRange(roundStart), placement.slots());
+    int place = Math.floorMod(share.slot() - placement.slotOfRange(roundStart), placement.slots());
     return (roundStart + place) * width + Long.remainderUnsigned(ordinal, width);
   }
 
@@ -85,7 +86,7 @@ public final class FinishedEvents {
 
   private void endSpan() {
     if (begun) {
-      sink.accept(run.number, firstEvent, lastEvent, true);
+      sink.accept(share.run.number, firstEvent, lastEvent, true);
     }
   }
 }

@@ -12,13 +12,13 @@ final class FinishedList extends FinishedBlock {
   private static final int GROWTH = 16;
   private static final int OVERHEAD_BYTES = 128;
 
-  final long run;
+  final long share;
   final long from;
   private long[] ordinals;
   private int size;
 
-  FinishedList(long run, long from, long[] ordinals) {
-    this.run = run;
+  FinishedList(long share, long from, long[] ordinals) {
+    this.share = share;
     this.from = from;
     this.ordinals = ordinals;
     size = ordinals.length;
@@ -82,22 +82,25 @@ final class FinishedList extends FinishedBlock {
     long[] upper = Arrays.copyOfRange(ordinals, size / 2, size);
     size /= 2;
     ordinals = Arrays.copyOf(ordinals, size);
-    return new FinishedList(run, upper[0], upper);
+    return new FinishedList(share, upper[0], upper);
   }
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.FINISHED_LIST.ordinal()).writeLong(run).writeLong(from).writeShort(size);
+    out.writeByte(ItemKind.FINISHED_LIST.ordinal())
+        .writeLong(share)
+        .writeLong(from)
+        .writeShort(size);
     for (int i = 0; i < size; i++) {
       out.writeLong(ordinals[i]);
     }
   }
 
-  /** Reads what {@link #write} wrote after the kind and the run. */
-  static FinishedList read(long run, ByteBuf in) {
+  /** Reads what {@link #write} wrote after the kind and the share. */
+  static FinishedList read(long share, ByteBuf in) {
     long from = in.readLong();
     long[] ordinals = new long[in.readUnsignedShort()];
     Arrays.setAll(ordinals, i -> in.readLong());
-    return new FinishedList(run, from, ordinals);
+    return new FinishedList(share, from, ordinals);
   }
 }

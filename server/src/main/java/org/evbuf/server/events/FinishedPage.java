@@ -14,12 +14,12 @@ final class FinishedPage extends FinishedBlock {
   /** The bitmap's own estimate leaves out its objects, which is most of it if events are sparse. */
   private static final int CONTAINER_BYTES = 56;
 
-  final long run;
+  final long share;
   final long number;
   private final RoaringBitmap ordinals = new RoaringBitmap();
 
-  FinishedPage(long run, long number) {
-    this.run = run;
+  FinishedPage(long share, long number) {
+    this.share = share;
     this.number = number;
   }
 
@@ -79,13 +79,13 @@ final class FinishedPage extends FinishedBlock {
   public void write(ByteBuf out) {
     ByteBuffer bytes = ByteBuffer.allocate(ordinals.serializedSizeInBytes());
     ordinals.serialize(bytes);
-    out.writeByte(ItemKind.FINISHED.ordinal()).writeLong(run).writeLong(number);
+    out.writeByte(ItemKind.FINISHED.ordinal()).writeLong(share).writeLong(number);
     out.writeInt(bytes.capacity()).writeBytes(bytes.array());
   }
 
-  /** Reads what {@link #write} wrote after the kind and the run. */
-  static FinishedPage read(long run, ByteBuf in) {
-    FinishedPage page = new FinishedPage(run, in.readLong());
+  /** Reads what {@link #write} wrote after the kind and the share. */
+  static FinishedPage read(long share, ByteBuf in) {
+    FinishedPage page = new FinishedPage(share, in.readLong());
     try {
       page.ordinals.deserialize(in.readSlice(in.readInt()).nioBuffer());
     } catch (IOException e) {

@@ -6,12 +6,12 @@ import io.netty.buffer.ByteBuf;
 final class FinishedSpan extends FinishedBlock {
   private static final int BYTES = 112;
 
-  private final long run;
+  private final long share;
   private final long first;
   private final long last;
 
-  FinishedSpan(long run, long first, long last) {
-    this.run = run;
+  FinishedSpan(long share, long first, long last) {
+    this.share = share;
     this.first = first;
     this.last = last;
   }
@@ -48,11 +48,14 @@ final class FinishedSpan extends FinishedBlock {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.FINISHED_SPAN.ordinal()).writeLong(run).writeLong(first).writeLong(last);
+    out.writeByte(ItemKind.FINISHED_SPAN.ordinal())
+        .writeLong(share)
+        .writeLong(first)
+        .writeLong(last);
   }
 
-  /** Reads what {@link #write} wrote after the kind and the run. */
-  static FinishedSpan read(long run, ByteBuf in) {
-    return new FinishedSpan(run, in.readLong(), in.readLong());
+  /** Reads what {@link #write} wrote after the kind and the share. */
+  static FinishedSpan read(long share, ByteBuf in) {
+    return new FinishedSpan(share, in.readLong(), in.readLong());
   }
 }

@@ -27,7 +27,7 @@ public record Footprint(
 
   /** What a checkpoint takes for a run that isn't retired, without its events. */
   public static long ofSavedRun(RunConfig config) {
-    return (long) Run.SNAPSHOT_BYTES + config.leftOutBytes() + config.judges().packed().length;
+    return (long) Run.SNAPSHOT_BYTES + config.variableBytes();
   }
 
   /** The heap of one deleted event. */
@@ -44,7 +44,7 @@ public record Footprint(
 
   static Footprint of(Run run) {
     long goneSaved = (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size;
-    long otherBytes = run.finished.bytes() + run.decisionBytes + run.config().leftOutBytes();
+    long otherBytes = run.finishedBytes() + run.decisionBytes + run.config().variableBytes();
     return new Footprint(
         ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,

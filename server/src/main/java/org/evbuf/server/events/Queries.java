@@ -229,11 +229,9 @@ public final class Queries {
         : SpanCounter.count(found, firstEvent, lastEvent);
   }
 
-  /** The group's gap in the run, if that touches the span. */
+  /** The group's gaps in the run that touch the span. */
   public List<Gap> gaps(long run, long firstEvent, long lastEvent) {
-    return index.salvage.gapOf(run).stream()
-        .filter(gap -> gap.mayHaveLost(firstEvent, lastEvent))
-        .toList();
+    return index.salvage.gapsOf(run).filter(gap -> gap.mayHaveLost(firstEvent, lastEvent)).toList();
   }
 
   public Listings listings() {

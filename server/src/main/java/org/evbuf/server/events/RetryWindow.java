@@ -39,7 +39,7 @@ final class RetryWindow {
   /** The fill is that of the group's fullest replica. */
   void addMerges(int fillPermille, List<Command> commands) {
     if (fillPermille >= MERGE_PERMILLE) {
-      index.active.inUse().forEach(run -> merge(run, commands));
+      index.active.inUse().forEach(run -> run.shares().forEach(share -> merge(share, commands)));
     }
   }
 
@@ -106,19 +106,19 @@ final class RetryWindow {
   }
 
   static boolean mayMerge(Run run) {
-    return run.finished.bytes() > MAX_FINISHED_BYTES;
+    return run.finishedBytes() > MAX_FINISHED_BYTES;
   }
 
-  private void merge(Run run, List<Command> commands) {
-    if (!mayMerge(run) || run.finished.additions() < run.mergeAfterAdditions) {
+  private void merge(Share share, List<Command> commands) {
+    if (!mayMerge(share.run) || share.finished.additions() < share.mergeAfterAdditions) {
       return;
     }
-    List<Command.Ordinals> spans = SpanMerger.choose(run, stepEvents);
+    List<Command.Ordinals> spans = SpanMerger.choose(share, stepEvents);
     if (spans.isEmpty()) {
       // Looking is costly, and only further finished events can change what it finds.
-      run.mergeAfterAdditions = run.finished.additions() + run.finished.events() / 16 + 1;
+      share.mergeAfterAdditions = share.finished.additions() + share.finished.events() / 16 + 1;
     } else {
-      commands.add(new Command.MergeFinished(run.number, spans));
+      commands.add(new Command.MergeFinished(share.id, spans));
     }
   }
 }

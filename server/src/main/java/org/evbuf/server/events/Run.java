@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
-import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
@@ -23,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** One group's share of a run: the index of its events, and its ledger. */
 final class Run extends Item {
   /** Estimates for a run without its events. */
-  static final int HEAP_BYTES = 1200;
+  static final int HEAP_BYTES = 1600;
 
-  static final int SNAPSHOT_BYTES = 176;
+  static final int SNAPSHOT_BYTES = 200;
 
   private static final int NARROW_SUBDETECTORS = 256;
 
@@ -48,7 +47,36 @@ final class Run extends Item {
       long highest,
       boolean discarding,
       long discarded,
-      long replayed) {
+      long replayed,
+      Share.Saved guests) {
+    @FormerComponents(before = 9)
+    Saved(
+        RunConfig config,
+        boolean retired,
+        long begun,
+        long deleted,
+        long archived,
+        long incomplete,
+        long lowest,
+        long highest,
+        boolean discarding,
+        long discarded,
+        long replayed) {
+      this(
+          config,
+          retired,
+          begun,
+          deleted,
+          archived,
+          incomplete,
+          lowest,
+          highest,
+          discarding,
+          discarded,
+          replayed,
+          Share.Saved.EMPTY);
+    }
+
     @FormerComponents(before = 8)
     Saved(
         RunConfig config,
@@ -100,7 +128,8 @@ final class Run extends Item {
   /** Held events, in key order. */
   final NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
 
-  final Finished finished;
+  final Share own;
+  final Share guests;
   final EventList filling = new EventList();
   final EventList ready = new EventList();
   final EventList kept = new EventList();
@@ -126,7 +155,6 @@ final class Run extends Item {
   /** What its kept events' results and lists of streams take. */
   long decisionBytes;
 
-  long begun;
   long deleted;
   long archived;
   long incomplete;
@@ -138,11 +166,6 @@ final class Run extends Item {
 
   /** No lower event is left to discard. It is not saved: starting again from 0 is only slower. */
   long nextToDiscard;
-
-  /** The span of event numbers seen, unsigned. */
-  long lowest = -1;
-
-  long highest;
 
   /** By subdetector, how many of the events that have timed out since that time were without it. */
   int[] timedOutWithout = {};
@@ -164,12 +187,30 @@ final class Run extends Item {
   /** The events that were quarantined last, which may have gone since. */
   List<Event> lastQuarantined = List.of();
 
-  /** An owner that found nothing to merge looks again at this {@link Finished#additions}. */
-  long mergeAfterAdditions;
-
   Run(long number, IncrementalSnapshot snapshot) {
-    finished = new Finished(number, snapshot);
     this.number = number;
+    own = new Share(this, number, snapshot);
+    guests = new Share(this, ~number, snapshot);
+  }
+
+  List<Share> shares() {
+    return List.of(own, guests);
+  }
+
+  Share shareOf(long event) {
+    return config().isGuest(event) ? guests : own;
+  }
+
+  Share shareWithId(long id) {
+    return id == guests.id ? guests : own;
+  }
+
+  long begun() {
+    return own.begun + guests.begun;
+  }
+
+  long finishedBytes() {
+    return own.finished.bytes() + guests.finished.bytes();
   }
 
   RunConfig config() {
@@ -232,21 +273,9 @@ final class Run extends Item {
     return config().settings().subdetectors();
   }
 
-  /** What is left of an event of its slot that {@link #events} lacks. */
+  /** What is left of an event of its slots that {@link #events} lacks. */
   Trace traceOf(long event) {
-    Placement placement = config().placement();
-    if (!retired) {
-      long ordinal = placement.ordinalInSlot(event);
-      return finished.contains(ordinal)
-          ? Trace.FINISHED
-          : finished.merged(ordinal) ? Trace.UNCERTAIN : Trace.NONE;
-    } else if (Long.compareUnsigned(event, lowest) < 0
-        || Long.compareUnsigned(highest, event) < 0) {
-      return Trace.NONE;
-    }
-    boolean gapless =
-        placement.ordinalInSlot(highest) - placement.ordinalInSlot(lowest) == begun - 1;
-    return gapless || event == lowest || event == highest ? Trace.FINISHED : Trace.UNCERTAIN;
+    return shareOf(event).traceOf(event);
   }
 
   /** Whether the event's retry window has ended, if it ever began. */
@@ -270,7 +299,7 @@ final class Run extends Item {
   }
 
   Ledger ledger() {
-    return counts.ledger(begun, deleted, archived, incomplete, discarded, replayed);
+    return counts.ledger(begun(), deleted, archived, incomplete, discarded, replayed);
   }
 
   /** How many of its events have gone, in any way. */
@@ -299,15 +328,16 @@ final class Run extends Item {
         new Saved(
             config(),
             retired,
-            begun,
+            own.begun,
             deleted,
             archived,
             incomplete,
-            lowest,
-            highest,
+            own.lowest,
+            own.highest,
             discarding,
             discarded,
-            replayed));
+            replayed,
+            guests.saved()));
   }
 
   /** Reads its {@link #record}. */
@@ -315,12 +345,11 @@ final class Run extends Item {
     Saved saved = CODEC.read(in);
     setConfig(saved.config);
     retired = saved.retired;
-    begun = saved.begun;
+    own.restore(new Share.Saved(saved.begun, saved.lowest, saved.highest));
+    guests.restore(saved.guests);
     deleted = saved.deleted;
     archived = saved.archived;
     incomplete = saved.incomplete;
-    lowest = saved.lowest;
-    highest = saved.highest;
     discarding = saved.discarding;
     discarded = saved.discarded;
     replayed = saved.replayed;

@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LeftOuts;
@@ -127,6 +128,11 @@ public record RunConfig(
     return its == slot || its == duties.guestSlot();
   }
 
+  /** Its own slot, and any for which it stands in. */
+  IntStream heldSlots() {
+    return judged() ? IntStream.of(slot, duties.guestSlot()) : IntStream.of(slot);
+  }
+
   /** As {@link #mayHold}, for any event of the span. */
   public boolean mayHoldAny(long firstEvent, long lastEvent) {
     return placement().slotHasAny(slot, firstEvent, lastEvent)
@@ -136,6 +142,11 @@ public record RunConfig(
   /** What its leave-outs take, in the heap and in a checkpoint alike. */
   public int leftOutBytes() {
     return LeftOuts.of(leftOut).packedBytes();
+  }
+
+  /** The same with its judges. */
+  int variableBytes() {
+    return leftOutBytes() + judges.packed().length;
   }
 
   LoggedRun loggedBy(int group, long heldEvents) {

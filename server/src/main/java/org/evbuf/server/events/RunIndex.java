@@ -82,7 +82,7 @@ final class RunIndex {
 
   /** Packs a run that is retired. */
   void pack(Run run) {
-    run.finished.clear();
+    run.shares().forEach(share -> share.finished.clear());
     snapshot.remove(run);
     unpacked.remove(run.number);
     if (!isRetired(run.number)) {

@@ -59,7 +59,7 @@ public final class RunSurvey {
   /** The runs that have had events or refusals in this group, and are not yet retired. */
   public List<Long> usedRuns(Set<Long> refused) {
     return index.active.all().stream()
-        .filter(run -> run.begun > 0 || refused.contains(run.number))
+        .filter(run -> run.begun() > 0 || refused.contains(run.number))
         .map(run -> run.number)
         .toList();
   }
@@ -90,7 +90,7 @@ public final class RunSurvey {
         nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
             ? List.of(new NodeReport.Share(group, ledger))
             : List.of(),
-        run.spacing.estimate(run.config().placement(), run.begun),
+        run.spacing.estimate(run.config().placement(), run.begun()),
         new NodeReport.Filtering(
             run.ready.first == null ? 0 : nowMs - run.ready.first.sinceMs,
             run.claimedMs < 0 ? Long.MAX_VALUE : nowMs - run.claimedMs,

@@ -2,8 +2,8 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,7 +12,6 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Membership;
-import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
@@ -43,7 +42,10 @@ public final class Salvage extends Item {
   }
 
   private final EventIndex index;
-  private final NavigableMap<Long, GapItem> gapsByRun = new TreeMap<>();
+
+  /** By run and then slot. */
+  private final NavigableMap<Long, Map<Integer, GapItem>> gapsByRun = new TreeMap<>();
+
   private Saved saved = new Saved(false, List.of(), 0, false);
 
   Salvage(EventIndex index) {
@@ -70,13 +72,13 @@ public final class Salvage extends Item {
                 .filter(record -> !queries.closed(record.run()))
                 .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group))),
             index.active.all().stream().map(Run::config).filter(config -> !config.closed()))
-        .forEach(config -> addGap(group, config));
+        .forEach(config -> addGaps(group, config));
   }
 
   /** A run that the controller has restored may be older than the salvage, though no map had it. */
   void onNewRun(int group, RunConfig config) {
     if (!saved.survivors.isEmpty() && config.revision() > RunRecord.RESTORED_REVISION) {
-      addGap(group, config);
+      addGaps(group, config);
     }
   }
 
@@ -95,7 +97,11 @@ public final class Salvage extends Item {
         map.runs().stream()
             .filter(record -> !gapsByRun.containsKey(record.run()) && !queries.closed(record.run()))
             .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group)))
-            .map(config -> new Command.AddGap(config.placement(), config.slot()));
+            .flatMap(
+                config ->
+                    config
+                        .heldSlots()
+                        .mapToObj(slot -> new Command.AddGap(config.placement(), slot)));
     boolean shown = ofThisGeneration.test(map.groups().get(group).members());
     return (shown ? Stream.concat(gaps, Stream.of(new Command.EndGaps())) : gaps).toList();
   }
@@ -109,37 +115,34 @@ public final class Salvage extends Item {
     save(new Saved(saved.open, saved.survivors, saved.salvagedMs, false));
   }
 
-  private void addGap(int group, RunConfig config) {
-    long first = firstUnbuilt(config.run());
-    long builtFrom = builtFrom(config.run(), first);
-    Gap earlier = gapOf(config.run()).orElse(null);
+  private void addGaps(int group, RunConfig config) {
+    config.heldSlots().forEach(slot -> addGap(group, config, slot));
+  }
+
+  private void addGap(int group, RunConfig config, int slot) {
+    Run run = index.runs.active(config.run());
+    Share share = run == null ? null : slot == config.slot() ? run.own : run.guests;
+    long first = 0;
+    long builtFrom = 0;
+    if (share != null && share.begun > 0) {
+      first = firstUnbuilt(share);
+      builtFrom = share.gapless() ? share.lowest : first;
+    }
+    Gap earlier = gapsOf(config.run()).filter(gap -> gap.slot() == slot).findAny().orElse(null);
     if (earlier != null) {
       first = Long.compareUnsigned(earlier.firstEvent(), first) < 0 ? earlier.firstEvent() : first;
       builtFrom = earlier.builtFrom();
     }
     index.snapshot.touch(
-        set(new Gap(group, saved.salvagedMs, builtFrom, first, config.placement(), config.slot())));
+        set(new Gap(group, saved.salvagedMs, builtFrom, first, config.placement(), slot)));
   }
 
-  private long builtFrom(long number, long firstUnbuilt) {
-    Run run = index.runs.active(number);
-    if (run == null || run.begun == 0) {
-      return 0;
-    }
-    Placement placement = run.config().placement();
-    long numbers = placement.ordinalInSlot(run.highest) - placement.ordinalInSlot(run.lowest) + 1;
-    return numbers == run.begun ? run.lowest : firstUnbuilt;
-  }
-
-  private long firstUnbuilt(long number) {
-    Run run = index.runs.active(number);
-    if (run == null || run.begun == 0) {
-      return 0;
-    }
-    return run.filling.all().stream()
+  private static long firstUnbuilt(Share share) {
+    return share.run.filling.all().stream()
         .map(event -> event.number)
+        .filter(share::has)
         .min(Long::compareUnsigned)
-        .orElse(run.highest + 1);
+        .orElse(share.highest + 1);
   }
 
   void end() {
@@ -175,32 +178,36 @@ public final class Salvage extends Item {
 
   /** Those of the highest runs. */
   public List<Gap> lastGaps(int most) {
-    return gapsByRun.descendingMap().values().stream().limit(most).map(item -> item.gap).toList();
+    return gapItems().limit(most).map(item -> item.gap).toList();
   }
 
-  Optional<Gap> gapOf(long run) {
-    return Optional.ofNullable(gapsByRun.get(run)).map(item -> item.gap);
+  Stream<Gap> gapsOf(long run) {
+    return gapsByRun.getOrDefault(run, Map.of()).values().stream().map(item -> item.gap);
+  }
+
+  private Stream<GapItem> gapItems() {
+    return gapsByRun.descendingMap().values().stream().flatMap(bySlot -> bySlot.values().stream());
   }
 
   private GapItem set(Gap gap) {
-    GapItem item = gapsByRun.computeIfAbsent(gap.placement().run(), first -> new GapItem(gap));
+    GapItem item =
+        gapsByRun
+            .computeIfAbsent(gap.placement().run(), first -> new TreeMap<>())
+            .computeIfAbsent(gap.slot(), first -> new GapItem(gap));
     item.gap = gap;
     return item;
   }
 
   Stream<Item> items() {
-    return saved.survivors.isEmpty()
-        ? Stream.empty()
-        : Stream.concat(Stream.of(this), gapsByRun.values().stream());
+    return saved.survivors.isEmpty() ? Stream.empty() : Stream.concat(Stream.of(this), gapItems());
   }
 
   long snapshotBytes() {
-    return (long) ITEM_BYTES * (saved.survivors.size() + gapsByRun.size());
+    return (long) ITEM_BYTES * (saved.survivors.size() + 2 * gapsByRun.size());
   }
 
   long digest() {
-    return saved.hashCode()
-        + gapsByRun.values().stream().mapToLong(item -> item.gap.hashCode()).sum();
+    return saved.hashCode() + gapItems().mapToLong(item -> item.gap.hashCode()).sum();
   }
 
   @Override

@@ -15,35 +15,40 @@ import org.evbuf.protocol.SpanLedger;
  * span.
  */
 final class SpanCounter {
+  private final Share share;
   private final Run run;
   private final long firstEvent;
   private final long lastEvent;
   private long finished;
   private long uncertain;
 
-  private SpanCounter(Run run, long firstEvent, long lastEvent) {
-    this.run = run;
+  private SpanCounter(Share share, long firstEvent, long lastEvent) {
+    this.share = share;
+    run = share.run;
     this.firstEvent = firstEvent;
     this.lastEvent = lastEvent;
   }
 
   static SpanLedger count(Run run, long firstEvent, long lastEvent) {
-    if (run.begun == 0 || Long.compareUnsigned(run.highest, firstEvent) < 0) {
-      return SpanLedger.empty(firstEvent);
+    SpanLedger sum = SpanLedger.empty(firstEvent);
+    for (Share share : run.shares()) {
+      if (share.begun > 0 && Long.compareUnsigned(firstEvent, share.highest) <= 0) {
+        sum = sum.plus(new SpanCounter(share, firstEvent, lastEvent).count());
+      }
     }
-    return new SpanCounter(run, firstEvent, lastEvent).count();
+    return sum;
   }
 
   private SpanLedger count() {
     NavigableMap<Long, Event> held = run.held.subMap(firstEvent, true, lastEvent, true);
     Ledger counts;
-    if (includes(run.lowest) && includes(run.highest)) {
+    if (share.begun == run.begun() && includes(share.lowest) && includes(share.highest)) {
       counts = run.ledger();
       finished = run.ended();
     } else {
       counts = ledgerOf(held.values());
       for (Event event = run.gone.first; event != null; event = event.next) {
-        finished += includes(event.number) ? 1 : 0;
+        finished += includes(event.number) && share.has(event.number) ? 1 : 0;
       }
       countForgotten();
     }
@@ -57,7 +62,7 @@ final class SpanCounter {
         finished,
         uncertain,
         Optional.ofNullable(held.ceilingKey(firstEvent)),
-        Optional.of(includes(run.highest) ? run.highest : lastEvent));
+        Optional.of(includes(share.highest) ? share.highest : lastEvent));
   }
 
   private boolean includes(long event) {
@@ -65,21 +70,21 @@ final class SpanCounter {
         && Long.compareUnsigned(event, lastEvent) <= 0;
   }
 
-  private static Ledger ledgerOf(Collection<Event> events) {
+  private Ledger ledgerOf(Collection<Event> events) {
     StageCounts counts = new StageCounts();
-    events.forEach(event -> counts.add(event, 1));
+    events.stream().filter(event -> share.has(event.number)).forEach(event -> counts.add(event, 1));
     return counts.ledger(0, 0, 0, 0, 0, 0);
   }
 
   private void countForgotten() {
     List<Command.Ordinals> asked = ordinalsOf(firstEvent, lastEvent);
-    asked.forEach(span -> finished += run.finished.eventsIn(span));
+    asked.forEach(span -> finished += share.finished.eventsIn(span));
     // A page may hold some of a merged span's events still, and those are known one by one.
-    long unnamed = run.ended() - run.gone.size - run.finished.events();
+    long unnamed = share.begun - share.listed - share.finished.events();
     BigInteger placesInside = BigInteger.ZERO;
     BigInteger places = BigInteger.ZERO;
     for (Command.Ordinals merged :
-        run.retired ? ordinalsOf(run.lowest, run.highest) : run.finished.mergedSpans()) {
+        run.retired ? ordinalsOf(share.lowest, share.highest) : share.finished.mergedSpans()) {
       places = places.add(unnamedPlaces(merged.first(), merged.last()));
       for (Command.Ordinals span : asked) {
         placesInside =
@@ -98,7 +103,7 @@ final class SpanCounter {
     if (first > last) {
       return BigInteger.ZERO;
     }
-    long named = run.finished.eventsIn(new Command.Ordinals(first, last));
+    long named = share.finished.eventsIn(new Command.Ordinals(first, last));
     return BigInteger.valueOf(last)
         .subtract(BigInteger.valueOf(first))
         .add(BigInteger.valueOf(1 - named));
@@ -107,7 +112,7 @@ final class SpanCounter {
   /** The slot's share of a span. Ordinals are ordered as signed, so it may come in two parts. */
   private List<Command.Ordinals> ordinalsOf(long from, long to) {
     Placement placement = run.config().placement();
-    int slot = run.config().slot();
+    int slot = share.slot();
     if (!placement.slotHasAny(slot, from, to)) {
       return List.of();
     }

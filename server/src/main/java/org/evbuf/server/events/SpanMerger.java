@@ -26,10 +26,10 @@ final class SpanMerger {
   private SpanMerger() {}
 
   /** For the owner: about so many spans at most to propose, in order. */
-  static List<Ordinals> choose(Run run, int max) {
+  static List<Ordinals> choose(Share share, int max) {
     List<FinishedStretch> cold =
-        withoutLiveEvents(run, coldStretches(run), FinishedStretch::ordinals);
-    long usualGap = cold.isEmpty() ? 0 : usualGap(run.finished);
+        withoutLiveEvents(share, coldStretches(share), FinishedStretch::ordinals);
+    long usualGap = cold.isEmpty() ? 0 : usualGap(share.finished);
     List<List<Ordinals>> oldestFirst =
         cold.stream()
             .sorted(Comparator.comparingLong(FinishedStretch::lastAddition))
@@ -63,18 +63,18 @@ final class SpanMerger {
   }
 
   /** Applies the entry, but for spans in which an event has begun since it was proposed. */
-  static void merge(Run run, List<Ordinals> spans) {
-    run.finished.merge(withoutLiveEvents(run, spans, span -> span));
+  static void merge(Share share, List<Ordinals> spans) {
+    share.finished.merge(withoutLiveEvents(share, spans, span -> span));
   }
 
   /**
    * In order, the stretches from one block's start to the next one's that have gained nothing while
    * the last quarter of events finished.
    */
-  private static List<FinishedStretch> coldStretches(Run run) {
-    long coldBefore = run.finished.additions() - run.finished.events() / 4;
+  private static List<FinishedStretch> coldStretches(Share share) {
+    long coldBefore = share.finished.additions() - share.finished.events() / 4;
     List<FinishedBlock> blocks =
-        run.finished.blocks().sorted(Comparator.comparingLong(FinishedBlock::first)).toList();
+        share.finished.blocks().sorted(Comparator.comparingLong(FinishedBlock::first)).toList();
     List<FinishedStretch> stretches = new ArrayList<>();
     List<FinishedBlock> within = new ArrayList<>();
     long warmThrough = Long.MIN_VALUE;
@@ -114,16 +114,17 @@ final class SpanMerger {
 
   /** The items must be in order, and overlap only at their ends. */
   private static <T> List<T> withoutLiveEvents(
-      Run run, List<T> items, Function<T, Ordinals> ordinalsOf) {
+      Share share, List<T> items, Function<T, Ordinals> ordinalsOf) {
     long[] firsts = items.stream().map(ordinalsOf).mapToLong(Ordinals::first).toArray();
-    Placement placement = run.config().placement();
+    Placement placement = share.run.config().placement();
     BitSet live = new BitSet();
-    for (LongIterator events = run.events.keySet().iterator();
+    for (LongIterator events = share.run.events.keySet().iterator();
         firsts.length > 0 && events.hasNext(); ) {
-      long ordinal = placement.ordinalInSlot(events.nextLong());
+      long event = events.nextLong();
+      long ordinal = placement.ordinalInSlot(event);
       int found = Arrays.binarySearch(firsts, ordinal);
       int at = found >= 0 ? found : -2 - found;
-      if (at >= 0 && ordinal <= ordinalsOf.apply(items.get(at)).last()) {
+      if (at >= 0 && ordinal <= ordinalsOf.apply(items.get(at)).last() && share.has(event)) {
         live.set(at);
       }
     }

@@ -66,7 +66,10 @@ public final class StoredEvents {
 
   /** Of the runs that are not yet retired. */
   public void listFinished(FinishedEvents.Sink sink) {
-    index.runs.from(0).forEach(run -> FinishedEvents.list(run, sink));
+    index
+        .runs
+        .from(0)
+        .forEach(run -> run.shares().forEach(share -> FinishedEvents.list(share, sink)));
     held.forEach(
         (key, event) -> {
           if (event.unappliedDelete) {

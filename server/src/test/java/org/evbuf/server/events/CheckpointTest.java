@@ -58,7 +58,7 @@ class CheckpointTest {
       }
       assertThat(itemsOf(load(save.extents()))).isEqualTo(atCut);
     }
-    assertThat(machine.index.runs.get(RUN).finished.events()).isGreaterThan(1000);
+    assertThat(machine.index.runs.get(RUN).own.finished.events()).isGreaterThan(1000);
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SpanLedger;
@@ -39,16 +40,27 @@ class SpanCounterTest {
   private long step;
 
   @ParameterizedTest
-  @CsvSource({"0, 1, 5", "7, 3, 5", "-3000, 1, 3", "9223372036854774000, 1, 1", "0, 99999999, 2"})
-  void countsAreExactOrBounded(long start, long step, int slots) {
+  @CsvSource({
+    "0, 1, 5, -1",
+    "7, 3, 5, -1",
+    "-3000, 1, 3, -1",
+    "9223372036854774000, 1, 1, -1",
+    "0, 99999999, 2, -1",
+    "0, 1, 5, 2",
+    "7, 3, 5, 0"
+  })
+  void countsAreExactOrBounded(long start, long step, int slots, int guestSlot) {
     this.start = start;
     this.step = step;
     RunSettings settings = RunSettings.of(2).withRangeWidth(7);
-    RunConfig config = new RunConfig(RUN, settings, slots, slots - 1, 1, false, List.of());
+    Duties duties = new Duties(0, 0, guestSlot, 0, 0, -1, 0);
+    RunConfig config =
+        new RunConfig(
+            RUN, settings, slots, slots - 1, 1, false, List.of(), false, duties, Judges.NONE);
     apply(new Command.Configure(config));
     for (int nth = 0; nth < EVENTS; nth++) {
       long event = start + nth * step;
-      if (config.placement().slotOf(event) == config.slot()) {
+      if (config.mayHold(event)) {
         put(event, 0);
         if (nth > EVENTS / 2 && random.nextInt(20) == 0) {
           held.add(event);
@@ -70,7 +82,9 @@ class SpanCounterTest {
     held.forEach(this::finish);
     held.clear();
     apply(
-        new Command.Configure(new RunConfig(RUN, settings, slots, slots - 1, 2, true, List.of())));
+        new Command.Configure(
+            new RunConfig(
+                RUN, settings, slots, slots - 1, 2, true, List.of(), false, duties, Judges.NONE)));
     apply(new Command.Forget(RUN, Long.MAX_VALUE));
     assertThat(machine.queries().activeRuns()).isEmpty();
     check(step == 1);

@@ -64,7 +64,7 @@ class StoredEventsTest extends GroupFixture {
         .filter(event -> placement.slotOf(event) == slot)
         .forEach(finished::add);
     Run run = machine.index.runs.getOrAdd(2);
-    finished.forEach(event -> run.finished.add(placement.ordinalInSlot(event)));
+    finished.forEach(event -> run.own.finished.add(placement.ordinalInSlot(event)));
     List<Long> listed = new ArrayList<>();
     stored()
         .listFinished(

@@ -1,0 +1,97 @@
+package org.evbuf.server.events;
+
+import org.evbuf.protocol.Placement;
+import org.evbuf.server.store.IncrementalSnapshot;
+
+/**
+ * What a group knows of the events of one slot: its own, or the one for which it stands in. Both
+ * slots number their events from 0, so each needs its own record of them.
+ */
+final class Share {
+  record Saved(long begun, long lowest, long highest) {
+    static final Saved EMPTY = new Saved(0, -1, 0);
+  }
+
+  final Run run;
+
+  /**
+   * Names it in the log and in checkpoints: the run's number, with all bits inverted for guests.
+   */
+  final long id;
+
+  final Finished finished;
+
+  long begun;
+
+  /** The span of event numbers seen, unsigned. */
+  long lowest = -1;
+
+  long highest;
+
+  /** How many of {@link Run#events} are its. It is not saved. */
+  long listed;
+
+  /** An owner that found nothing to merge looks again at this {@link Finished#additions}. */
+  long mergeAfterAdditions;
+
+  Share(Run run, long id, IncrementalSnapshot snapshot) {
+    this.run = run;
+    this.id = id;
+    finished = new Finished(id, snapshot);
+  }
+
+  static long runOf(long id) {
+    return id < 0 ? ~id : id;
+  }
+
+  int slot() {
+    return id < 0 ? run.config().duties().guestSlot() : run.config().slot();
+  }
+
+  boolean has(long event) {
+    return run.shareOf(event).id == id;
+  }
+
+  void onBegun(long event) {
+    begun++;
+    listed++;
+    lowest = Long.compareUnsigned(event, lowest) < 0 ? event : lowest;
+    highest = Long.compareUnsigned(event, highest) > 0 ? event : highest;
+  }
+
+  void onForgotten(long event) {
+    listed--;
+    finished.add(run.config().placement().ordinalInSlot(event));
+  }
+
+  /** Whether each of the slot's numbers from the lowest to the highest has begun here. */
+  boolean gapless() {
+    Placement placement = run.config().placement();
+    return placement.ordinalInSlot(highest) - placement.ordinalInSlot(lowest) == begun - 1;
+  }
+
+  Run.Trace traceOf(long event) {
+    if (!run.retired) {
+      long ordinal = run.config().placement().ordinalInSlot(event);
+      return finished.contains(ordinal)
+          ? Run.Trace.FINISHED
+          : finished.merged(ordinal) ? Run.Trace.UNCERTAIN : Run.Trace.NONE;
+    } else if (Long.compareUnsigned(event, lowest) < 0
+        || Long.compareUnsigned(highest, event) < 0) {
+      return Run.Trace.NONE;
+    }
+    return gapless() || event == lowest || event == highest
+        ? Run.Trace.FINISHED
+        : Run.Trace.UNCERTAIN;
+  }
+
+  Saved saved() {
+    return new Saved(begun, lowest, highest);
+  }
+
+  void restore(Saved saved) {
+    begun = saved.begun;
+    lowest = saved.lowest;
+    highest = saved.highest;
+  }
+}
