@@ -41,7 +41,14 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredDataTest {
   @ParameterizedTest
-  @CsvSource({"1, 262145", "2, 3473409", "5, 858003187034", "6, 599759118840", "7, 507813409013"})
+  @CsvSource({
+    "1, 262145",
+    "2, 3473409",
+    "5, 858003187034",
+    "6, 599759118840",
+    "7, 507813409013",
+    "8, 815056790883"
+  })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
     StoredData.unpack("/format-" + format + "/data.gz", folder);
