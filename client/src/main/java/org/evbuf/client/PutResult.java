@@ -1,6 +1,7 @@
 package org.evbuf.client;
 
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.SlowPut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,18 @@ import org.jspecify.annotations.Nullable;
  *     new events are refused at 1,000
  * @param message the particulars, or empty if {@link Answer#advice} says it all
  * @param outage why it ended in {@code NO_MAJORITY} or {@code UNKNOWN}, if its group had no owner
+ * @param trace where the time of its message went, if that took 200 ms or more, or it wasn't saved
  */
-public record PutResult(Answer answer, int fillPermille, String message, @Nullable Outage outage) {
+public record PutResult(
+    Answer answer,
+    int fillPermille,
+    String message,
+    @Nullable Outage outage,
+    @Nullable SlowPut trace) {
+  public PutResult(Answer answer, int fillPermille, String message, @Nullable Outage outage) {
+    this(answer, fillPermille, message, outage, null);
+  }
+
   public PutResult(Answer answer, int fillPermille, String message) {
     this(answer, fillPermille, message, null);
   }

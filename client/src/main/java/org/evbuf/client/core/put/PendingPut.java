@@ -10,6 +10,7 @@ import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Sender;
+import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ final class PendingPut {
 
   /** See {@link org.evbuf.client.Relay#offer}. */
   boolean offered;
+
+  /** The last that took it. */
+  @Nullable PutBatch batch;
 
   private final RefusalReporter refusals;
   private @Nullable Consumer<PutResult> onResult;
@@ -101,14 +105,17 @@ final class PendingPut {
 
   void answer(Answer answer, int fillPermille, String message) {
     boolean shed = answer == Answer.FULL && fillPermille < 1000 && message.isEmpty();
-    end(new PutResult(answer, fillPermille, shed ? OVERLOADED : message));
+    end(new PutResult(answer, fillPermille, shed ? OVERLOADED : message, null, trace(answer)));
   }
 
   /** Whatever an owner last said, the put has ended because there is none now. */
   void giveUp(Outage outage, boolean inDoubt, int fillPermille, String message) {
-    end(
-        new PutResult(
-            inDoubt ? Answer.UNKNOWN : Answer.NO_MAJORITY, fillPermille, message, outage));
+    Answer answer = inDoubt ? Answer.UNKNOWN : Answer.NO_MAJORITY;
+    end(new PutResult(answer, fillPermille, message, outage, trace(answer)));
+  }
+
+  private @Nullable SlowPut trace(Answer answer) {
+    return batch == null ? null : batch.traceFor(answer);
   }
 
   /** Only the first result counts: its batch and a comparison may both bring one. */

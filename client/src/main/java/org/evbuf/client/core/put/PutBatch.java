@@ -45,6 +45,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private final List<SlowPut.Step> steps = new ArrayList<>(2);
   private int bytes;
   private @Nullable PutComparison ofRepeat;
+  private @Nullable SlowPut trace;
   private boolean inFlight;
   private boolean compared;
   private boolean comparisonEnded;
@@ -78,6 +79,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
       put.refuse(Answer.NO_MAJORITY, destination.trouble());
       return;
     }
+    put.batch = this;
     if (put.value == null) {
       valueless.add(put);
     } else {
@@ -250,19 +252,30 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   private void recordIfSlow(Optional<PutStages> stages) {
     ClientContext context = sender.context;
-    int tookMs = ageMs();
-    if (context.slowestPuts.wants(tookMs, context.nowMs())) {
-      context.slowestPuts.add(
-          new SlowPut(
-              context.loop.timeOfDayMs() - tookMs,
-              tookMs,
-              run,
-              group,
-              items.size(),
-              "",
-              List.copyOf(steps),
-              stages));
+    trace = ageMs() < SlowPut.LEAST_MS ? null : describe(stages);
+    if (trace != null && context.slowestPuts.wants(trace.tookMs(), context.nowMs())) {
+      context.slowestPuts.add(trace);
     }
+  }
+
+  /** A comparison may answer a put while its batch has had no reply. */
+  @Nullable SlowPut traceFor(Answer answer) {
+    return trace == null && (compared || answer != Answer.SAVED)
+        ? describe(Optional.empty())
+        : trace;
+  }
+
+  private SlowPut describe(Optional<PutStages> stages) {
+    int tookMs = ageMs();
+    return new SlowPut(
+        sender.context.loop.timeOfDayMs() - tookMs,
+        tookMs,
+        run,
+        group,
+        items.size(),
+        "",
+        List.copyOf(steps),
+        stages);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.evbuf.client.core.FakeCluster.answers;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
@@ -14,6 +15,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlowPut;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -96,7 +98,11 @@ class PutRefusalTest extends PutFixture {
   @Test
   void aBusyOwnerIsAskedEverLessOftenAndItsAnswerStands() {
     scriptPuts(new Reply.Busy(Answer.FULL, "no credit"));
-    assertThat(loop.await(put())).isEqualTo(new PutResult(Answer.FULL, 0, "no credit"));
+    PutResult result = loop.await(put());
+    assertThat(result).isEqualTo(new PutResult(Answer.FULL, 0, "no credit", null, result.trace()));
+    assertThat(Objects.requireNonNull(result.trace()).steps())
+        .map(SlowPut.Step::kind)
+        .startsWith(SlowPut.Kind.SENT, SlowPut.Kind.PUT_OFF);
     assertThat(owner.received(Request.Put.class)).hasSizeBetween(10, 50);
   }
 
