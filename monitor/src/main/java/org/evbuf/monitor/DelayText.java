@@ -54,7 +54,9 @@ public final class DelayText {
   private static List<String> atOwner(PutStages stages, long sentMs, LongFunction<String> nodes) {
     long arrivedMs = sentMs + stages.transitMs();
     return List.of(
-        "arrived" + at(arrivedMs),
+        "arrived"
+            + at(arrivedMs)
+            + (stages.ruledMs() == 0 ? "" : ", had its ruling" + at(arrivedMs + stages.ruledMs())),
         "admitted" + at(arrivedMs + stages.admittedMs()),
         stages.syncedHereMs() == PutStages.NEVER
             ? "not synced there"

@@ -15,7 +15,7 @@ import org.evbuf.protocol.SlowPut.Step;
 import org.junit.jupiter.api.Test;
 
 class DelaysTest {
-  private static final PutStages STAGES = new PutStages(0, 7, 20, PutStages.NEVER, 9, 300, 310);
+  private static final PutStages STAGES = new PutStages(0, 7, 0, 20, PutStages.NEVER, 9, 300, 310);
 
   @Test
   void anOwnersStagesCountFromTheLastSend() {

@@ -6,11 +6,13 @@ package org.evbuf.protocol;
  *
  * @param arrivedMs when the owner read it, by its clock, in milliseconds since 1970
  * @param transitMs how much longer than usual it had taken from the client, the socket included
+ * @param ruledMs when the owner learnt that the range was its own, or 0 if it knew
  * @param follower the id of the follower that synced it first, or 0
  */
 public record PutStages(
     long arrivedMs,
     int transitMs,
+    int ruledMs,
     int admittedMs,
     int syncedHereMs,
     long follower,

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
@@ -108,7 +109,13 @@ public final class Admission {
     PutQueue queue = queueOf(owner);
     ArrivedPut put = arrive(session, request, caller);
     queue.register(put);
-    if (!puts.needsRoom(queue, request)
+    if (queue.unruled.seek(put, put.arrivedMs)
+        && waitingBytes + put.bytes <= limits.maxWaitingPuts()) {
+      CoverageMark.PUT_AWAITED_RULING.reached();
+      put.retain(store);
+      queue.unruled.add(put);
+      countWaiting(put.session, put.bytes);
+    } else if (!puts.needsRoom(queue, request)
         || (queue.next() == null && nodeHasRoom() && groupHasRoom(queue, put))) {
       enter(queue, put, IfNew.STORE);
     } else if (waitingBytes + put.bytes > limits.maxWaitingPuts()) {
@@ -162,8 +169,13 @@ public final class Admission {
         put.release();
         put.caller.accept(notServing.apply(replica.group));
       } else {
-        queueOf(owner).register(put);
-        queueOf(owner).add(put);
+        PutQueue queue = queueOf(owner);
+        queue.register(put);
+        if (queue.unruled.seek(put, clockMs.getAsLong())) {
+          queue.unruled.add(put);
+        } else {
+          queue.add(put);
+        }
       }
     }
     return true;
@@ -175,6 +187,7 @@ public final class Admission {
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
       queue.shedUnsent(request, clockMs.getAsLong());
     }
+    queue.unruled.seek(request.run(), new FragmentTable(request.table()), clockMs.getAsLong());
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
   }
 
@@ -237,12 +250,25 @@ public final class Admission {
     if (!held.isEmpty()) {
       held.entrySet().removeIf(group -> endHold(group.getKey(), group.getValue()));
     }
+    if (waitingBytes > 0) {
+      queues.forEach(this::endWaitsForRulings);
+    }
     while (waitingBytes > 0 && nodeHasRoom()) {
       PutQueue queue = nextQueue();
       if (queue == null) {
         return;
       }
       enterAfterWait(queue, queue.removeNext(), IfNew.STORE);
+    }
+  }
+
+  private void endWaitsForRulings(PutQueue queue) {
+    for (ArrivedPut put : queue.unruled.takeDue(clockMs.getAsLong())) {
+      if (puts.needsRoom(queue, put.request)) {
+        queue.add(put);
+      } else {
+        enterAfterWait(queue, put, IfNew.STORE);
+      }
     }
   }
 
@@ -328,8 +354,8 @@ public final class Admission {
 
   private void countWait(PutQueue queue, ArrivedPut put) {
     long nowMs = clockMs.getAsLong();
-    long waitedMs = put.queuedInClientMs() + put.sinceSentMs(nowMs);
-    long sinceOwnedMs = Math.max(put.sinceSentMs(nowMs), nowMs - queue.sinceMs);
+    long waitedMs = put.queuedInClientMs() + put.heldUpMs(nowMs);
+    long sinceOwnedMs = Math.max(put.heldUpMs(nowMs), nowMs - queue.sinceMs);
     load.onPut(Math.min(waitedMs, sinceOwnedMs), put.bytes);
     load.onPutLate(waitedMs, put.bytes);
   }
@@ -338,7 +364,7 @@ public final class Admission {
     if (put.appendedBytes != PutHandler.NO_ENTRY) {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
-        putDelay.onPut(put.sinceSentMs(clockMs.getAsLong()), put.queuedInClientMs());
+        putDelay.onPut(put.heldUpMs(clockMs.getAsLong()), put.queuedInClientMs());
         overload.onCommitted(clockMs.getAsLong() - put.admittedMs);
         workers.onPut(put.appendedBytes);
       }

@@ -37,6 +37,11 @@ final class ArrivedPut {
   Request.Put request;
   long admittedMs;
 
+  /** How long it waited here for a ruling. */
+  int ruledMs;
+
+  private int queuedInClientMs;
+
   /** How many bytes of its values went into the log. */
   int appendedBytes = PutHandler.NO_ENTRY;
 
@@ -45,6 +50,7 @@ final class ArrivedPut {
     this.request = request;
     this.caller = caller;
     this.arrivedMs = arrivedMs;
+    queuedInClientMs = Math.max(0, request.age().waitedMs() - LINGER_MS);
     transitMs = session.transit.onMessage(request.age().sentMs(), arrivedMs);
     bytes =
         OVERHEAD_BYTES
@@ -70,7 +76,18 @@ final class ArrivedPut {
    * credit.
    */
   int queuedInClientMs() {
-    return Math.max(0, request.age().waitedMs() - LINGER_MS);
+    return queuedInClientMs;
+  }
+
+  void excuseClientsWaitUntil(long timeMs) {
+    queuedInClientMs = (int) Math.max(0, Math.min(queuedInClientMs, arrivedMs - timeMs));
+  }
+
+  /**
+   * The part of {@link #sinceSentMs} that shows this node's load. A slow judge is no sign of it.
+   */
+  long heldUpMs(long nowMs) {
+    return sinceSentMs(nowMs) - ruledMs;
   }
 
   long leftMs(long nowMs) {
@@ -87,6 +104,7 @@ final class ArrivedPut {
     return new PutStages(
         arrivedMs,
         transitMs,
+        ruledMs,
         (int) (admittedMs - arrivedMs),
         before(answeredMs, syncs.ticksHere()),
         syncs.follower(),

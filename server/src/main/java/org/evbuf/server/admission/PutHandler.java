@@ -12,7 +12,6 @@ import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
-import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Command;
@@ -91,12 +90,10 @@ public final class PutHandler {
     if (config == null
         && health.intake() != NodeHealth.Intake.ALL
         && owner.lacksRoomFor(put.run())) {
-      refuseAll(owner, rows, caller);
+      refuseAll(owner, put.run(), rows, caller);
       return NO_ENTRY;
     } else if (config == null) {
-      caller.accept(
-          new Reply.Busy(
-              Answer.NO_MAJORITY, "the group's owner has not heard of run " + put.run()));
+      caller.accept(unheardOf(put.run()));
       return NO_ENTRY;
     }
     byte[] codes = new byte[rows.count()];
@@ -126,10 +123,15 @@ public final class PutHandler {
     return admittedBytes;
   }
 
-  private void refuseAll(OwnerState owner, FragmentTable rows, Consumer<Reply> caller) {
+  private static Reply unheardOf(long run) {
+    return new Reply.Busy(Answer.NO_MAJORITY, "the group's owner has not heard of run " + run);
+  }
+
+  private void refuseAll(OwnerState owner, long run, FragmentTable rows, Consumer<Reply> caller) {
+    RowHolders holders = RowHolders.of(owner, run, rows);
     byte[] codes = new byte[rows.count()];
     for (int row = 0; row < codes.length; row++) {
-      codes[row] = refuseAsFull();
+      codes[row] = holders.isHere(row) ? refuseAsFull() : holders.code(row);
     }
     answerUnstored(
         owner, codes, new Reply.Answers(codes, owner.health().fillPermille(), ""), caller);
@@ -158,6 +160,7 @@ public final class PutHandler {
       Reply.Answers answers,
       Consumer<Reply> caller) {
     int admittedBytes = admitted.values().readableBytes();
+    long lastEvent = admitted.rows().event(admitted.rows().count() - 1);
     owner.replica.propose(
         Stamped.CODEC,
         owner.timers.stamp(new Command.Put(run, admitted.table())),
@@ -168,16 +171,24 @@ public final class PutHandler {
             stats.putFragments += applied.codes().length;
             putDelay.onSaved(applied.codes().length);
             stats.putBytes += admittedBytes;
+            owner.holders.onSaved(run, lastEvent);
           }
           caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
         });
   }
 
-  /** False if every fragment is settled or shed, so that the put can be answered at once. */
+  /**
+   * False if every fragment is settled, shed or another group's, so that the put can be answered at
+   * once.
+   */
   boolean needsRoom(PutQueue queue, Request.Put put) {
     Queries state = queue.owner.queries();
     FragmentTable rows = put.fragments().rows();
+    RowHolders holders = RowHolders.of(queue.owner, put.run(), rows);
     for (int row = 0; row < rows.count(); row++) {
+      if (!holders.isHere(row)) {
+        continue;
+      }
       Answer settled = settledAnswer(state, put.run(), rows, row);
       if (settled == null
           ? !queue.isShed(put.run(), rows.event(row))
@@ -190,10 +201,19 @@ public final class PutHandler {
 
   void compare(PutQueue queue, Request.Compare request, Consumer<Reply> caller) {
     OwnerState owner = queue.owner;
+    if (owner.config(request.run()) == null && !owner.lacksRoomFor(request.run())) {
+      caller.accept(unheardOf(request.run()));
+      return;
+    }
     Queries state = owner.queries();
     FragmentTable rows = new FragmentTable(request.table());
     byte[] codes = new byte[rows.count()];
+    RowHolders holders = RowHolders.of(owner, request.run(), rows);
     for (int row = 0; row < codes.length; row++) {
+      if (!holders.isHere(row)) {
+        codes[row] = holders.code(row);
+        continue;
+      }
       Answer settled = settledAnswer(state, request.run(), rows, row);
       codes[row] =
           settled != null
@@ -210,19 +230,16 @@ public final class PutHandler {
     if (config == null) {
       return null;
     }
-    return keyProblem(config, config.placement(), rows, row).isEmpty()
+    return keyProblem(config, rows, row).isEmpty()
         ? state.settledAnswer(run, rows, row)
         : Answer.INVALID;
   }
 
-  private static String keyProblem(
-      RunConfig config, Placement placement, FragmentTable rows, int row) {
+  private static String keyProblem(RunConfig config, FragmentTable rows, int row) {
     if (rows.subdetector(row) >= config.settings().subdetectors()) {
       return "run " + config.run() + " has no subdetector " + rows.subdetector(row);
     }
-    return placement.slotOf(rows.event(row)) == config.slot()
-        ? ""
-        : "the event belongs to another group";
+    return config.mayHold(rows.event(row)) ? "" : "the event belongs to another group";
   }
 
   /**
@@ -252,15 +269,19 @@ public final class PutHandler {
       byte[] codes) {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
-    Placement placement = config.placement();
+    RowHolders holders = RowHolders.of(queue.owner, config.run(), rows);
     String firstProblem = "";
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
         at += rows.length(row++)) {
-      String problem = keyProblem(config, placement, rows, row);
+      String problem = keyProblem(config, rows, row);
       if (problem.isEmpty()
           && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
         problem = "the value doesn't match its checksum";
+      }
+      if (problem.isEmpty() && !holders.isHere(row)) {
+        codes[row] = holders.code(row);
+        continue;
       }
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(config.run(), rows, row) : Answer.INVALID;
@@ -289,11 +310,14 @@ public final class PutHandler {
 
   private PutRoom roomFor(OwnerState owner, NodeHealth health, RunConfig config, Request.Put put) {
     FragmentTable rows = put.fragments().rows();
+    RowHolders holders = RowHolders.of(owner, put.run(), rows);
     IntPredicate toStore =
         row -> {
           Queries state = owner.queries();
           Answer settled = settledAnswer(state, put.run(), rows, row);
-          return settled == null || (settled == Answer.SAVED && state.mends(put.run(), rows, row));
+          return holders.isHere(row)
+              && (settled == null
+                  || (settled == Answer.SAVED && state.mends(put.run(), rows, row)));
         };
     return new PutRoom(owner, health, space, config, put.fragments(), toStore);
   }

@@ -75,6 +75,7 @@ final class PutQueue {
   }
 
   final OwnerState owner;
+  final UnruledPuts unruled;
 
   /** When this owner got its first put. */
   final long sinceMs;
@@ -89,6 +90,7 @@ final class PutQueue {
   PutQueue(OwnerState owner, long sinceMs) {
     this.sinceMs = sinceMs;
     this.owner = owner;
+    unruled = new UnruledPuts(owner);
   }
 
   /** Ties a put to its buckets, until {@link #forget}. */
@@ -144,6 +146,7 @@ final class PutQueue {
           bucket.waiting.removeIf(put -> test.test(put) && removed.add(put));
           return bucket.waiting.isEmpty();
         });
+    unruled.removeIf(test, removed);
     return removed;
   }
 

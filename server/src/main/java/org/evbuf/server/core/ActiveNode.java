@@ -427,7 +427,9 @@ final class ActiveNode implements NodeState {
     if (started) {
       advance();
       replicas.observeElections();
+      replicas.rulingRouter.flush();
       requests.admitWaitingPuts();
+      replicas.rulingRouter.flush();
       replicas.flushReservations();
     }
     checkpointer.runIfDue();

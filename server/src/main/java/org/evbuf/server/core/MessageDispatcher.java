@@ -98,6 +98,8 @@ final class MessageDispatcher {
       census.onCount(count);
     } else if (message instanceof PeerMessage.Pressure pressure) {
       gossip.hear(from, pressure);
+    } else if (message instanceof PeerMessage.OfRulings ofRulings) {
+      replicas.rulingRouter.onMessage(from, ofRulings);
     } else if (message instanceof PeerMessage.OfRoom ofRoom) {
       replicas.onRoomMessage(from, ofRoom);
     } else if (message instanceof PeerMessage.FilterFailed failed) {

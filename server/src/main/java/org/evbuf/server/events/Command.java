@@ -8,6 +8,8 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Tag;
+import org.evbuf.server.rulings.RuledSpan;
+import org.evbuf.server.rulings.Rulings;
 
 /** What a group's log entries do. Applying one reads its {@link Stamped stamp}, never a clock. */
 public sealed interface Command {
@@ -137,6 +139,10 @@ public sealed interface Command {
   /** The controller knows of the last salvage, so the runs that it opens from now on are newer. */
   @Tag(119)
   record EndGaps() implements Command {}
+
+  /** Rules on those ranges of the span that this group has yet to rule on. */
+  @Tag(120)
+  record Rule(Rulings.Slot slot, RuledSpan span) implements Command {}
 
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.server.rulings.Rulings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
@@ -25,6 +26,7 @@ final class EventIndex {
   final Receipts receipts = new Receipts();
   final Salvage salvage = new Salvage(this);
   final RunIndex runs;
+  final Rulings rulings;
 
   final ActiveRuns active = new ActiveRuns();
 
@@ -64,6 +66,7 @@ final class EventIndex {
     clockMs = new LogClock(localMs, counters);
     snapshot = new IncrementalSnapshot(segments);
     runs = new RunIndex(snapshot);
+    rulings = new Rulings(ItemKind.RULINGS.ordinal(), snapshot, new Queries(this)::closed);
     payloads = new Payloads(segments, snapshot, localMs);
   }
 
@@ -197,7 +200,12 @@ final class EventIndex {
 
   Stream<Item> items() {
     return Stream.concat(
-        Stream.of(Stream.of(counters), receipts.items(), salvage.items(), runs.retired())
+        Stream.of(
+                Stream.of(counters),
+                receipts.items(),
+                salvage.items(),
+                rulings.items(),
+                runs.retired())
             .<Item>flatMap(some -> some),
         runs.from(0).stream().flatMap(EventIndex::itemsOf));
   }
@@ -220,6 +228,8 @@ final class EventIndex {
       return receipts;
     } else if (kind == ItemKind.SALVAGE || kind == ItemKind.GAP) {
       return salvage.read(kind, in);
+    } else if (kind == ItemKind.RULINGS) {
+      return rulings.read(in);
     } else if (kind == ItemKind.RETIRED_RUNS) {
       return runs.readRetired(in);
     }
@@ -279,6 +289,7 @@ final class EventIndex {
         active.add(run);
       }
     }
+    rulings.dropClosed();
     unlinked.sort(Comparator.comparingLong(event -> event.order));
     clockMs.resume();
     for (Event event : unlinked) {

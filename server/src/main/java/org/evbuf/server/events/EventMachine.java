@@ -17,6 +17,7 @@ import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Tokens;
+import org.evbuf.server.rulings.Rulings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
@@ -67,6 +68,10 @@ public final class EventMachine implements StateMachine {
 
   public Salvage lastSalvage() {
     return index.salvage;
+  }
+
+  public Rulings rulings() {
+    return index.rulings;
   }
 
   public Payloads payloads() {
@@ -187,6 +192,8 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.Expire expire) {
       return new Reply.Count(
           expire.leases().stream().filter(lease -> claims.expire(lease, rules)).toList().size());
+    } else if (command instanceof Command.Rule rule) {
+      index.rulings.apply(rule.slot(), rule.span());
     } else if (command instanceof Command.TagTokens tag) {
       index.snapshot.touch(index.counters);
       index.counters.issueTokensOf(tag.clusterId());
@@ -346,6 +353,7 @@ public final class EventMachine implements StateMachine {
     index.snapshot.touch(run);
     run.filling.all().forEach(this::readyIfComplete);
     if (config.closed()) {
+      index.rulings.dropClosed();
       run.filling.all().forEach(event -> makeReady(event, Incomplete.RUN_CLOSED));
       index.retireIfDone(run);
     }
@@ -355,6 +363,7 @@ public final class EventMachine implements StateMachine {
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
     digest += index.counters.leastMapVersion + index.receipts.digest() + index.salvage.digest();
+    digest += index.rulings.digest();
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);

@@ -19,7 +19,8 @@ enum ItemKind {
   COUNTERS_WITH_MAP,
   RECEIPTS,
   SALVAGE,
-  GAP;
+  GAP,
+  RULINGS;
 
   static final ItemKind[] ALL = values();
 

@@ -298,6 +298,7 @@ public final class Queries {
     return Footprint.ofRuns(index.active.all().size(), index.runs.retiredBytes())
         .plus(
             new Footprint(0, 0, index.receipts.snapshotBytes() + index.salvage.snapshotBytes(), 0))
+        .plus(new Footprint(index.rulings.heapBytes(), 0, index.rulings.snapshotBytes(), 0))
         .plus(index.active.footprint());
   }
 }

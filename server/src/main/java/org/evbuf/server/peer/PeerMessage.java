@@ -12,6 +12,7 @@ import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.rulings.RulingMessage;
 import org.evbuf.server.store.Room;
 
 /** What a {@link Packet} carries. */
@@ -117,6 +118,10 @@ public sealed interface PeerMessage {
   /** Asks the owner for a {@link HoldRoom}. */
   @Tag(58)
   record AskRoomKept(int group) implements OfRoom {}
+
+  /** For the owner of the group. */
+  @Tag(125)
+  record OfRulings(int group, RulingMessage message) implements PeerMessage {}
 
   /** The receiver began this boot with less on its disk than it had once promised. */
   @Tag(6)

@@ -37,6 +37,7 @@ import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.rulings.Holder;
+import org.evbuf.server.rulings.RangeHolders;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -63,6 +64,7 @@ public final class OwnerState {
   public final OrdinaryRoom ordinaryRoom;
   final Reservations reservations;
   public final RunSurvey survey;
+  public final RangeHolders holders;
   public final IndexCredit indexCredit = new IndexCredit();
 
   /** The results and lists of streams of keeps that are not yet applied. */
@@ -92,7 +94,12 @@ public final class OwnerState {
   private boolean stepping;
   private boolean closedARun;
 
-  OwnerState(ReplicaEnvironment node, Stats stats, RoomLedger ledger, EventReplica replica) {
+  OwnerState(
+      ReplicaEnvironment node,
+      Stats stats,
+      RoomLedger ledger,
+      RulingRouter router,
+      EventReplica replica) {
 
     store = node.store();
     space = node.space();
@@ -107,6 +114,8 @@ public final class OwnerState {
     grants = new RoomGrants(node, replica.events(), reservations, () -> grantable(ledger));
     ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);
     survey = new RunSurvey(replica.events(), replica.group);
+    holders =
+        new RangeHolders(new OwnersRulingHost(node, router, this), replica.group, peers.selfId());
     replica.events().followMap(cachedMap.map());
   }
 
@@ -304,10 +313,25 @@ public final class OwnerState {
 
   /** Which group holds an event of this group's own slot, or of the one that it stands in for. */
   public Holder holderOf(long run, long event) {
-    RunConfig config = knownConfig(run);
-    return config == null
-        ? Holder.UNKNOWN
-        : config.placement().slotOf(event) == config.slot() ? Holder.HERE : Holder.ELSEWHERE;
+    RunConfig config = loggedOrMappedConfig(run);
+    if (config == null) {
+      return Holder.UNKNOWN;
+    } else if (!config.mayHold(event)) {
+      return Holder.ELSEWHERE;
+    }
+    return !config.judged() || queries().begun(run, event)
+        ? Holder.HERE
+        : holders.holderOf(run, event);
+  }
+
+  /** As {@link #config}, but it proposes nothing, and so needs no room. */
+  public @Nullable RunConfig loggedOrMappedConfig(long run) {
+    RunConfig known = knownConfig(run);
+    RunRecord record =
+        known != null || replica.events().awaitsMap()
+            ? null
+            : cachedMap.map().run(run).orElse(null);
+    return record == null ? known : RunConfig.of(cachedMap.map(), record, replica.group);
   }
 
   private @Nullable RunConfig knownConfig(long run) {
@@ -376,6 +400,7 @@ public final class OwnerState {
           proposedConfig.remove(config.run(), config);
           proposedRunBytes -= bytes;
           closedARun |= config.closed();
+          holders.onRunChanged(config.run());
         });
     return config;
   }
@@ -490,6 +515,7 @@ public final class OwnerState {
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
   public void runTimers(long unreadMs) {
     NodeHealth health = health();
+    holders.tick();
     indexCredit.age(replica.log());
     ordinaryRoom.age(replica.log());
     grants.tick(health.nearlyFull());

@@ -33,6 +33,7 @@ public final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
   public final RoomLedger ledger;
+  public final RulingRouter rulingRouter;
   private final LongSupplier clockMs;
   private final ReplicaEnvironment node;
   private final MapMachine cachedMap;
@@ -69,6 +70,7 @@ public final class Replicas {
     cachedMap = node.cachedMap();
     peers = node.peers();
     ledger = new RoomLedger(clockMs, peers, byGroup::get);
+    rulingRouter = new RulingRouter(peers, this);
     recovered
         .controller()
         .ifPresent(
@@ -181,7 +183,7 @@ public final class Replicas {
     }
     OwnerState owner = owned.get(replica.group);
     if (owner == null || owner.term != replica.term()) {
-      owner = new OwnerState(node, stats, ledger, events);
+      owner = new OwnerState(node, stats, ledger, rulingRouter, events);
       owned.put(replica.group, owner);
       stats.electionsWon++;
     }

@@ -65,13 +65,14 @@ final class ReadoutMeter {
     long bytes = 0;
     long refused = 0;
     for (int row = first; row < first + count; row++) {
+      boolean answered = codes[row] > Reply.Answers.AGAIN;
       if (codes[row] == Answer.SAVED.code()) {
         saved++;
         bytes += rows.length(row);
-      } else if (codes[row] != Reply.Answers.AGAIN) {
+      } else if (answered) {
         refused++;
       }
-      if (codes[row] != Reply.Answers.AGAIN && codes[row] != Answer.FULL.code()) {
+      if (answered && codes[row] != Answer.FULL.code()) {
         settledEvent = Progress.higher(settledEvent, rows.event(row));
       }
     }

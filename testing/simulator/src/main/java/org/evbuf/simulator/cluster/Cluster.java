@@ -19,6 +19,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.check.HolderRule;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SeededRandom;
@@ -45,6 +46,7 @@ public final class Cluster implements Checker.Groups {
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<Applied, Long> digests = new HashMap<>();
   private final Map<Long, ClusterMap> mapsByRun = new HashMap<>();
+  private final HolderRule holders = new HolderRule();
   private Consumer<SimNode> onNewNode = node -> {};
   private boolean twoHistories;
   private long nextDiskBytes;
@@ -55,6 +57,7 @@ public final class Cluster implements Checker.Groups {
     this.network = network;
     this.layout = layout;
     nextDiskBytes = layout.diskBytes();
+    network.tap(holders);
     audit();
   }
 
@@ -93,8 +96,13 @@ public final class Cluster implements Checker.Groups {
     timeline.afterMs(AUDIT_MS, this::audit);
   }
 
+  /** The group that has logged a put of the event's range, or else its home. */
   @Override
   public int groupOf(long run, long event) {
+    return holders.holderOf(run, event).orElseGet(() -> homeOf(run, event));
+  }
+
+  public int homeOf(long run, long event) {
     // A run's placement never changes, so any map that has the run will do.
     ClusterMap map = mapsByRun.computeIfAbsent(run, first -> map());
     RunRecord record = map.run(run).orElseThrow();
@@ -149,6 +157,7 @@ public final class Cluster implements Checker.Groups {
     nodes.forEach(SimNode::wipe);
     digests.clear();
     mapsByRun.clear();
+    holders.forgetCluster();
   }
 
   private void addNode() {

@@ -1,0 +1,66 @@
+package org.evbuf.server.admission;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.server.replica.OwnerState;
+
+/** One group's puts that wait to learn whether their ranges are the group's. */
+final class UnruledPuts {
+  /** A put takes its link's credit while it waits. Its client then asks without the payload. */
+  private static final int MAX_WAIT_MS = 600;
+
+  private static final double MAX_TIME_SPENT = 0.5;
+
+  private final OwnerState owner;
+  private final List<ArrivedPut> puts = new ArrayList<>();
+  private long seenSteps;
+
+  /** When a put, or a question about one, last lacked a ruling. */
+  private long lastLackMs = Long.MIN_VALUE / 2;
+
+  UnruledPuts(OwnerState owner) {
+    this.owner = owner;
+  }
+
+  /** Seeks the rulings that the fragments lack, and says whether they lack any. */
+  boolean seek(long run, FragmentTable rows, long nowMs) {
+    boolean lacks = RowHolders.seek(owner, run, rows);
+    lastLackMs = lacks ? nowMs : lastLackMs;
+    return lacks;
+  }
+
+  /** Likewise for a put. What it waited in its client while the group lacked one is no load. */
+  boolean seek(ArrivedPut put, long nowMs) {
+    put.excuseClientsWaitUntil(lastLackMs);
+    return seek(put.request.run(), put.request.fragments().rows(), nowMs);
+  }
+
+  void add(ArrivedPut put) {
+    puts.add(put);
+  }
+
+  /** Takes those that have their rulings, or have waited long enough. */
+  List<ArrivedPut> takeDue(long nowMs) {
+    if (puts.isEmpty() || !owner.lasts() || seenSteps == owner.holders.steps()) {
+      return List.of();
+    }
+    seenSteps = owner.holders.steps();
+    List<ArrivedPut> due = new ArrayList<>();
+    puts.removeIf(put -> !waits(put, nowMs) && due.add(put));
+    due.forEach(put -> put.ruledMs = (int) (nowMs - put.arrivedMs));
+    return due;
+  }
+
+  private boolean waits(ArrivedPut put, long nowMs) {
+    return nowMs - put.arrivedMs < MAX_WAIT_MS
+        && put.timeSpent(nowMs) < MAX_TIME_SPENT
+        && seek(put.request.run(), put.request.fragments().rows(), nowMs);
+  }
+
+  /** Moves those that pass the test to {@code removed}. */
+  void removeIf(Predicate<ArrivedPut> test, List<ArrivedPut> removed) {
+    puts.removeIf(put -> test.test(put) && removed.add(put));
+  }
+}

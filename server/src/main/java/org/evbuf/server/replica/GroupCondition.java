@@ -1,0 +1,44 @@
+package org.evbuf.server.replica;
+
+import java.util.function.LongPredicate;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.rulings.Condition;
+
+/** An owner's view of its group's {@link Condition}, from the verdicts on its members' nodes. */
+final class GroupCondition {
+  /** Below the level of the busy signal, so that one full node doesn't pause the trigger. */
+  private static final int NEARLY_FULL_PERMILLE = 800;
+
+  private static final int RECOVERY_MS = 10_000;
+
+  private final PeerTable peers;
+  private long fitFromMs = Long.MIN_VALUE;
+
+  GroupCondition(PeerTable peers) {
+    this.peers = peers;
+  }
+
+  Condition of(Membership members, NodeHealth worst, long nowMs) {
+    Condition present = of(members, worst);
+    if (present != Condition.FIT) {
+      fitFromMs = nowMs + RECOVERY_MS;
+      return present;
+    }
+    return nowMs < fitFromMs ? Condition.DEGRADED : Condition.FIT;
+  }
+
+  private Condition of(Membership members, NodeHealth worst) {
+    LongPredicate quick = node -> !peers.fitnessOf(node).needsRelief();
+    if (worst.intake() != NodeHealth.Intake.ALL
+        || !members.isQuorum(node -> !peers.fitnessOf(node).down())) {
+      return Condition.STOPPED;
+    } else if (!members.isQuorum(quick)) {
+      return Condition.SLOW;
+    } else if (worst.fillPermille() > NEARLY_FULL_PERMILLE) {
+      return Condition.NEARLY_FULL;
+    }
+    return members.voters().stream().allMatch(quick::test) ? Condition.FIT : Condition.DEGRADED;
+  }
+}

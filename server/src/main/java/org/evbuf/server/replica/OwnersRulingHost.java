@@ -1,0 +1,126 @@
+package org.evbuf.server.replica;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Duties;
+import org.evbuf.server.events.RunConfig;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Generation;
+import org.evbuf.server.rulings.Condition;
+import org.evbuf.server.rulings.RuledSpan;
+import org.evbuf.server.rulings.RulingHost;
+import org.evbuf.server.rulings.RulingMessage;
+import org.evbuf.server.rulings.Rulings;
+import org.evbuf.server.rulings.Seat;
+import org.jspecify.annotations.Nullable;
+
+/** Joins an owner's rulings to its group's log, the map and the peers. */
+final class OwnersRulingHost implements RulingHost {
+  private static final int MAX_SPANS = 32_768;
+
+  private final ReplicaEnvironment node;
+  private final RulingRouter router;
+  private final OwnerState owner;
+  private final GroupCondition condition;
+
+  OwnersRulingHost(ReplicaEnvironment node, RulingRouter router, OwnerState owner) {
+    this.node = node;
+    this.router = router;
+    this.owner = owner;
+    condition = new GroupCondition(node.peers());
+  }
+
+  @Override
+  public long nowMs() {
+    return node.clockMs().getAsLong();
+  }
+
+  /** A group with no room for a run goes by the map, and so still rules. */
+  @Override
+  public @Nullable Seat seatIn(long run) {
+    RunConfig config = owner.loggedOrMappedConfig(run);
+    if (config == null || config.closed() || !config.judged()) {
+      return null;
+    }
+    Duties duties = config.duties();
+    int group = owner.replica.group;
+    return new Seat(
+        config.placement(),
+        new Seat.Panel(config.slot(), group, duties.standIn(), duties.referee()),
+        new Seat.Panel(duties.guestSlot(), duties.guestsHome(), group, duties.guestsReferee()),
+        duties.refereedSlot(),
+        duties.generation());
+  }
+
+  @Override
+  public Optional<Long> latestJudgedRun() {
+    return owner.queries().activeRuns().stream()
+        .sorted(Comparator.reverseOrder())
+        .filter(run -> seatIn(run) != null)
+        .findFirst();
+  }
+
+  @Override
+  public boolean takesEventsOf(long run) {
+    return owner.config(run) != null;
+  }
+
+  @Override
+  public long generation() {
+    return Generation.ofTerm(owner.term);
+  }
+
+  @Override
+  public Condition condition() {
+    return condition.of(owner.replica.members(), owner.health(), nowMs());
+  }
+
+  @Override
+  public Rulings rulings() {
+    return owner.replica.events().rulings();
+  }
+
+  /**
+   * Filling the gaps at the cap may double the spans. They then still fit a third of a segment, and
+   * half the heap that the group's deleted events may take.
+   */
+  @Override
+  public int maxSpans() {
+    long byDisk = node.store().sizes().segmentBytes() / 6 / Rulings.SPAN_SNAPSHOT_BYTES;
+    long byHeap = owner.health().goneShareBytes() / 4 / Rulings.SPAN_HEAP_BYTES;
+    return (int) Math.min(MAX_SPANS, Math.min(byDisk, byHeap));
+  }
+
+  @Override
+  public boolean propose(Rulings.Slot slot, RuledSpan span, boolean urgent, Runnable then) {
+    if (!owner.takesCommand()) {
+      return false;
+    } else if (urgent) {
+      owner.propose(new Command.Rule(slot, span), reply -> then.run());
+    } else {
+      owner.proposeGathered(new Command.Rule(slot, span), reply -> then.run());
+    }
+    return true;
+  }
+
+  @Override
+  public List<Long> candidatesOf(int group) {
+    ClusterMap.Group record = node.cachedMap().group(group);
+    return record == null ? List.of() : record.candidates();
+  }
+
+  @Override
+  public void send(long to, int group, RulingMessage message) {
+    router.send(to, new PeerMessage.OfRulings(group, message));
+  }
+
+  @Override
+  public void onUnanswered(long peer) {
+    if (peer != node.peers().selfId()) {
+      node.peers().resetIfSilent(peer);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package org.evbuf.server.rulings;
+
+/** How well a group can take new events, the best first. No safety rests on it. */
+public enum Condition {
+  FIT,
+  /** A member is down or slow, or the group has lately been worse than fit. */
+  DEGRADED,
+  NEARLY_FULL,
+  /** Every commit waits for a slow member. */
+  SLOW,
+  /** It refuses new events, has no majority, or doesn't answer. */
+  STOPPED;
+
+  boolean betterThan(Condition other) {
+    return compareTo(other) < 0;
+  }
+}

@@ -1,0 +1,86 @@
+package org.evbuf.server.rulings;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** How one group's owner reaches those of other groups, and what it last heard from each. */
+final class Contacts {
+  /** An unanswered message is sent again after this, and then to all the group's members. */
+  static final int RESEND_MS = 150;
+
+  /** A group that leaves three sends unanswered is silent. */
+  static final int SILENT_MS = 400;
+
+  private static final int REDIAL_MS = 2000;
+
+  private static final class Contact {
+    long owner;
+    Condition condition = Condition.STOPPED;
+    long heardMs = Long.MIN_VALUE;
+    long unansweredSinceMs = Long.MAX_VALUE;
+  }
+
+  private final RulingHost host;
+  private final int ownGroup;
+  private final long ownNode;
+  private final Map<Integer, Contact> byGroup = new HashMap<>();
+
+  Contacts(RulingHost host, int ownGroup, long ownNode) {
+    this.host = host;
+    this.ownGroup = ownGroup;
+    this.ownNode = ownNode;
+  }
+
+  RulingMessage.Sender self(Part part) {
+    return new RulingMessage.Sender(part, ownGroup, ownNode, host.condition());
+  }
+
+  void send(int group, RulingMessage message) {
+    Contact contact = contactOf(group);
+    List<Long> candidates = host.candidatesOf(group);
+    long likeliest = contact.owner != 0 || candidates.isEmpty() ? contact.owner : candidates.get(0);
+    if (likeliest != 0) {
+      host.send(likeliest, group, message);
+    }
+    if (!(message.body() instanceof RulingMessage.Tell)) {
+      if (isUnansweredFor(group, RESEND_MS)) {
+        candidates.stream()
+            .filter(node -> node != likeliest)
+            .forEach(node -> host.send(node, group, message));
+      }
+      if (isUnansweredFor(group, REDIAL_MS)) {
+        candidates.forEach(host::onUnanswered);
+      }
+      contact.unansweredSinceMs = Math.min(contact.unansweredSinceMs, host.nowMs());
+    }
+  }
+
+  void hear(RulingMessage.Sender sender) {
+    Contact contact = contactOf(sender.group());
+    contact.owner = sender.node();
+    contact.condition = sender.condition();
+    contact.heardMs = host.nowMs();
+    contact.unansweredSinceMs = Long.MAX_VALUE;
+  }
+
+  boolean isSilent(int group) {
+    return isUnansweredFor(group, SILENT_MS);
+  }
+
+  boolean heardSince(int group, long timeMs) {
+    return contactOf(group).heardMs >= timeMs;
+  }
+
+  Condition conditionOf(int group) {
+    return isSilent(group) ? Condition.STOPPED : contactOf(group).condition;
+  }
+
+  private boolean isUnansweredFor(int group, int ms) {
+    return contactOf(group).unansweredSinceMs <= host.nowMs() - ms;
+  }
+
+  private Contact contactOf(int group) {
+    return byGroup.computeIfAbsent(group, first -> new Contact());
+  }
+}

@@ -1,0 +1,63 @@
+package org.evbuf.server.rulings;
+
+import java.util.List;
+
+/** A slot's home. It logs nothing of rulings, so its ranges can go elsewhere while it is dead. */
+final class Home extends Candidate {
+  private final Seat.Panel panel;
+
+  Home(RulingHost host, Contacts contacts, Rulings.Slot slot, Seat.Panel panel) {
+    super(host, contacts, slot, Part.HOME, Long.MAX_VALUE / 2);
+    this.panel = panel;
+  }
+
+  @Override
+  Holder holderOf(long round) {
+    Ruling ruling = heard.at(round);
+    return ruling == null ? Holder.UNKNOWN : ruling == Ruling.HOME ? Holder.HERE : Holder.ELSEWHERE;
+  }
+
+  @Override
+  boolean pursue(Want want) {
+    if (heard.gaps(want.rounds).isEmpty()) {
+      return true;
+    }
+    if (want.takeSend(host.nowMs())) {
+      if (contacts.isSilent(panel.standIn()) || host.nowMs() - want.sinceMs >= patienceMs(want)) {
+        ask(Part.REFEREE, panel.referee(), want);
+      }
+      ask(Part.STAND_IN, panel.standIn(), want);
+    }
+    return false;
+  }
+
+  /**
+   * How long the stand-in alone is asked. One judge is enough, and the referee's HOME would leave
+   * the stand-in no choice.
+   */
+  private int patienceMs(Want want) {
+    if (host.condition() != Condition.FIT) {
+      return Contacts.SILENT_MS;
+    }
+    return want.urgent() ? 0 : Contacts.RESEND_MS;
+  }
+
+  /** Finds the judges' owners and opens links to them, so that no put waits for that. */
+  void pingJudges() {
+    send(Part.STAND_IN, panel.standIn(), new RulingMessage.Ping());
+    send(Part.REFEREE, panel.referee(), new RulingMessage.Ping());
+  }
+
+  @Override
+  void onAsk(RulingMessage.Sender from, RulingMessage.Ask ask) {}
+
+  /** The referee's AWAY decides nothing. The stand-in's comes only after it. */
+  @Override
+  void onTold(RulingMessage.Sender from, List<RuledSpan> spans) {
+    if (from.group() == panel.standIn()) {
+      remember(spans);
+    } else if (from.group() == panel.referee()) {
+      remember(spans.stream().filter(span -> span.ruling() == Ruling.HOME).toList());
+    }
+  }
+}

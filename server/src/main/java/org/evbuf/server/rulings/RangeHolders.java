@@ -1,0 +1,111 @@
+package org.evbuf.server.rulings;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an owner knows of who holds each range of its open runs with judges, and its way to find
+ * out. It lasts for one term.
+ */
+public final class RangeHolders {
+  /** By then the judges have heard of a new run too. */
+  private static final int FIRST_PING_MS = 300;
+
+  /** A link that is unused for twice as long is closed. */
+  private static final int PING_MS = 30_000;
+
+  private final RulingHost host;
+  private final Contacts contacts;
+  private final Map<Long, JudgedRun> runs = new TreeMap<>();
+
+  /** Whether something has happened since the last {@link #flush}. */
+  private boolean due;
+
+  private long steps;
+  private long pingAtMs;
+
+  public RangeHolders(RulingHost host, int group, long node) {
+    this.host = host;
+    contacts = new Contacts(host, group, node);
+    pingAtMs = host.nowMs() + FIRST_PING_MS;
+  }
+
+  /** The holder of the event's range, by rulings alone. */
+  public Holder holderOf(long run, long event) {
+    JudgedRun judged = judged(run);
+    if (judged == null) {
+      return Holder.UNKNOWN;
+    }
+    Candidate candidate = judged.candidateFor(event);
+    return candidate == null ? Holder.ELSEWHERE : candidate.holderOf(judged.roundOf(event));
+  }
+
+  /** Seeks a ruling for a put that waits. */
+  public void seek(long run, long event) {
+    JudgedRun judged = judged(run);
+    Candidate candidate = judged == null ? null : judged.candidateFor(event);
+    if (judged != null && candidate != null) {
+      candidate.seek(judged.roundOf(event));
+      due = true;
+    }
+  }
+
+  /** The group has committed a fragment of the event, so its slot's next ranges are coming. */
+  public void onSaved(long run, long event) {
+    JudgedRun judged = runs.get(run);
+    Candidate candidate = judged == null ? null : judged.candidateFor(event);
+    if (judged != null && candidate != null) {
+      due |= candidate.onSaved(judged.roundOf(event));
+    }
+  }
+
+  public void onMessage(RulingMessage message) {
+    JudgedRun judged = judged(message.slot().run());
+    if (judged != null) {
+      judged.onMessage(message);
+      due = true;
+    }
+  }
+
+  /** Sends and proposes what is due. Call it in every turn, and never while an entry is applied. */
+  public void flush() {
+    if (due) {
+      due = false;
+      steps++;
+      runs.values().forEach(JudgedRun::step);
+    }
+  }
+
+  /** Rises with each tick, and whenever more may have become known. */
+  public long steps() {
+    return steps;
+  }
+
+  public void tick() {
+    due = true;
+    if (host.nowMs() >= pingAtMs) {
+      pingAtMs = host.nowMs() + PING_MS;
+      host.latestJudgedRun().map(this::judged).ifPresent(run -> run.home.pingJudges());
+    }
+  }
+
+  /**
+   * The log has opened, changed or closed the run. After the controller's salvage, it may even be
+   * another than the map had under that number.
+   */
+  public void onRunChanged(long run) {
+    pingAtMs = Math.min(pingAtMs, host.nowMs() + FIRST_PING_MS);
+    runs.computeIfPresent(run, (same, known) -> known.seat.equals(host.seatIn(run)) ? known : null);
+  }
+
+  private @Nullable JudgedRun judged(long run) {
+    JudgedRun judged = runs.get(run);
+    Seat seat = judged != null || host.rulings().isClosed(run) ? null : host.seatIn(run);
+    if (seat != null) {
+      judged = new JudgedRun(host, contacts, seat, () -> due = true);
+      runs.put(run, judged);
+    }
+    return judged;
+  }
+}

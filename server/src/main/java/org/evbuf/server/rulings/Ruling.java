@@ -1,0 +1,10 @@
+package org.evbuf.server.rulings;
+
+/**
+ * A judge's word on a range. One {@link #HOME} gives the range to its home. {@link #AWAY} from both
+ * judges gives it to the stand-in.
+ */
+public enum Ruling {
+  HOME,
+  AWAY
+}

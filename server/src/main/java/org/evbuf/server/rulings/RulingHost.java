@@ -1,0 +1,45 @@
+package org.evbuf.server.rulings;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What rulings need of a group's owner. */
+public interface RulingHost {
+  long nowMs();
+
+  /** Null if the run is closed or has no judges, or neither the group's log nor the map has it. */
+  @Nullable Seat seatIn(long run);
+
+  /** The highest open run with judges in the group's log. Runs mostly share their judges. */
+  Optional<Long> latestJudgedRun();
+
+  /** Whether the run is in the group's log, or could be put there now. */
+  boolean takesEventsOf(long run);
+
+  /** The group's present one, which each salvage raises. */
+  long generation();
+
+  Condition condition();
+
+  /** Those that the group has applied. */
+  Rulings rulings();
+
+  /** How many spans the group may store, over all runs. */
+  int maxSpans();
+
+  /**
+   * Appends a ruling to the log, and returns false if it has no room just now.
+   *
+   * @param then runs when the entry is applied or abandoned
+   */
+  boolean propose(Rulings.Slot slot, RuledSpan span, boolean urgent, Runnable then);
+
+  /** The nodes that may own a group, the likeliest first. */
+  List<Long> candidatesOf(int group);
+
+  void send(long node, int group, RulingMessage message);
+
+  /** The node has long left this owner unanswered, so the link to it may be dead. */
+  void onUnanswered(long node);
+}

@@ -1,0 +1,135 @@
+package org.evbuf.server.rulings;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.store.IncrementalSnapshot;
+import org.evbuf.server.store.Item;
+
+/** The rulings that a group has made as a judge. They are part of its replicated state. */
+public final class Rulings {
+  /** An estimate. */
+  public static final int SPAN_HEAP_BYTES = 120;
+
+  public static final int SPAN_SNAPSHOT_BYTES = 17;
+  private static final int ITEM_HEAD_BYTES = 17;
+
+  /** One slot of one run. */
+  public record Slot(long run, int slot) {}
+
+  private record Saved(Slot slot, List<RuledSpan> spans) {}
+
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  private final class OfSlot extends Item {
+    final Slot slot;
+    final RuledSpans spans = new RuledSpans();
+
+    OfSlot(Slot slot) {
+      this.slot = slot;
+    }
+
+    Saved saved() {
+      return new Saved(slot, List.copyOf(spans.overlapping(Rounds.ALL)));
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      CODEC.write(out.writeByte(itemKind), saved());
+    }
+  }
+
+  private final int itemKind;
+  private final IncrementalSnapshot snapshot;
+  private final LongPredicate closedRuns;
+  private final Map<Slot, OfSlot> bySlot =
+      new TreeMap<>(Comparator.comparingLong(Slot::run).thenComparingInt(Slot::slot));
+  private int spanCount;
+
+  /** {@code itemKind} is the first byte of each of its items in a checkpoint. */
+  public Rulings(int itemKind, IncrementalSnapshot snapshot, LongPredicate closedRuns) {
+    this.itemKind = itemKind;
+    this.snapshot = snapshot;
+    this.closedRuns = closedRuns;
+  }
+
+  /** Applies a committed ruling. A closed run takes none, since its earlier ones are gone. */
+  public void apply(Slot slot, RuledSpan span) {
+    if (!isClosed(slot.run())) {
+      OfSlot item = bySlot.computeIfAbsent(slot, OfSlot::new);
+      spanCount -= item.spans.size();
+      item.spans.fill(span);
+      spanCount += item.spans.size();
+      snapshot.touch(item);
+    }
+  }
+
+  boolean isClosed(long run) {
+    return closedRuns.test(run);
+  }
+
+  /**
+   * Call after a close, and after loading: a checkpoint may keep old copies of what was dropped.
+   */
+  public void dropClosed() {
+    for (OfSlot item : List.copyOf(bySlot.values())) {
+      if (closedRuns.test(item.slot.run())) {
+        spanCount -= item.spans.size();
+        snapshot.remove(item);
+        bySlot.remove(item.slot);
+      }
+    }
+  }
+
+  RuledSpans of(Slot slot) {
+    OfSlot item = bySlot.get(slot);
+    return item == null ? new RuledSpans() : item.spans;
+  }
+
+  public int spanCount() {
+    return spanCount;
+  }
+
+  /** Of the slots that have ranges left to rule on, the one with the most spans. */
+  Optional<Slot> largestUnfinished() {
+    return bySlot.values().stream()
+        .filter(item -> !item.spans.gaps(Rounds.ALL).isEmpty())
+        .max(Comparator.comparingInt(item -> item.spans.size()))
+        .map(item -> item.slot);
+  }
+
+  public long heapBytes() {
+    return (long) SPAN_HEAP_BYTES * (spanCount + bySlot.size());
+  }
+
+  public long snapshotBytes() {
+    return (long) SPAN_SNAPSHOT_BYTES * spanCount + (long) ITEM_HEAD_BYTES * bySlot.size();
+  }
+
+  public long digest() {
+    return bySlot.values().stream()
+        .mapToLong(item -> Arrays.hashCode(CODEC.encode(item.saved())))
+        .sum();
+  }
+
+  public Stream<Item> items() {
+    return bySlot.values().stream().map(Item.class::cast);
+  }
+
+  /** Reads an item, after its kind, in place of any earlier copy. */
+  public Item read(ByteBuf in) {
+    Saved saved = CODEC.read(in);
+    OfSlot item = bySlot.computeIfAbsent(saved.slot, OfSlot::new);
+    spanCount += saved.spans.size() - item.spans.size();
+    item.spans.clear();
+    saved.spans.forEach(item.spans::fill);
+    return item;
+  }
+}

@@ -1,0 +1,41 @@
+package org.evbuf.server.rulings;
+
+/** A span on which a ruling is sought. */
+final class Want {
+  /** Whoever still needs the ruling by then asks anew. */
+  private static final int LAPSE_MS = 2000;
+
+  final Rounds rounds;
+  final long sinceMs;
+
+  /** Whether a put waits for it. */
+  private boolean urgent;
+
+  private long sendAtMs;
+
+  Want(Rounds rounds, long nowMs) {
+    this.rounds = rounds;
+    sinceMs = nowMs;
+    sendAtMs = nowMs;
+  }
+
+  boolean urgent() {
+    return urgent;
+  }
+
+  void hurry() {
+    sendAtMs = urgent ? sendAtMs : sinceMs;
+    urgent = true;
+  }
+
+  /** Whether its messages are to be sent now, for the first time or again. */
+  boolean takeSend(long nowMs) {
+    boolean due = nowMs >= sendAtMs;
+    sendAtMs = due ? nowMs + Contacts.RESEND_MS : sendAtMs;
+    return due;
+  }
+
+  boolean lapsed(long nowMs) {
+    return nowMs - sinceMs >= LAPSE_MS;
+  }
+}
