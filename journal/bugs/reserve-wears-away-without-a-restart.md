@@ -1,6 +1,6 @@
 # A full buffer stops, as two nodes' last reserves wear away
 
-Status: open
+Status: fixed
 
 **Found by** seed 13003959, at `2af78177`. It replays only there. Seed 13013300 of that sweep failed for [another cause](rolled-back-copy-passes-for-a-late-one.md).
 
@@ -21,8 +21,18 @@ The death of another node would do as well for the last step. A large node's res
 **Tried.** Ask an overfull node for ordinary room, and leave it out only for grants. The seed and the failing test then pass.
 But one overfull node then stops [a readout that puts one by one](one-by-one-readout-stops-a-full-buffer.md), which gets through today. That trades one stall for another, so it wasn't kept.
 
-**Left to try.** Book copies with their waste (`Segments.wasteOf`), and keep a margin between the two levels.
-Or leave out as many overfull nodes as a majority can spare, the fullest first, where today it is all or none.
+**Not built.** A margin between the two levels, or booking copies with their waste, makes overfull nodes rarer, but one that returns overfull would still be worn down.
+Leaving out only the fullest of them helps until a node dies.
 
-**Tests.** In `RoomGrantScenarioTest`, `alsoAfterPutsThatCompleteNothing` is expected to fail. It shows step 3; a half-used grant stands in for the waste.
-`anOverfullNodeGrantsWhatItHasLeft` is the same without those puts, and passes. `anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne` fails with the change that was tried.
+**Fix.** A late copy could use the reserve because an owner had seen to its room, which is untrue of a node that isn't asked. Now such a node isn't charged either.
+
+- Its late copies get a repair's room, which ends above the last reserve. So it offers grants all that its log can take, with nothing booked for them. This alone passes the seed at `2af78177`, and the test that was expected to fail.
+- It stays a spare unless a commit needs it. Without this, the copies that it lacked became a repair after 60 s. That chose every follower, and the payloads came by the log instead.
+
+**Cost.** An overfull node stops fetching earlier, by its last reserve and a segment. Those fragments have only a majority's copies until it has room.
+
+**What remains.** An overfull node still gets payloads unasked while a commit needs it and the others count as following: for the seconds in which one is late but not yet stuck, while the owner's disk is late, or while a zone is out but running. No test shows a stop from that.
+A node that returns to far more than it can hold may use its reserve before it counts as overfull, as before.
+
+**Tests.** In `RoomGrantScenarioTest`, `alsoAfterPutsThatCompleteNothing` fails without the first part, and `alsoAfterSeveralSegmentsOfThem` without the second.
+`anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne` still passes.

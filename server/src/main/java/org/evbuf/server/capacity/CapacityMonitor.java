@@ -182,7 +182,7 @@ public final class CapacityMonitor {
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing, lateBytes());
-    overfull = !space.hasLastReserve(lateBytes()) && (overfull || (builtEvents == 0 && rests()));
+    overfull = space.surveyOverfull(lateBytes(), builtEvents == 0 && rests());
   }
 
   /** Late copies and repair. A damaged copy holds the room of the one that will replace it. */

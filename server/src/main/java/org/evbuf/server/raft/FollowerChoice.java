@@ -2,6 +2,7 @@ package org.evbuf.server.raft;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
@@ -113,12 +114,19 @@ final class FollowerChoice {
    * no needed copy with it when it stops.
    */
   private boolean restAreAMajority() {
-    long rest =
-        followers.stream()
-            .filter(each -> each.keepsUp() && !policy.takenOut(each.node))
-            .filter(each -> log.members().voters().contains(each.node))
-            .count();
-    return 1 + rest >= log.members().majority();
+    return 1 + votersAtHand().count() >= log.members().majority();
+  }
+
+  /** If not, they stay spares: nobody has seen to their room, and payloads would take the last. */
+  private boolean needsOverfull() {
+    long withRoom = votersAtHand().filter(each -> !policy.overfull(each.node)).count();
+    return (ownDiskIsLate ? 0 : 1) + withRoom < log.members().majority();
+  }
+
+  private Stream<Progress> votersAtHand() {
+    return followers.stream()
+        .filter(each -> each.keepsUp() && !policy.takenOut(each.node))
+        .filter(each -> log.members().voters().contains(each.node));
   }
 
   void choose() {
@@ -127,9 +135,11 @@ final class FollowerChoice {
             ? followers.size()
             : log.members().majority() - (ownDiskIsLate ? 0 : 1);
     followers.sort(bestFirst);
-    for (int i = 0; i < followers.size(); i++) {
-      Progress follower = followers.get(i);
-      boolean chosen = policy.takenOut(follower.node) ? !restAreAMajority() : i < wanted;
+    for (Progress follower : followers) {
+      boolean eligible = !policy.overfull(follower.node) || needsOverfull();
+      boolean chosen =
+          policy.takenOut(follower.node) ? !restAreAMajority() : eligible && wanted > 0;
+      wanted -= chosen ? 1 : 0;
       if (chosen && !follower.chosen) {
         CoverageMark.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();

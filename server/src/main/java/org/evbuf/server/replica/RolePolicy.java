@@ -72,6 +72,11 @@ final class RolePolicy implements RaftPolicy {
   }
 
   @Override
+  public boolean overfull(long peer) {
+    return peers.healthOf(peer).overfull();
+  }
+
+  @Override
   public boolean silent(long peer) {
     return !peers.heardWithin(peer, SILENT_MS);
   }

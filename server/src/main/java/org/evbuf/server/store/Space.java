@@ -73,6 +73,7 @@ public final class Space {
   private long freeingBytes;
 
   private boolean wroteEverything;
+  private boolean overfull;
 
   private long surveyedWrittenBytes;
   private int blockedGroup;
@@ -274,14 +275,15 @@ public final class Space {
 
   /**
    * Whether payloads may be fetched. A late copy is the rest of an entry that an owner has
-   * admitted, and gets the same room. A repair must leave that alone, and also that for completing
-   * events. The copies' open segment counts as taken already.
+   * admitted, and gets the same room. No owner has seen to the room for a repair, or for an
+   * overfull node's copies. So those must leave that alone, and also that for completing events.
+   * The copies' open segment counts as taken already.
    *
    * @param lackingBytes all that the replica lacks
    */
   public boolean fitsCopies(long lackingBytes, boolean repair) {
     return lackingBytes <= store.copyRoomBytes()
-        || (repair ? headroomBytes() > 0 && roomForBegunBytes() > 0 : fitsAppend(0));
+        || ((repair || overfull) ? headroomBytes() > 0 && roomForBegunBytes() > 0 : fitsAppend(0));
   }
 
   /**
@@ -328,15 +330,24 @@ public final class Space {
 
   /**
    * How many bytes of fragments are sure to fit, with their late copies, beside the {@code
-   * lateBytes} that are due already. Of the two open segments, one may stay unused.
+   * lateBytes} that are due already. Of the two open segments, one may stay unused. An overfull
+   * node spends no reserve on copies, so it has all that its log can take.
    */
   public long roomWithReserveBytes(long lateBytes) {
-    return roomForCompletingBytes() + inOpenSegmentsBytes() - lateBytes - segmentBytes;
+    return roomInAllBytes() - (overfull ? store.copyRoomBytes() : lateBytes + segmentBytes);
   }
 
-  /** Ordinary puts leave at least a segment of that. */
-  public boolean hasLastReserve(long lateBytes) {
-    return roomWithReserveBytes(lateBytes) >= segmentBytes;
+  private long roomInAllBytes() {
+    return roomForCompletingBytes() + inOpenSegmentsBytes();
+  }
+
+  /**
+   * Notes and returns whether the node is overfull. Ordinary puts leave a segment for grants, even
+   * once the late copies are made. It becomes overfull if it has less while it is {@code stopped}.
+   */
+  public boolean surveyOverfull(long lateBytes, boolean stopped) {
+    overfull = (overfull || stopped) && roomInAllBytes() - lateBytes < 2 * segmentBytes;
+    return overfull;
   }
 
   /** How many of them leave the last reserve whole, once all that is lacking has come. */

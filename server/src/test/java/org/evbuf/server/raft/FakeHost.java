@@ -255,6 +255,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean overfull(long node) {
+    return false;
+  }
+
+  @Override
   public boolean takenOut(long node) {
     return takenOut.contains(node);
   }

@@ -16,7 +16,8 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of offers and grants, each in a buffer that has only its last reserve left. */
 @Tag("slow")
@@ -228,13 +229,24 @@ public class RoomGrantScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/reserve-wears-away-without-a-restart.md",
-      withExceptions = AssertionError.class)
   void alsoAfterPutsThatCompleteNothing() {
     makeBarelyOverfull();
     IntStream.range(1, LATE).forEach(each -> buffer.readout(each, ids(RUN, 0, 3), 3, 3_000));
     buffer.goOnFor(10_000, ROUND_MS);
+    assertThatItIsBuiltWithoutALargeNode();
+  }
+
+  /** After a minute the copies that it lacks count as repair, which chooses every follower. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70_000})
+  void alsoAfterSeveralSegmentsOfThem(int pauseMs) {
+    makeBarelyOverfull();
+    for (int each = 1; each < LATE; each++) {
+      buffer.readout(each, ids(RUN, 0, 3), 3, 25_000);
+      buffer.goOnFor(3_000, ROUND_MS);
+      scenario.pass(each == 3 ? pauseMs : 0);
+    }
+    buffer.readouts.clear();
     assertThatItIsBuiltWithoutALargeNode();
   }
 
