@@ -151,6 +151,14 @@ final class RunCommand {
             "Raise the busy signal while more of the run's groups are stopped. Default: 10%%.")
     int maxStoppedPercent = DEFAULTS.maxStoppedPercent();
 
+    @Option(
+        names = "--stand-ins",
+        paramLabel = "true|false",
+        arity = "1",
+        description =
+            "Whether another group takes a stopped or unfit group's new events. It needs seven nodes. Default: ${DEFAULT-VALUE}.")
+    boolean standIns = DEFAULTS.standIns();
+
     @Override
     RunRecord change(EvbufClient client) {
       RunSettings settings =
@@ -163,7 +171,8 @@ final class RunCommand {
                   quarantineAfter,
                   eventSpacing,
                   maxStoppedPercent)
-              .withFullAfterMs((int) fullAfter.toMillis());
+              .withFullAfterMs((int) fullAfter.toMillis())
+              .withStandIns(standIns);
       if (retryWindow != null) {
         settings = settings.withRetryWindowMs((int) retryWindow.toMillis());
       }

@@ -206,7 +206,8 @@ final class FragmentCommands {
   private static String cause(PutResult result) {
     Outage outage = result.outage();
     if (outage != null) {
-      return (outage.stopped() ? "STOPPED " : "OWNERLESS ") + outage.group() + " ";
+      String other = outage.otherGroup() == 0 ? "" : "OR " + outage.otherGroup() + " ";
+      return (outage.stopped() ? "STOPPED " : "OWNERLESS ") + outage.group() + " " + other;
     }
     return result.overloaded() ? MemoryBudget.OVERLOADED : "";
   }

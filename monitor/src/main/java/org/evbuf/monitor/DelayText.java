@@ -44,6 +44,8 @@ public final class DelayText {
       case SENT -> "sent to";
       case REDIRECTED -> "redirected by";
       case PUT_OFF -> "put off by";
+      case UNRULED -> "found no ruling at";
+      case MOVED -> "moved to the other group, at";
       case LINK_LOST -> "lost its link to";
       case ABANDONED -> "stopped waiting for";
       case ANSWERED -> "answered by";

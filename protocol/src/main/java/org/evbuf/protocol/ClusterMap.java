@@ -204,6 +204,16 @@ public record ClusterMap(
     return groupLists.get(run.groupList());
   }
 
+  /** The groups of the run's stand-ins, by slot; or the homes again, if it has no judges. */
+  public int[] standInsOf(RunRecord run) {
+    int[] list = groupListOf(run);
+    return run.judges().exist()
+        ? Arrays.stream(run.judges().unpack(list.length).standIns())
+            .map(slot -> list[slot])
+            .toArray()
+        : list;
+  }
+
   /** Whether, with only these groups served, some open run has more stopped than it allows. */
   public boolean tooManyStopped(BitSet served) {
     for (RunRecord run : runTable().unclosed()) {

@@ -37,6 +37,10 @@ public record Placement(long run, long rangeWidth, int slots) {
     return true;
   }
 
+  public boolean inOneRange(long event, long other) {
+    return rangeOf(event) == rangeOf(other);
+  }
+
   /** Numbers the events of one slot without the gaps that the other slots' ranges leave. */
   public long ordinalInSlot(long event) {
     return roundOf(event) * rangeWidth + Long.remainderUnsigned(event, rangeWidth);

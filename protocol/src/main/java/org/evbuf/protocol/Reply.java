@@ -151,11 +151,13 @@ public sealed interface Reply {
    *
    * @param nextEvent where the read resumes if the page is empty, as the node has passed over many
    *     events with nothing selected; otherwise 0
+   * @param holdsFirst whether the group knows the range of the read's first event to be its own
    */
   @Tag(10)
-  record Page(Fragments fragments, boolean more, long nextEvent) implements Reply {
+  record Page(Fragments fragments, boolean more, long nextEvent, boolean holdsFirst)
+      implements Reply {
     public Page(Fragments fragments, boolean more) {
-      this(fragments, more, 0);
+      this(fragments, more, 0, false);
     }
   }
 

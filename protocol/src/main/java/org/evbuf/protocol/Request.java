@@ -21,7 +21,7 @@ public sealed interface Request {
         || this instanceof ClaimEvent
         || this instanceof Act) {
       return role == Role.WORKER || role == Role.OPERATOR;
-    } else if (this instanceof Read) {
+    } else if (this instanceof Read || this instanceof FindHolder) {
       return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof Status
         || this instanceof Describe
@@ -392,7 +392,8 @@ public sealed interface Request {
    * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
    * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
    * fragment that the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds
-   * the events that have not begun, if it is asked when over half of their time has passed.
+   * the events that have not begun, if it is asked when over half of their time has passed. A group
+   * that doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
    *
    * @param table the rows of {@link Fragments}
    * @param idleMs how long ago the client took its newest put, for any group. That shows whether it
@@ -421,6 +422,13 @@ public sealed interface Request {
   /** The event if it is claimed: {@link Reply.Listed}, with one event or none. */
   @Tag(42)
   record FindClaim(int group, long run, long event) implements Bookkeeping {}
+
+  /**
+   * Whether the group knows the event's range to be its own, as it does once the event has begun
+   * there: {@link Reply.Count}, 1 if so and otherwise 0.
+   */
+  @Tag(46)
+  record FindHolder(int group, long run, long event) implements ToOwner {}
 
   /** Claims one event if it is waiting in the queue: {@link Reply.Claimed}, with it or without. */
   @Tag(43)

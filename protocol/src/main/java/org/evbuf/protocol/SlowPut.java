@@ -36,6 +36,10 @@ public record SlowPut(
     LINK_LOST,
     /** The client stopped waiting for this node's answer. */
     ABANDONED,
-    ANSWERED
+    ANSWERED,
+    /** The node's group had not been given the range. */
+    UNRULED,
+    /** The range belongs to its slot's other group, which this node seems to own. */
+    MOVED
   }
 }

@@ -28,6 +28,11 @@ public final class Tokens {
     return 1 + Math.floorMod(clusterId >>> START_BITS, TAG_MASK);
   }
 
+  /** The group that issued it, if this cluster did. */
+  public static int groupOf(long token, long clusterId) {
+    return ((int) token & TAG_MASK) ^ tagOf(clusterId);
+  }
+
   public static long startOfGeneration(long generation) {
     return generation << COUNT_BITS;
   }

@@ -13,6 +13,7 @@ import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Sample;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunPlacement;
 import org.evbuf.client.core.routing.RunResolver;
@@ -212,23 +213,25 @@ final class Bookkeeping {
   CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
     long deadlineMs = context.deadlineMs();
     return runs.find(run, deadlineMs)
+        .thenCompose(placement -> HolderSearch.groupOf(router, placement, event, deadlineMs))
+        .thenCompose(group -> takeBack(group, run, event, deadlineMs));
+  }
+
+  private CompletableFuture<Optional<HeldEvent.Holder>> takeBack(
+      int group, long run, long event, long deadlineMs) {
+    return router
+        .ask(group, listed(new Request.FindClaim(group, run, event), deadlineMs))
         .thenCompose(
-            placement -> {
-              int group = placement.groupOf(event);
-              return router
-                  .ask(group, listed(new Request.FindClaim(group, run, event), deadlineMs))
-                  .thenCompose(
-                      found -> {
-                        Optional<HeldEvent.Holder> holder =
-                            found.stream().findFirst().flatMap(HeldEvent::holder);
-                        if (holder.isEmpty()) {
-                          return CompletableFuture.completedFuture(holder);
-                        }
-                        long token = holder.get().token();
-                        return new ReceiptedOrder(orders, group, deadlineMs)
-                            .give(id -> new Request.TakeBack(group, run, event, token, id))
-                            .thenApply(ended -> holder.filter(unused -> ended > 0));
-                      });
+            found -> {
+              Optional<HeldEvent.Holder> holder =
+                  found.stream().findFirst().flatMap(HeldEvent::holder);
+              if (holder.isEmpty()) {
+                return CompletableFuture.completedFuture(holder);
+              }
+              long token = holder.get().token();
+              return new ReceiptedOrder(orders, group, deadlineMs)
+                  .give(id -> new Request.TakeBack(group, run, event, token, id))
+                  .thenApply(ended -> holder.filter(unused -> ended > 0));
             });
   }
 
@@ -257,25 +260,30 @@ final class Bookkeeping {
   /** One page is read in one step, so a delete takes all of it or nothing. */
   private CompletableFuture<Optional<Sample>> read(
       RunPlacement placement, HeldEvent event, Selection selection, int maxBytes, long deadlineMs) {
-    int group = placement.groupOf(event.event());
+
     int subdetectors = placement.run().settings().subdetectors();
     boolean anySelected =
         IntStream.range(0, subdetectors)
             .anyMatch(
                 each -> selection.includes(each) && Arrays.binarySearch(event.leftOut(), each) < 0);
-    Request read =
-        new Request.Read(
-            group,
-            placement.run().run(),
-            event.event(),
-            0,
-            event.event(),
-            subdetectors - 1,
-            selection,
-            0,
-            maxBytes);
-    return router
-        .ask(group, SingleCall.query(read, deadlineMs, MergingScan::decodePage))
+    IntFunction<Request> read =
+        group ->
+            new Request.Read(
+                group,
+                placement.run().run(),
+                event.event(),
+                0,
+                event.event(),
+                subdetectors - 1,
+                selection,
+                0,
+                maxBytes);
+    return HolderSearch.groupOf(router, placement, event.event(), deadlineMs)
+        .thenCompose(
+            group ->
+                router.ask(
+                    group,
+                    SingleCall.query(read.apply(group), deadlineMs, MergingScan::decodePage)))
         .thenApply(
             page -> {
               meter.take(MergingScan.bytesOf(page.fragments()));
@@ -313,11 +321,21 @@ final class Bookkeeping {
       IntFunction<CompletableFuture<T>> start) {
     Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, deadlineMs)
+        .thenCompose(placement -> groupsOf(placement, firstEvent, lastEvent, deadlineMs))
         .thenApply(
-            placement -> {
-              Set<Integer> groups = placement.sharesOf(firstEvent, lastEvent).keySet();
+            groups -> {
               meter.take((long) groups.size() * CALL_BYTES);
               return groups.stream().map(start::apply);
             });
+  }
+
+  /** A span within one range needs only that range's holder. */
+  private CompletableFuture<Set<Integer>> groupsOf(
+      RunPlacement placement, long firstEvent, long lastEvent, long deadlineMs) {
+    Set<Integer> all = placement.sharesOf(firstEvent, lastEvent).keySet();
+    return placement.placement().inOneRange(firstEvent, lastEvent)
+        ? HolderSearch.find(router, placement, firstEvent, deadlineMs)
+            .thenApply(found -> found.isPresent() ? Set.of(found.getAsInt()) : all)
+        : CompletableFuture.completedFuture(all);
   }
 }

@@ -35,6 +35,7 @@ import org.evbuf.client.core.put.PutAccumulator;
 import org.evbuf.client.core.put.RefusalReporter;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Preconnect;
@@ -180,10 +181,12 @@ public final class ClientCore implements EvbufClient {
           long deadlineMs = context.deadlineMs();
           PendingClaim.check(options);
           ClientContext.when(
-              runs.find(run, deadlineMs),
-              placement ->
+              runs.find(run, deadlineMs)
+                  .thenCompose(
+                      placement -> HolderSearch.groupOf(router, placement, event, deadlineMs)),
+              group ->
                   new EventClaim(
-                          context, leases, placement, event, options, worker, deadlineMs, result)
+                          context, leases, group, run, event, options, worker, deadlineMs, result)
                       .submit(router),
               result::completeExceptionally);
         });
@@ -226,7 +229,7 @@ public final class ClientCore implements EvbufClient {
           // Gathering starts a new deadline, so an action that has had to wait goes at once.
           boolean waits = gathered && found.isDone();
           return actions.act(
-              found.thenApply(placement -> placement.groupOf(action.event())),
+              found.thenApply(placement -> placement.groupOf(action.event(), action.token())),
               action,
               copy,
               deadlineMs,

@@ -30,6 +30,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -85,9 +86,13 @@ public final class FakeCluster {
   }
 
   public void open(long run) {
+    open(run, Judges.NONE);
+  }
+
+  public void open(long run, Judges judges) {
     List<RunRecord> runs = new ArrayList<>(map.runs());
     RunSettings settings = RunSettings.of(4).withRangeWidth(RANGE_WIDTH);
-    runs.add(new RunRecord(run, settings, 0, RunRecord.State.OPEN, 1, List.of()));
+    runs.add(new RunRecord(run, settings, 0, RunRecord.State.OPEN, 1, List.of(), judges));
     map =
         new ClusterMap(
             9, map.version() + 1, map.shape(), map.nodes(), map.groups(), map.groupLists(), runs);

@@ -55,6 +55,8 @@ public final class Addressing {
       return elsewhere(replica, map, claim.run(), claim.event(), claim.event());
     } else if (request instanceof Request.FindClaim find) {
       return elsewhere(replica, map, find.run(), find.event(), find.event());
+    } else if (request instanceof Request.FindHolder find) {
+      return elsewhere(replica, map, find.run(), find.event(), find.event());
     } else if (request instanceof Request.Act act) {
       for (Action action : act.actions()) {
         if (elsewhere(replica, map, action.run(), action.event(), action.event())) {

@@ -10,6 +10,8 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.rulings.Holder;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Refusals;
@@ -36,7 +38,16 @@ public final class ReadHandler {
     return !store.reader().congested() && session.hasRoomForPayload();
   }
 
-  void read(ClientSession session, Queries state, Request.Read read, Consumer<Reply> caller) {
+  static Reply findHolder(OwnerState owner, Request.FindHolder find) {
+    return new Reply.Count(holds(owner, find.run(), find.event()) ? 1 : 0);
+  }
+
+  private static boolean holds(OwnerState owner, long run, long event) {
+    return owner.holderOf(run, event) == Holder.HERE;
+  }
+
+  void read(ClientSession session, OwnerState owner, Request.Read read, Consumer<Reply> caller) {
+    Queries state = owner.queries();
     if (Long.compareUnsigned(read.firstEvent(), read.lastEvent()) > 0
         || read.firstSubdetector() < 0) {
       caller.accept(Refusals.invalid("the span ends before it starts"));
@@ -51,6 +62,7 @@ public final class ReadHandler {
       caller.accept(Refusals.OVERLOADED);
     } else {
       Queries.Page selected = state.select(read);
+      boolean holdsFirst = holds(owner, read.run(), read.firstEvent());
       FragmentSet page = selected.fragments();
       Consumer<Reply> reader = workers.deliver(page.bytes(), caller);
       page.read(
@@ -58,7 +70,7 @@ public final class ReadHandler {
           fragments ->
               reader.accept(
                   fragments != null
-                      ? new Reply.Page(fragments, selected.more(), selected.nextEvent())
+                      ? new Reply.Page(fragments, selected.more(), selected.nextEvent(), holdsFirst)
                       : page.hasLostPayload() ? UNREADABLE : new Reply.Fetching()));
     }
   }

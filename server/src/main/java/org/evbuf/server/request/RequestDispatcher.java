@@ -270,6 +270,7 @@ public final class RequestDispatcher {
     return request instanceof Request.ToController
         || request instanceof Request.AskIfOutNeeded
         || request instanceof Request.Read
+        || request instanceof Request.FindHolder
         || request instanceof Request.Bookkeeping
         || request instanceof Request.Discard
         || request instanceof Request.ClaimEvent;
@@ -291,8 +292,7 @@ public final class RequestDispatcher {
           caller);
     } else if (request instanceof Request.AskIfOutNeeded ask) {
       caller.accept(new Reply.Count(absences.needsThoseOut(replica, ask.mapVersion()) ? 1 : 0));
-    } else if (request instanceof Request.Read read && replica instanceof EventReplica events) {
-      reads.read(session, events.queries(), read, caller);
+
     } else if (request instanceof Request.Bookkeeping question
         && replica instanceof EventReplica events) {
       caller.accept(BookkeepingHandler.answer(events.queries(), question));
@@ -300,6 +300,10 @@ public final class RequestDispatcher {
       OwnerState owner = replicas.ownerState(replica);
       if (owner == null) {
         caller.accept(owners.ownerOf(request.group()));
+      } else if (request instanceof Request.Read read) {
+        reads.read(session, owner, read, caller);
+      } else if (request instanceof Request.FindHolder find) {
+        caller.accept(ReadHandler.findHolder(owner, find));
       } else if (request instanceof Request.ClaimEvent claim) {
         claims.claimEvent(session, owner, claim, caller);
       } else if (request instanceof Request.Discard discard) {

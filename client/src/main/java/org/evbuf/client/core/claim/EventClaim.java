@@ -7,7 +7,6 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.routing.Router;
-import org.evbuf.client.core.routing.RunPlacement;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.protocol.Answer;
@@ -26,7 +25,8 @@ public final class EventClaim extends RetryingCall {
   public EventClaim(
       ClientContext context,
       LeaseManager leases,
-      RunPlacement placement,
+      int group,
+      long run,
       long event,
       ClaimOptions options,
       long defaultWorker,
@@ -38,8 +38,8 @@ public final class EventClaim extends RetryingCall {
     this.leases = leases;
     this.request =
         new Request.ClaimEvent(
-            placement.groupOf(event),
-            placement.run().run(),
+            group,
+            run,
             event,
             options.queue(),
             (int) options.lease().toMillis(),

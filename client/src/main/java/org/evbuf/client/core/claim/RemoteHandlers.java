@@ -83,7 +83,8 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
             shared
                 .runs
                 .find(run, context.deadlineMs())
-                .thenAccept(placement -> adopt(placement.groupOf(event), bare(run, event, token))));
+                .thenAccept(
+                    placement -> adopt(placement.groupOf(event, token), bare(run, event, token))));
   }
 
   private void adopt(int group, Grant grant) {

@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Sender;
 import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.net.BackgroundLogger;
@@ -38,6 +40,14 @@ final class PendingPut {
 
   /** The last that took it. */
   @Nullable PutBatch batch;
+
+  /**
+   * The latest codes of its batch's group and of the slot's other one, if {@link Redirects} saw
+   * them.
+   */
+  byte ownCode;
+
+  byte othersCode;
 
   private final RefusalReporter refusals;
   private @Nullable Consumer<PutResult> onResult;
@@ -101,6 +111,26 @@ final class PendingPut {
 
   boolean answered() {
     return onResult == null;
+  }
+
+  /** A copy for another group's batch, which takes its caller along. It must be unanswered. */
+  PendingPut handOver() {
+    PendingPut copy =
+        new PendingPut(
+            readout,
+            run,
+            event,
+            subdetector,
+            length,
+            hash,
+            deadlineMs,
+            refusals,
+            Objects.requireNonNull(onResult));
+    copy.value = value;
+    copy.offered = offered;
+    copy.othersCode = Reply.Answers.ELSEWHERE;
+    onResult = null;
+    return copy;
   }
 
   void answer(Answer answer, int fillPermille, String message) {

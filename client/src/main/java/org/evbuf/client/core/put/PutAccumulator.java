@@ -26,19 +26,16 @@ import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects puts from callers' threads into one batch per run and group. The first put after a lull
- * wakes the loop and is sent at once. While more follow, the loop lingers: it empties the inbox
- * every few milliseconds, or when a batch's worth has gathered, so a put usually costs its caller
- * no system call.
+ * Collects puts from callers' threads into one batch per run, slot and group. The first put after a
+ * lull wakes the loop and is sent at once. While more follow, the loop lingers: it empties the
+ * inbox every few milliseconds, or when a batch's worth has gathered, so a put usually costs its
+ * caller no system call.
  */
 public final class PutAccumulator implements Relay {
   private static final int MIN_LINGER_MS = 3;
   private static final int MAX_LINGER_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
   private static final int MAX_HOLD_MS = 48;
-
-  /** A full queue sheds this fraction more than it must, so that not every put has to search it. */
-  private static final int SPARE_DIVISOR = 64;
 
   private final ClientContext context;
   private final Router router;
@@ -341,7 +338,10 @@ public final class PutAccumulator implements Relay {
         });
   }
 
-  /** Adds the put to the open batch of its run and group, and submits that batch if it is full. */
+  /**
+   * Adds the put to the open batch of its slot and likely group, and submits that batch if it is
+   * full.
+   */
   private void batch(PendingPut put, RunPlacement placement) {
     int subdetectors = placement.run().settings().subdetectors();
     if (put.subdetector < 0 || put.subdetector >= subdetectors) {
@@ -349,8 +349,10 @@ public final class PutAccumulator implements Relay {
       put.refuse(Answer.INVALID, message.formatted(put.run, subdetectors - 1, put.subdetector));
       return;
     }
-    int group = placement.groupOf(put.event);
-    Long key = (put.run * (Limits.MAX_GROUPS + 1) + group) * 2 + (put.offered ? 1 : 0);
+    int slot = placement.placement().slotOf(put.event);
+    int group = router.holders.likelyGroup(placement, slot, put.event);
+    int kind = (group == placement.groups()[slot] ? 0 : 2) + (put.offered ? 1 : 0);
+    Long key = (put.run * Limits.MAX_GROUPS + slot) * 4 + kind;
     PutBatch batch = open.get(key);
     if (batch != null
         && (!batch.fits(put)
@@ -360,15 +362,13 @@ public final class PutAccumulator implements Relay {
     }
     if (batch == null) {
       router.dialAhead();
-      batch = new PutBatch(group, put.run, put.offered, router.to(group), doubted, put.deadlineMs);
+      batch =
+          new PutBatch(
+              new Route(router, placement, slot, group), put.offered, doubted, put.deadlineMs);
+      context.newestBatchMs = put.deadlineMs - context.timeoutMs();
       open.put(key, batch);
     }
-    long queueBytes = context.options.queueBytes();
-    long mostBytes = queueBytes - put.bytes();
-    if (batch.destination.queuedPutBytes > mostBytes) {
-      router.giveUpStopped(batch.destination, mostBytes - queueBytes / SPARE_DIVISOR);
-    }
-    batch.add(put, queueBytes);
+    batch.add(put);
     newest = batch;
   }
 

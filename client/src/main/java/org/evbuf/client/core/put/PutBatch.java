@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.evbuf.client.Outage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.core.routing.GroupSender;
@@ -28,12 +29,15 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   /** With each put's overhead, this also keeps a batch under the limit on its fragments. */
   static final int FULL_BYTES = 256 << 10;
 
+  /** A full queue sheds this fraction more than it must, so that not every put has to search it. */
+  private static final int SPARE_DIVISOR = 64;
+
   private static final int MAX_STEPS = 24;
   private static final Comparator<PendingPut> BY_READOUT =
       Comparator.comparingInt(put -> put.readout.hashCode());
 
-  private final int group;
-  private final long run;
+  final Route route;
+  final Redirects redirects;
   private final boolean offered;
   private final GroupSender sender;
   private final DoubtedPuts doubted;
@@ -50,21 +54,14 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private boolean compared;
   private boolean comparisonEnded;
 
-  PutBatch(
-      int group,
-      long run,
-      boolean offered,
-      GroupSender sender,
-      DoubtedPuts doubted,
-      long deadlineMs) {
+  PutBatch(Route route, boolean offered, DoubtedPuts doubted, long deadlineMs) {
     super(deadlineMs);
-    this.group = group;
-    this.run = run;
+    this.route = route;
     this.offered = offered;
-    this.sender = sender;
     this.doubted = doubted;
-    this.destination = sender.locator.owner();
-    sender.context.newestBatchMs = deadlineMs - sender.context.timeoutMs();
+    sender = route.sender();
+    destination = sender.locator.owner();
+    redirects = new Redirects(this, route);
   }
 
   /** A large fragment fits only an empty batch. */
@@ -74,7 +71,12 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   }
 
   /** Takes the put, without its value if the destination's queue would pass its bound. */
-  void add(PendingPut put, long queueBytes) {
+  void add(PendingPut put) {
+    long queueBytes = sender.context.options.queueBytes();
+    long mostBytes = queueBytes - put.bytes();
+    if (destination.queuedPutBytes > mostBytes) {
+      route.router().giveUpStopped(destination, mostBytes - queueBytes / SPARE_DIVISOR);
+    }
     if (!put.fitInto(destination.queuedPutBytes, queueBytes)) {
       put.refuse(Answer.NO_MAJORITY, destination.trouble());
       return;
@@ -107,20 +109,49 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     return !inFlight && !inDoubt();
   }
 
+  boolean mayBeStored() {
+    return !unsent();
+  }
+
+  /** Sends some of its puts to the slot's other group, with their deadline and any doubt. */
+  void passOn(List<PendingPut> puts, Route other) {
+    PutBatch next = new PutBatch(other, offered, doubted, deadlineMs);
+    if (mayBeStored()) {
+      next.doubt();
+    }
+    next.steps.addAll(steps);
+    next.onStep(SlowPut.Kind.MOVED, next.destination.address);
+    puts.forEach(next::add);
+    next.submit();
+  }
+
+  @Override
+  public void onHeldUp() {
+    redirects.inquire(Stream.concat(items.stream(), valueless.stream()).toList());
+  }
+
+  @Override
+  public boolean mayMove() {
+    return redirects.expectsNews();
+  }
+
+  @Override
+  public boolean isNeedless() {
+    return items.stream().allMatch(PendingPut::answered);
+  }
+
   void submit() {
     // A message names each readout once. The sort is stable, so each one's puts keep their order.
     items.sort(BY_READOUT);
     valueless.sort(BY_READOUT);
     if (!valueless.isEmpty()) {
       sender.submit(
-          new PutComparison(
-              sender, group, run, valueless, deadlineMs, () -> true, this::refuseValueless));
+          new PutComparison(this, valueless, deadlineMs, () -> true, this::refuseValueless));
     }
     int comparisons = items.size() == 1 ? doubted.take(items.get(0)) : 0;
     if (comparisons > 0) {
       ofRepeat =
-          new PutComparison(
-              sender, group, run, List.copyOf(items), deadlineMs, () -> true, this::submitIfNew);
+          new PutComparison(this, List.copyOf(items), deadlineMs, () -> true, this::submitIfNew);
       ofRepeat.askTimes(comparisons);
       sender.submit(ofRepeat);
     } else if (!items.isEmpty()) {
@@ -167,9 +198,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     compared = true;
     delayedBy(Answer.NO_MAJORITY, "");
     return new PutComparison(
-        sender,
-        group,
-        run,
+        this,
         List.copyOf(items),
         byMs,
         this::unsent,
@@ -183,9 +212,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   @Override
   public RetryingCall compareAndEnd() {
     return new PutComparison(
-        sender,
-        group,
-        run,
+        this,
         List.copyOf(items),
         deadlineMs,
         this::unsent,
@@ -194,7 +221,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   @Override
   public boolean dropAnswered() {
-    if (compared) {
+    if (compared || redirects.engaged()) {
       items.stream().filter(PendingPut::answered).forEach(this::release);
       items.removeIf(PendingPut::answered);
     }
@@ -217,8 +244,8 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     byte[][] values = new byte[items.size()][];
     Arrays.setAll(values, i -> items.get(i).value);
     return new Request.Put(
-        group,
-        run,
+        route.group(),
+        route.run(),
         new Fragments(PendingPut.table(items), Unpooled.wrappedBuffer(values)),
         sender.context.ageOf(deadlineMs),
         PendingPut.senders(items));
@@ -229,7 +256,8 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     Reply.Answers answers = expect(Reply.Answers.class, reply);
     sender.fillPermille = answers.fillPermille();
     recordIfSlow(answers.stages());
-    return super.accept(reply);
+    inFlight = false;
+    return super.accept(redirects.sift(items, answers)) || !dropAnswered();
   }
 
   @Override
@@ -246,7 +274,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     steps.add(new SlowPut.Step(ageMs(), kind, node));
   }
 
-  private int ageMs() {
+  int ageMs() {
     return (int) (sender.context.deadlineMs() - deadlineMs);
   }
 
@@ -270,8 +298,8 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     return new SlowPut(
         sender.context.loop.timeOfDayMs() - tookMs,
         tookMs,
-        run,
-        group,
+        route.run(),
+        route.group(),
         items.size(),
         "",
         List.copyOf(steps),
@@ -287,20 +315,31 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private void report(PendingPut put, Answer answer, String message) {
     boolean unserved =
         answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN || answer == Answer.FULL;
-    if (answer == Answer.UNKNOWN) {
+    if (put.answered()) {
+      return;
+    } else if (answer == Answer.UNKNOWN) {
       doubted.add(put, DoubtedPuts.COMPARISONS);
-    } else if (ofRepeat != null && unserved && !put.answered()) {
+    } else if (ofRepeat != null && unserved) {
       doubted.add(put, ofRepeat.answersDue());
     }
     Outage outage = unserved ? sender.outage.current() : null;
     boolean tooLate = answer == Answer.FULL && sender.fillPermille < 1000;
     if (outage != null) {
-      put.giveUp(outage, answer == Answer.UNKNOWN, sender.fillPermille, sender.locator.trouble());
+      put.giveUp(
+          redirects.outageOf(put, outage),
+          answer == Answer.UNKNOWN,
+          sender.fillPermille,
+          sender.locator.trouble());
+    } else if (unserved && Redirects.isDisowned(put)) {
+      put.answer(
+          answer == Answer.FULL ? Answer.NO_MAJORITY : answer,
+          sender.fillPermille,
+          redirects.whyUnruled());
     } else if (tooLate && sender.outage.tookMostTimeOf(deadlineMs)) {
       put.answer(
           Answer.NO_MAJORITY,
           sender.fillPermille,
-          "group " + group + " had no owner for most of the put's time");
+          "group " + route.group() + " had no owner for most of the put's time");
     } else {
       put.answer(answer, sender.fillPermille, message);
     }

@@ -9,7 +9,6 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.wire.MalformedException;
 
 /**
  * Asks an owner whether puts are saved already, by key, length and hash. That takes no room on the
@@ -20,9 +19,8 @@ final class PutComparison extends RetryingCall {
   /** Ample for the largest fragment on a healthy cluster. */
   private static final int COMMIT_MS = 100;
 
+  private final PutBatch batch;
   private final GroupSender sender;
-  private final int group;
-  private final long run;
   private final List<PendingPut> puts;
   private final BooleanSupplier unsent;
   private final Consumer<Outcome> onUnanswered;
@@ -34,18 +32,16 @@ final class PutComparison extends RetryingCall {
    * @param onUnanswered is given the refusal that is true of the puts which got no answer here
    */
   PutComparison(
-      GroupSender sender,
-      int group,
-      long run,
+      PutBatch batch,
       List<PendingPut> puts,
       long deadlineMs,
       BooleanSupplier unsent,
       Consumer<Outcome> onUnanswered) {
     super(deadlineMs, false);
-    this.sender = sender;
+    this.batch = batch;
+    sender = batch.route.sender();
     this.unsent = unsent;
-    this.group = group;
-    this.run = run;
+
     this.puts = puts;
     this.onUnanswered = onUnanswered;
   }
@@ -67,8 +63,8 @@ final class PutComparison extends RetryingCall {
   @Override
   public Request request() {
     return new Request.Compare(
-        group,
-        run,
+        batch.route.group(),
+        batch.route.run(),
         PendingPut.table(puts),
         sender.context.ageOf(puts.get(0).deadlineMs),
         sender.context.nowMs() - sender.context.newestBatchMs,
@@ -81,12 +77,24 @@ final class PutComparison extends RetryingCall {
   }
 
   @Override
+  public void onHeldUp() {
+    batch.onHeldUp();
+  }
+
+  @Override
+  public boolean mayMove() {
+    return batch.mayMove();
+  }
+
+  @Override
+  public boolean isNeedless() {
+    return puts.stream().allMatch(PendingPut::answered);
+  }
+
+  @Override
   public boolean accept(Reply reply) {
-    Reply.Answers answers = expect(Reply.Answers.class, reply);
+    Reply.Answers answers = batch.redirects.sift(puts, expect(Reply.Answers.class, reply));
     byte[] codes = answers.codes();
-    if (codes.length != puts.size()) {
-      throw new MalformedException(codes.length + " answers for " + puts.size());
-    }
     boolean shed = false;
     for (int i = 0; i < codes.length; i++) {
       shed |= codes[i] == Answer.FULL.code();
@@ -99,11 +107,14 @@ final class PutComparison extends RetryingCall {
       sender.locator.owner().window.comparisonAge.onShed(sender.context.nowMs());
     }
     sender.fillPermille = answers.fillPermille();
-    if (--answersDue > 0 && !puts.stream().allMatch(PendingPut::answered)) {
+    if (puts.get(0).value == null && puts.stream().anyMatch(Redirects::isDisowned)) {
+      // No send of a payload follows, which would wait for the ruling.
+      return false;
+    } else if (--answersDue > 0 && !puts.stream().allMatch(PendingPut::answered)) {
       answeredOnce = true;
       return false;
     }
-    end(Answer.FULL, "puts come faster than group " + group + " saves them");
+    end(Answer.FULL, "puts come faster than group " + batch.route.group() + " saves them");
     return true;
   }
 

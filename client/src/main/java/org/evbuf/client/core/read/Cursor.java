@@ -4,10 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Placement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ final class Cursor {
 
   /** If not 0, the group has nothing between the buffer and this event. */
   private long nextEvent;
+
+  /** The latest event whose range the group has shown to be its own. */
+  private OptionalLong ownEvent = OptionalLong.empty();
 
   Cursor(int group, long event, int subdetector) {
     this.group = group;
@@ -87,11 +92,31 @@ final class Cursor {
 
   Fragment take() {
     Fragment fragment = buffer.remove();
+    onOwn(fragment.event());
     bufferedBytes -= bytesOf(fragment);
     subdetector = subdetectorAfter(fragment);
     event = eventAfter(fragment);
     pointAtBuffer();
     return fragment;
+  }
+
+  void onOwn(long its) {
+    if (ownEvent.isEmpty() || ownEvent.getAsLong() != its) {
+      ownEvent = OptionalLong.of(its);
+    }
+  }
+
+  /** Whether the group has shown that the range of this event is its own. */
+  boolean holds(Placement placement, long other) {
+    return (buffered() && placement.inOneRange(event, other))
+        || (ownEvent.isPresent() && placement.inOneRange(ownEvent.getAsLong(), other));
+  }
+
+  /** For an empty buffer: the group has nothing before this event. */
+  void skipTo(long later) {
+    event = later;
+    subdetector = 0;
+    nextEvent = 0;
   }
 
   /** Drops the buffer. Its key stays, so it is read again only when the scan gets there. */

@@ -1,10 +1,12 @@
 package org.evbuf.client.core.read;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufException;
@@ -13,6 +15,7 @@ import org.evbuf.client.FragmentPage;
 import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Span;
 import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.routing.RunPlacement;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a span from the groups that share it, in key order. A fragment is handed out only when no
- * group can still have an earlier one, so a group that can't be read stops the scan at its key.
+ * group can still have an earlier one, so a group that can't be read stops the scan at its key,
+ * unless its slot's other group shows that it holds that range.
  */
 public final class MergingScan {
   private static final int READ_AHEAD_GROUPS = 16;
@@ -44,7 +48,12 @@ public final class MergingScan {
   private final Router router;
   private final Query query;
   private final NavigableSet<Cursor> cursors = new TreeSet<>(Cursor.BY_KEY);
+  private final Map<Integer, Cursor> byGroup = new HashMap<>();
   private final int groups;
+
+  /** Set if a range may be in either of two groups. */
+  private @Nullable RunPlacement judged;
+
   private int bufferBytes = BUFFER_BYTES;
   private long bufferedBytes;
 
@@ -67,17 +76,31 @@ public final class MergingScan {
   private long deadlineMs;
   private final List<Cursor> failed = new ArrayList<>();
 
+  /** Of the groups that may have a share of the span. */
+  MergingScan(ClientContext context, Router router, Query query, RunPlacement run) {
+    this(context, router, query, run.sharesOf(query.span.firstEvent(), query.span.lastEvent()));
+    judged = run.run().judges().exist() ? run : null;
+  }
+
+  /** Of one group. */
+  MergingScan(ClientContext context, Router router, Query query, int group) {
+    this(context, router, query, Map.of(group, query.span.firstEvent()));
+  }
+
   /** {@code shares} gives each group's first event in the span. */
-  MergingScan(ClientContext context, Router router, Query query, Map<Integer, Long> shares) {
+  private MergingScan(
+      ClientContext context, Router router, Query query, Map<Integer, Long> shares) {
     this.context = context;
     this.router = router;
     this.query = query;
     Span span = query.span;
     shares.forEach(
         (group, event) ->
-            cursors.add(
+            byGroup.put(
+                group,
                 new Cursor(
                     group, event, event == span.firstEvent() ? span.firstSubdetector() : 0)));
+    cursors.addAll(byGroup.values());
     this.groups = shares.size();
   }
 
@@ -143,8 +166,13 @@ public final class MergingScan {
       wanted = null;
       page.completeExceptionally(failure);
     } else if (meter != null && !anyAnswered) {
-      // With dense numbers the first group alone gives the page.
-      fetch(cursors.first(), groups == 1 ? MAX_PAGE_BYTES : STRETCH_PAGE_BYTES, deadlineMs);
+      // With dense numbers the first range's group alone gives the page.
+      int ofOneRange = judged == null ? 1 : 2;
+      for (Cursor cursor : cursors.stream().limit(ofOneRange).toList()) {
+        if (cursor.fetchable()) {
+          fetch(cursor, groups == ofOneRange ? MAX_PAGE_BYTES : STRETCH_PAGE_BYTES, deadlineMs);
+        }
+      }
     } else {
       readAhead(deadlineMs);
     }
@@ -153,6 +181,7 @@ public final class MergingScan {
   private List<Fragment> takeInOrder() {
     List<Fragment> fragments = new ArrayList<>();
     long bytes = 0;
+    skipOthersRanges();
     while (bytes < MAX_PAGE_BYTES && !cursors.isEmpty() && cursors.first().buffered()) {
       Cursor cursor = cursors.first();
       cursors.remove(cursor);
@@ -171,9 +200,29 @@ public final class MergingScan {
       if (!cursor.exhausted()) {
         cursors.add(cursor);
       }
+      skipOthersRanges();
     }
     bufferedBytes -= bytes;
     return fragments;
+  }
+
+  /** Moves the first cursors past the ranges that their slots' other groups hold. */
+  private void skipOthersRanges() {
+    RunPlacement run = judged;
+    while (run != null && !cursors.isEmpty() && standsInOthersRange(run, cursors.first())) {
+      Cursor cursor = cursors.first();
+      cursors.remove(cursor);
+      OptionalLong next = run.nextRangeOf(cursor.group, cursor.event, query.span.lastEvent());
+      if (next.isPresent()) {
+        cursor.skipTo(next.getAsLong());
+        cursors.add(cursor);
+      }
+    }
+  }
+
+  private boolean standsInOthersRange(RunPlacement run, Cursor cursor) {
+    Cursor other = byGroup.get(run.otherOf(cursor.group, cursor.event));
+    return !cursor.buffered() && other != null && other.holds(run.placement(), cursor.event);
   }
 
   /**
@@ -218,6 +267,9 @@ public final class MergingScan {
         router.ask(cursor.group, SingleCall.query(read, untilMs, Fetched::of)),
         fetched -> {
           if (meter == null || wanted != null) {
+            if (fetched.holdsFirst) {
+              cursor.onOwn(rest.firstEvent());
+            }
             onPage(cursor, fetched.page, fetched.nextEvent);
             onFetched(cursor);
           }
@@ -232,10 +284,10 @@ public final class MergingScan {
         });
   }
 
-  private record Fetched(FragmentPage page, long nextEvent) {
+  private record Fetched(FragmentPage page, long nextEvent, boolean holdsFirst) {
     static Fetched of(Reply reply) {
-      return new Fetched(
-          decodePage(reply), RetryingCall.expect(Reply.Page.class, reply).nextEvent());
+      Reply.Page page = RetryingCall.expect(Reply.Page.class, reply);
+      return new Fetched(decodePage(page), page.nextEvent(), page.holdsFirst());
     }
   }
 

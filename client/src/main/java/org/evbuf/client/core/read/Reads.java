@@ -1,7 +1,6 @@
 package org.evbuf.client.core.read;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Fragment;
@@ -61,7 +60,7 @@ public final class Reads {
     return runs.find(run, deadlineMs)
         .thenCompose(
             placement -> {
-              int group = placement.sharesOf(event, event).keySet().iterator().next();
+              int group = placement.groupOf(event, token);
               Request read =
                   new Request.Read(
                       group,
@@ -79,8 +78,7 @@ public final class Reads {
 
   /** A claim names its group, so a worker never needs a run's record. */
   public CompletableFuture<List<Fragment>> readClaimed(int group, MergingScan.Query query) {
-    Map<Integer, Long> share = Map.of(group, query.span().firstEvent());
-    return new MergingScan(context, router, query, share).rest(context.deadlineMs());
+    return new MergingScan(context, router, query, group).rest(context.deadlineMs());
   }
 
   /** Any thread may call it, and use the scan. */
@@ -143,10 +141,12 @@ public final class Reads {
     return runs.find(query.run(), deadlineMs)
         .thenApply(
             placement ->
-                new MergingScan(
-                    context,
-                    router,
-                    query,
-                    placement.sharesOf(span.firstEvent(), span.lastEvent())));
+                query.token() == 0
+                    ? new MergingScan(context, router, query, placement)
+                    : new MergingScan(
+                        context,
+                        router,
+                        query,
+                        placement.groupOf(span.firstEvent(), query.token())));
   }
 }

@@ -75,6 +75,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   private long firstDeadlineMs = CoalescingTimer.NEVER;
 
   private boolean mayHoldOffers;
+  private boolean allKnowOfHoldup;
 
   /** {@code newLocator} is given what to run when it finds an owner. */
   GroupSender(
@@ -96,6 +97,11 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
         || (context.closed() && !(call.request() instanceof Request.ReportRefusals))) {
       call.giveUp(ClientContext.CLOSED);
       return;
+    }
+    if (isHeldUp(context.nowMs())) {
+      call.onHeldUp();
+    } else {
+      allKnowOfHoldup = false;
     }
     if (outage.turnsAway(call)) {
       return;
@@ -150,7 +156,12 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
     }
-    outage.sweep(nowMs, attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs);
+    outage.sweep(nowMs, oldestSentMs(nowMs));
+    if (!allKnowOfHoldup && isHeldUp(nowMs)) {
+      allKnowOfHoldup = true;
+      calls().toList().forEach(RetryingCall::onHeldUp);
+    }
+    outage.giveUpOffers();
     if (nowMs >= firstDeadlineMs) {
       giveUp(call -> call.deadlineMs <= nowMs);
       firstDeadlineMs =
@@ -162,6 +173,20 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     }
     advance();
     return !idle();
+  }
+
+  private long oldestSentMs(long nowMs) {
+    return attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs;
+  }
+
+  private boolean isHeldUp(long nowMs) {
+    return outage.outlastsElection()
+        || nowMs - oldestSentMs(nowMs) >= Math.min(STUCK_MS, context.timeoutMs() / 2);
+  }
+
+  /** Ends the calls whose work another group has taken over. */
+  public void dropNeedless() {
+    giveUp(RetryingCall::isNeedless);
   }
 
   private void compareIfDue(RetryingCall call, long compareByMs) {
@@ -222,10 +247,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   }
 
   private boolean overdue(long nowMs) {
-    long waitedMs =
-        Math.max(
-            locator.owner().quietMs(),
-            attempts.isEmpty() ? 0 : nowMs - attempts.iterator().next().sentMs);
+    long waitedMs = Math.max(locator.owner().quietMs(), nowMs - oldestSentMs(nowMs));
     return waitedMs >= Math.max(EARLIEST_ELECTION_MS, context.rtt.overdueMs());
   }
 
@@ -291,8 +313,8 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
   /** Returns whether there were any. In an outage it is called for every group at every sweep. */
   boolean giveUpOffers() {
-    boolean any = mayHoldOffers && giveUp(RetryingCall::isOffer);
-    mayHoldOffers &= any;
+    boolean any = mayHoldOffers && giveUp(call -> call.isOffer() && !call.mayMove());
+    mayHoldOffers = mayHoldOffers && calls().anyMatch(RetryingCall::isOffer);
     return any;
   }
 

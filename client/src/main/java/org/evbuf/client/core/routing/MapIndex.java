@@ -47,9 +47,7 @@ public final class MapIndex {
   }
 
   private @Nullable RunPlacement newPlacement(long run) {
-    return map.run(run)
-        .map(record -> new RunPlacement(record, map.placementOf(record), map.groupListOf(record)))
-        .orElse(null);
+    return map.run(run).map(record -> RunPlacement.of(map, record)).orElse(null);
   }
 
   /** The likeliest owner first; none if the group is newer than the map. */

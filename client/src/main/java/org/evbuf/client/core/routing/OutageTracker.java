@@ -104,14 +104,17 @@ public final class OutageTracker {
     if (isStopped()) {
       stopped.add(sender);
     }
-    if (endsOffers() && sender.giveUpOffers()) {
+  }
+
+  void giveUpOffers() {
+    if (outlastsElection() && sender.giveUpOffers()) {
       locate(); // A sender without calls would stop looking for the owner.
     }
   }
 
   /** Ends a new call if it is an offer that would wait in vain, and returns whether it did. */
   boolean turnsAway(RetryingCall call) {
-    if (!call.isOffer() || !endsOffers()) {
+    if (!call.isOffer() || !outlastsElection() || call.mayMove()) {
       return false;
     }
     call.giveUp(sender.locator.trouble());
@@ -119,7 +122,7 @@ public final class OutageTracker {
     return true;
   }
 
-  private boolean endsOffers() {
+  boolean outlastsElection() {
     Outage outage = current();
     return outage != null && outage.ms() >= OFFER_WAIT_MS;
   }

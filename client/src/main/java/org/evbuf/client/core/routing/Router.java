@@ -14,6 +14,8 @@ import org.evbuf.protocol.Reply;
 
 /** The sender for each group that the client has used. */
 public final class Router {
+  public final Holders holders = new Holders();
+
   private final ClientContext context;
   private final ConnectionPool connections;
   private final MapRefresher maps;

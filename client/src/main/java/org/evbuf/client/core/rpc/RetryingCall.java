@@ -68,6 +68,19 @@ public abstract class RetryingCall {
     return false;
   }
 
+  /** Its group has no owner, or is silent. It may hear this more than once. */
+  public void onHeldUp() {}
+
+  /** Whether another group may be about to take it over, so that even an offer should wait. */
+  public boolean mayMove() {
+    return false;
+  }
+
+  /** Whether all its callers have had their answers by other ways. */
+  public boolean isNeedless() {
+    return false;
+  }
+
   /** Handles any reply but a redirect, and returns whether the call has ended. */
   public final boolean onReply(Reply reply) {
     if (reply instanceof Reply.Busy busy) {

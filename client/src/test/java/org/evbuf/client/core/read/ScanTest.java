@@ -223,7 +223,7 @@ class ScanTest {
             request instanceof Request.Read read
                     && askedFrom.add(read.firstEvent())
                     && askedFrom.size() == 1
-                ? new Reply.Page(Fragments.NONE, true, 1)
+                ? new Reply.Page(Fragments.NONE, true, 1, false)
                 : null;
     assertThat(readInto(new ArrayList<>(), client.scan(RUN, 0, 1))).isEqualTo(storedKeys());
     assertThat(askedFrom).containsExactly(0L, 1L);
