@@ -20,7 +20,7 @@ struct Entry {
   // The sending thread's own.
   std::uint64_t number = 0;
   bool in_doubt = false;
-  std::optional<int> group = std::nullopt;  // Known once it was handed back for lack of an owner.
+  std::optional<int> group = std::nullopt;  // What it waits for, once it was handed back.
 
   Fragment fragment() const { return {event, subdetector, bytes}; }
   std::size_t cost() const { return bytes.size() + kOverheadBytes; }

@@ -29,12 +29,21 @@ constexpr milliseconds kIdleGreeting{1000};
 // A thread that is past its deadline, and reports nothing for this long, is held up.
 constexpr milliseconds kHeldUp = 2 * kLastReport;
 
-// The group, if the gateway has handed a fragment back for lack of an owner.
-std::optional<int> ownerless_group(std::string_view message) {
+// Takes the word and the group after it off the message, if it starts with them.
+std::optional<int> take_group(std::string_view word, std::string_view& message) {
+  if (message.rfind(word, 0) != 0) return std::nullopt;
+  std::uint16_t group = 0;
+  const char* start = message.data();
+  message.remove_prefix(std::from_chars(start + word.size(), start + message.size(), group).ptr -
+                        start);
+  return group;
+}
+
+// What a fragment waits for, if the gateway has handed it back: one group, or either of two.
+std::optional<int> awaited_group(std::string_view message) {
   for (std::string_view cause : {"OWNERLESS ", "STOPPED "}) {
-    if (int group = 0; message.rfind(cause, 0) == 0) {
-      std::from_chars(message.data() + cause.size(), message.data() + message.size(), group);
-      return group;
+    if (const std::optional<int> group = take_group(cause, message)) {
+      return *group | take_group(" OR ", message).value_or(0) << 16;
     }
   }
   return std::nullopt;
@@ -342,7 +351,8 @@ void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
     const Outcome& outcome = outcomes[i];
     if (retryable(outcome.answer)) {
       entry->in_doubt |= outcome.answer == Answer::unknown;
-      if (const std::optional<int> group = ownerless_group(outcome.message)) {
+      if (const std::optional<int> group = awaited_group(outcome.message)) {
+        if (entry->group != group) end_wait_of(*entry);
         entry->group = group;
         Outage& outage = outages_[*group];
         outage.latest = outcome;
@@ -363,14 +373,19 @@ void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
       }
       ended.emplace_back(entry, outcome);
     }
-    if (auto over = entry->group ? outages_.find(*entry->group) : outages_.end();
-        over != outages_.end()) {
-      unsent_.insert(unsent_.end(), over->second.entries.begin(), over->second.entries.end());
-      outages_.erase(over);
-    }
+    end_wait_of(*entry);
   }
   if (handed_back) note_trouble(*handed_back);
   report(ended);
+}
+
+// What it waited for has changed, so the others that wait for the same are sent again.
+void Sender::end_wait_of(const Entry& entry) {
+  if (auto over = entry.group ? outages_.find(*entry.group) : outages_.end();
+      over != outages_.end()) {
+    unsent_.insert(unsent_.end(), over->second.entries.begin(), over->second.entries.end());
+    outages_.erase(over);
+  }
 }
 
 void Sender::resend_later(Entry* entry, const Outcome& outcome) {

@@ -93,6 +93,7 @@ class Sender {
   void make_room();
   void end_flight(const Outcome& outcome);
   void settle_oldest(const std::vector<Outcome>& outcomes);
+  void end_wait_of(const Entry& entry);
   void resend_later(Entry* entry, const Outcome& outcome);
   void note_trouble(const Outcome& outcome);
   void report(const Ended& ended);

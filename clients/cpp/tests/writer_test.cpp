@@ -1,6 +1,7 @@
 // The writer, against a gateway that fails on cue.
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <future>
 #include <iostream>
 #include <map>
@@ -106,6 +107,42 @@ void a_group_that_is_failing_over_gets_only_back_pressure() {
   CHECK(reported.empty());
 }
 
+void a_stranded_fragment_holds_up_no_other() {
+  ScriptedGateway gateway({[](int socket) {
+    int offers_of_stranded = 0;
+    char bytes[65536];
+    for (ssize_t size; (size = recv(socket, bytes, sizeof bytes, 0)) > 0;) {
+      const std::string commands(bytes, size);
+      for (auto at = commands.find("EV."); at != std::string::npos;) {
+        const auto next = commands.find("EV.", at + 1);
+        const std::string command = commands.substr(at, next - at);
+        std::string replies;
+        for (char value : command) {
+          if (value != '<' && value != '>') continue;
+          offers_of_stranded += value == '>';
+          replies += offers_of_stranded < 2 ? "-NO_MAJORITY OWNERLESS 3 OR 4 .\r\n"
+                     : value == '>'         ? "-NO_MAJORITY STOPPED 3 .\r\n"
+                                            : "+SAVED\r\n";
+        }
+        const auto count = std::count(replies.begin(), replies.end(), '\n');
+        saying(command.rfind("EV.OFFER", 0) == 0 ? "*" + std::to_string(count) + "\r\n" + replies
+                                                 : "+OK\r\n")(socket);
+        at = next;
+      }
+    }
+  }});
+  gateway.options.timeout = 1s;
+  std::promise<void> saved;
+  evbuf::Writer writer =
+      evbuf::Client(gateway.options)
+          .writer(1, {[&](const evbuf::Fragment&, const evbuf::Outcome& outcome) {
+                    if (outcome.ok()) saved.set_value();
+                  }});
+  writer.put({1, 0, "<"});
+  writer.put({2, 0, ">"});
+  CHECK(saved.get_future().wait_for(20s) == std::future_status::ready);
+}
+
 void what_is_given_up_after_a_lost_connection_is_in_doubt() {
   ScriptedGateway gateway({answering({""}), handing_back("STOPPED"), saying("*0\r\n")});
   gateway.options.timeout = 2s;
@@ -179,6 +216,7 @@ int main() try {
   a_fragment_that_is_too_late_is_a_loss();
   a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt();
   a_group_that_is_failing_over_gets_only_back_pressure();
+  a_stranded_fragment_holds_up_no_other();
   what_is_given_up_after_a_lost_connection_is_in_doubt();
   a_close_reaches_a_gateway_that_owes_an_answer();
   a_forked_child_does_not_keep_the_connection_open();

@@ -5,6 +5,7 @@ import pickle
 import socket
 import threading
 import unittest
+from collections.abc import Callable
 
 from scripted_gateway import Script, saying, scripted_gateway
 
@@ -25,15 +26,22 @@ def answering(*replies: bytes) -> Script:
 
 def handing_back(cause: bytes) -> Script:
     """Answers every fragment as if its group had no owner."""
+    return answering_each(lambda _: b"-NO_MAJORITY %b 3 ." % cause)
 
+
+def answering_each(reply_to_event: Callable[[int], bytes]) -> Script:
     def script(connection: socket.socket) -> None:
         with connection.makefile("rb") as commands:
             while header := commands.readline():
-                words = int(header[1:])
-                for _ in range(words):
-                    commands.read(int(commands.readline()[1:]) + 2)
-                count = (words - 4) // 3
-                connection.sendall(b"*%d\r\n" % count + b"-NO_MAJORITY %b 3 .\r\n" % cause * count)
+                words = [
+                    commands.read(int(commands.readline()[1:]) + 2) for _ in range(int(header[1:]))
+                ]
+                replies = [
+                    reply_to_event(int(event)) + b"\r\n"
+                    for event in words[4::3]
+                    if b"OFFER" in words[0]
+                ]
+                connection.sendall(b"*%d\r\n" % len(replies) + b"".join(replies))
 
     return script
 
@@ -103,6 +111,24 @@ class WriterTest(unittest.TestCase):
                 writer.put(1, 0, b"a")
                 self.assertRaisesRegex(RefusedError, "^FULL", writer.put, 2, 0, b"b")
                 self.assertEqual(self.reported, [])
+
+    def test_a_stranded_fragment_holds_up_no_other(self) -> None:
+        offers: list[int] = []
+        saved = threading.Event()
+
+        def reply(event: int) -> bytes:
+            offers.append(event)
+            if offers.count(2) < 2:
+                return b"-NO_MAJORITY OWNERLESS 3 OR 4 ."
+            return b"-NO_MAJORITY STOPPED 3 ." if event == 2 else b"+SAVED"
+
+        with (
+            scripted_gateway(answering_each(reply)) as port,
+            Client(port=port, timeout_s=1).writer(1, on_outcome=lambda *_: saved.set()) as writer,
+        ):
+            writer.put(1, 0, b"")
+            writer.put(2, 0, b"")
+            self.assertTrue(saved.wait(20))
 
     def test_what_is_given_up_after_a_lost_connection_is_in_doubt(self) -> None:
         with scripted_gateway(answering(b""), *[handing_back(b"STOPPED")] * 2) as port:

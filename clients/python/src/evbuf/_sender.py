@@ -7,6 +7,7 @@ import contextlib
 import heapq
 import itertools
 import math
+import re
 import secrets
 import time
 from collections import OrderedDict, deque
@@ -32,6 +33,7 @@ _PROBE_STOPPED_S = 0.25
 _LAST_REPORT_S = 1.0
 _IDLE_GREETING_S = 1.0  # So a lost connection is replaced before the writer is taken for ended.
 _LONGEST_GREETING_S = 5.0
+_AWAITED = re.compile(r"(?:OWNERLESS|STOPPED) (\d+(?: OR \d+)?)")
 
 
 @dataclass(slots=True, eq=False)
@@ -41,7 +43,7 @@ class Entry:
     account: Account
     in_doubt: bool = False
     group: str | None = None
-    """Known once the gateway has handed the fragment back for lack of an owner."""
+    """What it waits for, once the gateway has handed it back: one group, or either of two."""
 
 
 @dataclass(slots=True)
@@ -263,9 +265,8 @@ class Sender:
                 ended.append((entry, outcome))
             elif outcome.answer.retryable:
                 entry.in_doubt |= outcome.answer is Answer.UNKNOWN
-                cause, _, rest = outcome.message.partition(" ")
-                if cause in ("OWNERLESS", "STOPPED"):
-                    self._await_owner(entry, rest.partition(" ")[0], outcome)
+                if awaited := _AWAITED.match(outcome.message):
+                    self._await_owner(entry, awaited[1], outcome)
                     continue
                 self._resend_later(entry, outcome)
             elif entry.in_doubt and outcome.answer in (Answer.DENIED, Answer.WRONG_CLUSTER):
@@ -273,11 +274,17 @@ class Sender:
                 ended.append((entry, doubt))
             else:
                 ended.append((entry, outcome))
-            if entry.group is not None and (over := self._outages.pop(entry.group, None)):
-                self._unsent += over.entries
+            self._end_wait_of(entry)
         self._report(ended)
 
+    def _end_wait_of(self, entry: Entry) -> None:
+        """What it waited for has changed, so the others that wait for the same are sent again."""
+        if entry.group is not None and (over := self._outages.pop(entry.group, None)):
+            self._unsent += over.entries
+
     def _await_owner(self, entry: Entry, group: str, outcome: Outcome) -> None:
+        if entry.group != group:
+            self._end_wait_of(entry)
         entry.group = group
         outage = self._outages.setdefault(group, _Outage(outcome))
         outage.latest = outcome
