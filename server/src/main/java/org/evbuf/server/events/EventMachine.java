@@ -36,6 +36,7 @@ public final class EventMachine implements StateMachine {
   final EventIndex index;
   private final int group;
   private final Claims claims;
+  private boolean inDoubt;
 
   public EventMachine(int group, Segments segments, LongSupplier clockMs) {
     index = new EventIndex(segments, clockMs);
@@ -207,9 +208,7 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.Mark mark) {
       return receipted(mark.orderId(), markSpan(mark.span(), mark.reason()));
     } else if (command instanceof Command.TakeBack order) {
-      Action giveBack =
-          new Action(Action.Kind.GIVE_BACK, order.run(), order.event(), order.token(), "");
-      boolean ended = claims.act(giveBack, Decision.NO_RESULT, rules) == Answer.OK;
+      boolean ended = giveBack(order.run(), order.event(), order.token(), rules);
       return receipted(order.orderId(), ended ? 1 : 0);
     } else if (command instanceof Command.MarkOldest oldest) {
       runOf(oldest.run())
@@ -254,9 +253,30 @@ public final class EventMachine implements StateMachine {
   private Reply act(List<Action> actions, IntFunction<byte[]> resultOf, Claims.Rules rules) {
     byte[] codes = new byte[actions.size()];
     for (int i = 0; i < codes.length; i++) {
-      codes[i] = claims.act(actions.get(i), resultOf.apply(i), rules).code();
+      Action action = actions.get(i);
+      if (inDoubt && action.kind() == Action.Kind.DELETE) {
+        giveBack(action.run(), action.event(), action.token(), rules);
+      } else {
+        codes[i] = claims.act(action, resultOf.apply(i), rules).code();
+      }
     }
-    return new Reply.Answers(codes, 0, "");
+    return inDoubt ? new Reply.InDoubt() : new Reply.Answers(codes, 0, "");
+  }
+
+  /** Returns whether the token was the event's current one. */
+  private boolean giveBack(long run, long event, long token, Claims.Rules rules) {
+    Action action = new Action(Action.Kind.GIVE_BACK, run, event, token, "");
+    return claims.act(action, Decision.NO_RESULT, rules) == Answer.OK;
+  }
+
+  /**
+   * Applies entries that may never have committed. A delete among them only ends its claim, since
+   * another owner may have had the event kept.
+   */
+  public void applyInDoubt(Runnable entries) {
+    inDoubt = true;
+    entries.run();
+    inDoubt = false;
   }
 
   private Run runOf(long run) {

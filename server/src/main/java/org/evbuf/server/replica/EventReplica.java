@@ -120,8 +120,12 @@ public final class EventReplica extends Replica {
 
   @Override
   public void salvage(long generation, List<Long> survivors) {
-    super.salvage(generation, survivors);
-    events().lastSalvage().begin(group, survivors, cachedMap.map(), clockMs.getAsLong());
+    Runnable recordGaps =
+        () -> events().lastSalvage().begin(group, survivors, cachedMap.map(), clockMs.getAsLong());
+    // Uncommitted entries may be a deposed owner's. They can add to the gaps, but not narrow them.
+    recordGaps.run();
+    events().applyInDoubt(() -> super.salvage(generation, survivors));
+    recordGaps.run();
     salvageState = SalvageState.NONE;
   }
 
