@@ -6,12 +6,14 @@ import static org.evbuf.monitor.Words.number;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RunRecord;
@@ -99,14 +101,33 @@ final class Diagnosis {
   private static double stoppedShareOfOpenRuns(Summary.Groups groups, ClusterMap map) {
     return map.runs().stream()
         .filter(run -> run.state() == RunRecord.State.OPEN)
-        .flatMapToInt(run -> Arrays.stream(map.groupLists().get(run.groupList())))
-        .map(
-            group ->
-                groups.withoutMajority().contains(group) || groups.waiting().contains(group)
-                    ? 1
-                    : 0)
+        .flatMapToInt(run -> refusingSlots(groups, map, run))
         .average()
         .orElse(groups.stoppedShare());
+  }
+
+  /** 1 for each slot in which no new range can begin, and otherwise 0. */
+  private static IntStream refusingSlots(Summary.Groups groups, ClusterMap map, RunRecord run) {
+    int[] stopped =
+        Arrays.stream(map.groupListOf(run))
+            .map(
+                group ->
+                    groups.withoutMajority().contains(group) || groups.waiting().contains(group)
+                        ? 1
+                        : 0)
+            .toArray();
+    if (!run.judges().exist()) {
+      return Arrays.stream(stopped);
+    }
+    // Any two of a slot's three groups are enough.
+    Judges.Table judges = run.judges().unpack(stopped.length);
+    return IntStream.range(0, stopped.length)
+        .map(
+            slot ->
+                (stopped[slot]
+                        + stopped[judges.standIns()[slot]]
+                        + stopped[judges.referees()[slot]])
+                    / 2);
   }
 
   /** The summary when the status could not be had at all. */

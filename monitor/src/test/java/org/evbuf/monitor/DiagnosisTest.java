@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -379,6 +381,16 @@ class DiagnosisTest {
             "groups 1 and 2 lack a majority",
             "nodes buffer2:7400 and buffer3:7400 are down",
             "the controller is down, so runs can't open or close and nothing is repaired");
+  }
+
+  @Test
+  void onlyASlotWithTwoStoppedGroupsRefusesNewEvents() {
+    cluster.down.addAll(List.of(2, 3));
+    assertThat(cluster.diagnose().sentence()).contains("40% of puts");
+    cluster.judges =
+        new Judges.Table(new int[] {2, 3, 4, 0, 1}, new int[] {3, 4, 0, 1, 2}, new TreeMap<>())
+            .pack();
+    assertThat(cluster.diagnose().sentence()).contains("20% of puts");
   }
 
   @Test

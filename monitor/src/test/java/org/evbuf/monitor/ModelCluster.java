@@ -17,6 +17,7 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Holdup;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Membership;
@@ -57,6 +58,7 @@ final class ModelCluster {
   IntFunction<String> zoneOf = node -> "zone-" + node;
   List<RunRecord.LeftOut> leftOut = List.of();
   RunRecord.State runState = RunRecord.State.OPEN;
+  Judges judges = Judges.NONE;
   List<Long> otherRuns = List.of();
   boolean controllerUp = true;
   int arriving = 200;
@@ -224,7 +226,7 @@ final class ModelCluster {
 
   ClusterMap map() {
     RunSettings settings = RunSettings.of(SUBDETECTORS).withRangeWidth(64);
-    RunRecord run = new RunRecord(7, settings, 0, runState, 1, leftOut);
+    RunRecord run = new RunRecord(7, settings, 0, runState, 1, leftOut, judges);
     return new ClusterMap(
         1,
         mapVersion,

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Calls for a slot that has two groups, whose answers are scripted. */
-public class StandInsTest {
+class StandInsTest {
   private static final long RUN = 8;
   private static final int HOME = 1;
   private static final int STAND_IN = 2;
@@ -53,7 +53,7 @@ public class StandInsTest {
           .filter(event -> new Placement(RUN, 64, 5).slotOf(event) == 0)
           .toArray();
 
-  public StandInsTest() {
+  StandInsTest() {
     cluster.open(
         RUN,
         new Judges.Table(new int[] {1, 2, 3, 4, 0}, new int[] {2, 3, 4, 0, 1}, new TreeMap<>())
@@ -137,7 +137,7 @@ public class StandInsTest {
   }
 
   @Test
-  public void aRunIsClosedOnlyOnBothGroupsWord() {
+  void aRunIsClosedOnlyOnBothGroupsWord() {
     assertThat(outcome(CLOSED_HERE, UNRULED)).as("one group's no").isEqualTo(Answer.NO_MAJORITY);
     assertThat(outcome(CLOSED_HERE, CLOSED_HERE)).isEqualTo(Answer.RUN_CLOSED);
     assertThat(outcome(CLOSED_HERE, TOO_LATE_HERE)).isEqualTo(Answer.TOO_LATE);
@@ -146,7 +146,7 @@ public class StandInsTest {
   }
 
   @Test
-  public void onlyTheHolderCanMakeAPutFull() {
+  void onlyTheHolderCanMakeAPutFull() {
     answer(home, event -> UNRULED);
     answer(standIn, event -> UNRULED);
     assertThat(compare()).as("one group's no").isEqualTo(Answer.NO_MAJORITY);
@@ -186,7 +186,7 @@ public class StandInsTest {
   }
 
   @Test
-  public void aClaimByKeyNeedsTheHolderOrBothGroups() {
+  void aClaimByKeyNeedsTheHolderOrBothGroups() {
     home.script = request -> request instanceof Request.FindHolder ? new Reply.Count(0) : null;
     standIn.kill();
     var unsure = client.claim(RUN, events[0], ClaimOptions.of(Queue.READY));

@@ -20,6 +20,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.raft.Generation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups' targets while a plan is made, and what they put on each node.
@@ -80,6 +81,9 @@ final class Assignment {
 
   /** The loads count groups 1 to this. The controller's group is no load. */
   private int lastCounted;
+
+  /** Most plans move nothing, and need none. */
+  private @Nullable Partners partners;
 
   Assignment(ClusterMap map, NodeLiveness liveness) {
     this.map = map;
@@ -152,6 +156,19 @@ final class Assignment {
     return to.node.id() != leaving;
   }
 
+  /** With how many of its {@link Partners} the group would share a majority after the move. */
+  int partnersTooClose(Group group, long leaving, Load to) {
+    if (partners == null) {
+      partners = new Partners(map);
+    }
+    List<Long> target = targetAfterMove(group, leaving, to);
+    int close = 0;
+    for (int partner : partners.of(group.id())) {
+      close += JudgeChoice.beyondMinority(target, group(partner).target()) > 0 ? 1 : 0;
+    }
+    return close;
+  }
+
   /** All groups must be counted. */
   void add(List<Long> members) {
     Membership first = new Membership(Generation.start(0).index(), members, List.of());
@@ -161,12 +178,16 @@ final class Assignment {
     countThrough(new Tier(group.id(), group.id()));
   }
 
-  /** The new member comes last, since it has nothing yet. */
   void move(Group group, long leaving, Load to) {
+    retarget(group, targetAfterMove(group, leaving, to));
+  }
+
+  /** The new member comes last, since it has nothing yet. */
+  private static List<Long> targetAfterMove(Group group, long leaving, Load to) {
     List<Long> target = new ArrayList<>(group.target());
     target.remove(Long.valueOf(leaving));
     target.add(to.node.id());
-    retarget(group, target);
+    return target;
   }
 
   void remove(Group group, long leaving) {

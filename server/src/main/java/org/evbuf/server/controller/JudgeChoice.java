@@ -55,7 +55,7 @@ final class JudgeChoice {
   }
 
   /** 0 if no two of a slot's groups share a majority, and home and stand-in share no node. */
-  static int flawOf(List<Long> home, List<Long> standIn, List<Long> referee) {
+  private static int flawOf(List<Long> home, List<Long> standIn, List<Long> referee) {
     return shared(home, standIn)
         + STOP_TOGETHER
             * (beyondMinority(home, standIn)
@@ -71,7 +71,7 @@ final class JudgeChoice {
         : flawOf(members.get(slot), members.get(standIn), members.get(referee));
   }
 
-  private static int beyondMinority(List<Long> one, List<Long> other) {
+  static int beyondMinority(List<Long> one, List<Long> other) {
     return Math.max(0, shared(one, other) - one.size() / 2);
   }
 

@@ -69,6 +69,7 @@ final class PlacementBalancer {
               .filter(group -> !giver.keepsDamaged(group))
               .max(
                   Comparator.comparing((Group group) -> freesRoom(giver, group))
+                      .thenComparingInt(group -> -assignment.partnersTooClose(group, from, to))
                       .thenComparing(slotOrder.byDistanceFrom(to.groups)));
       if (given.isPresent()) {
         assignment.move(given.get(), from, to);

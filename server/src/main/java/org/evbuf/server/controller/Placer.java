@@ -170,6 +170,7 @@ final class Placer {
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
                 .thenComparing(load -> !load.room.ample())
+                .thenComparingInt(load -> assignment.partnersTooClose(group, member, load))
                 .thenComparingInt(load -> load.groups.size())
                 .thenComparingInt(load -> load.incoming)
                 .thenComparingDouble(load -> -slotOrder.distance(group.id(), load.groups)))

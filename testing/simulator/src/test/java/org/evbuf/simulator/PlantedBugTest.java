@@ -105,6 +105,15 @@ class PlantedBugTest {
     DROPPING_A_RESULT(new Patch("events.Claims", "keep", "$3 = new byte[0];")),
     COUNTING_HALF_A_SPAN(
         new Patch("events.SpanCounter", "includes", "if (($1 & 1L) == 1L) return false;")),
+    ENDING_A_READ_ON_ONE_GROUPS_NO(
+        new Catcher(GuestsScenarioTest.class, "theHomesNoEndsNoCall", "the read"),
+        new Patch("request.ReadHandler", "holds", "if ($1 != null) return true;")),
+    ENDING_A_PUT_ON_ONE_GROUPS_NO(
+        new Catcher(GuestsScenarioTest.class, "theHomesNoEndsNoCall", "the retry"),
+        new Patch("client.core.put.Redirects", "bothRefuse", "if ($1 != null) return true;")),
+    ENDING_A_CLAIM_ON_ONE_GROUPS_NO(
+        new Catcher(GuestsScenarioTest.class, "theHomesNoEndsNoCall", "the claim"),
+        new Patch("client.core.routing.HolderSearch", "onNoFrom", "ended = 1;")),
     READING_WITHOUT_READ_INDEX(
         new Patch("raft.Leadership", "confirmRead", "$1.accept(Boolean.TRUE); return;")),
     VOTING_FROM_A_WIPED_DISK(
@@ -364,7 +373,9 @@ if (!old.isEmpty()) return giveUp($1, old, org.evbuf.protocol.Incomplete.SPACE, 
   private static ClassLoader plant(Bug bug) throws NotFoundException, CannotCompileException {
     ClassPool classes = new ClassPool(true);
     for (Patch patch : bug.patches) {
-      CtClass type = classes.get("org.evbuf.server." + patch.type);
+      CtClass type =
+          classes.get(
+              (patch.type.startsWith("client.") ? "org.evbuf." : "org.evbuf.server.") + patch.type);
       String code = "{" + patch.code + "}";
       switch (patch.method) {
         case CONSTRUCTOR -> type.getDeclaredConstructors()[0].insertBefore(code);
