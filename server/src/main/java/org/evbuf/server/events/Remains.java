@@ -21,11 +21,13 @@ public final class Remains {
 
   /**
    * Takes in the fragments and keeps of the next unapplied entry, which may have been acknowledged.
-   * The rest is left out, since a delete that never committed must free nothing.
+   * The rest is left out, since a delete that never committed must free nothing, and such a close
+   * must hide no gap.
    */
   public void takeIn(byte[] entry, long valuesPosition) {
     Command command = entry.length == 0 ? null : Stamped.commandOf(entry);
-    if (command instanceof Command.Put || command instanceof Command.Configure) {
+    if ((command instanceof Command.Put put && machine.index.runs.get(put.run()) != null)
+        || (command instanceof Command.Configure terms && !terms.config().closed())) {
       machine.apply(entry, valuesPosition);
     } else if (command instanceof Command.Act act) {
       takeInKeeps(act.actions(), action -> Decision.NO_RESULT);

@@ -79,6 +79,33 @@ class DeposedHeirScenarioTest {
   }
 
   @Test
+  void alsoIfAnotherSalvageThenSetItAside() {
+    depose();
+    save(current, 1);
+    followers.forEach(SimNode::cutPower);
+    var unused = late.admin().closeRun(RUN);
+    wake();
+    heir.kill();
+    scenario.pass(20_000);
+    SimNode first = scenario.cluster.upNodes().get(2);
+    assertThat(salvage(scenario, group, first)).isEqualTo(Answer.OK);
+    scenario.pass(10_000);
+    heir.start();
+    scenario.pass(10_000);
+    for (SimNode holder : scenario.cluster.upNodes()) {
+      if (holder != heir) {
+        holder.kill();
+      }
+    }
+    scenario.pass(5_000);
+    for (ClusterMap.Group each : heir.map().groups()) {
+      scenario.await(current.admin().salvage(heir.host().address(), each.id()));
+    }
+
+    assertGapHasTheEvent();
+  }
+
+  @Test
   void alsoIfItHasMarkedTheEvent() {
     depose();
     save(current, 1);
@@ -124,17 +151,24 @@ class DeposedHeirScenarioTest {
     save(current, 0);
   }
 
-  private void wakeAndSalvage() {
+  private void wake() {
     scenario.pass(300);
     heir.host().program().resume();
     scenario.pass(5_000);
+  }
+
+  private void wakeAndSalvage() {
+    wake();
     assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
     scenario.pass(5_000);
   }
 
   private void assertIsInAGap() {
     wakeAndSalvage();
+    assertGapHasTheEvent();
+  }
 
+  private void assertGapHasTheEvent() {
     assertThat(scenario.await(current.get(RUN, event, 1))).isEmpty();
     assertThat(gapsOf(scenario, event, event))
         .flatMap(gap -> gap.ranges(event, event, 1))
