@@ -51,8 +51,6 @@ final class MaxSearch {
         trials.add(
             new Report.Trial(scale, 0, false, List.of("Stopped, as " + e.getMessage() + ".")));
         failed = scale;
-        // Or the next trial would find the heap as full as the last collection left it.
-        System.gc();
       }
       if (failed <= passed * PRECISION
           || passed >= ceiling

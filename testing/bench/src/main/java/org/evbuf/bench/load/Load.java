@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import org.evbuf.bench.record.Resolution;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.record.RunLog;
 import org.evbuf.bench.record.Tally;
@@ -45,6 +46,10 @@ public final class Load implements AutoCloseable {
               context, clients.readout(assigned.place(), readout, memoryBytes), run, readout));
     }
     addWorkers(own.workers());
+    context.heap.measureRoom(
+        plan.runs().stream()
+            .mapToLong(run -> new Resolution(plan, run, share.count()).samples())
+            .sum());
   }
 
   public Tally tally() {

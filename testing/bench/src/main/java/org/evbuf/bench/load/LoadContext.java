@@ -30,6 +30,7 @@ final class LoadContext implements AutoCloseable {
   final Tally tally;
   final List<RunLog> runs;
   final LogNormal thinking;
+  final HeapLimit heap = new HeapLimit();
 
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(

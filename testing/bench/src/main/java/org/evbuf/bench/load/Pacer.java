@@ -59,11 +59,12 @@ final class Pacer implements Runnable {
 
   @Override
   public void run() {
-    LoadLimit limit = new LoadLimit(context.plan.workload().readoutMemoryMs());
+    LagLimit limit = new LagLimit(context.plan.workload().readoutMemoryMs());
     long nextUs = 0;
     while (!Thread.currentThread().isInterrupted() && nextUs != Long.MAX_VALUE) {
       long nowUs = context.nowUs();
       limit.check(nextUs, nowUs);
+      context.heap.check();
       long untilUs = Math.min(nowUs, nextUs + LONGEST_ROUND_US);
       nextUs = Long.MAX_VALUE;
       for (Readout readout : readouts) {

@@ -86,6 +86,7 @@ final class Readout {
     int heldBytes = plan.payloads().isGiant(index, subdetector) ? 0 : bytes;
     long sentUs = context.nowUs();
     log.sent(heldBytes, sentUs);
+    context.heap.sent(bytes);
     if (ordinal % PUTS_PER_LAG_SAMPLE == 0) {
       context.tally.sentLate(sentUs - dueUs);
     }
@@ -96,6 +97,7 @@ final class Readout {
         value,
         result -> {
           long nowUs = context.nowUs();
+          context.heap.answered(bytes);
           context.tally.firstPutAnswered(
               dueUs, nowUs, bytes, result.answer(), result.fillPermille());
           if (nowUs - dueUs >= 1000L * SlowPut.LEAST_MS) {

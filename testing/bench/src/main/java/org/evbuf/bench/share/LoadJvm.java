@@ -1,6 +1,7 @@
 package org.evbuf.bench.share;
 
 import java.util.List;
+import org.evbuf.bench.load.HeapLimit;
 import org.evbuf.bench.workload.Workload;
 
 /** How to start the JVM of a share of the load, whose every pause counts as a put's wait. */
@@ -18,9 +19,6 @@ public final class LoadJvm {
    */
   private static final int HEAP_PER_QUEUED_BYTE = 5;
 
-  /** The objects of a put that waits, besides its value. */
-  private static final int BYTES_PER_PUT = 180;
-
   private LoadJvm() {}
 
   /** The flags for a benchmark that makes its load in its own process. */
@@ -36,7 +34,7 @@ public final class LoadJvm {
           run.rateHz()
               * run.burst().factor()
               * run.readouts().subdetectors()
-              * (run.size().mean() + BYTES_PER_PUT);
+              * (run.size().mean() + HeapLimit.BYTES_PER_PUT);
     }
     return (long) (bytesPerS * QUEUED_S) >> 20;
   }
@@ -54,15 +52,20 @@ public final class LoadJvm {
     long ownMib = (runtime.maxMemory() >> 20) / shares;
     long usualMib = Math.min(MAX_START_MIB, cores * HEAP_MIB_PER_CORE) / shares;
     long startMib = Math.max(Math.min(ownMib / 2, usualMib), Math.min(ownMib * 3 / 4, neededMib));
-    boolean longQueues = neededMib > usualMib;
+    // Survivor spaces that can't hold the queues would only take their room.
+    boolean longQueues = neededMib > usualMib && neededMib <= startMib;
+    long youngMib = longQueues ? startMib * 4 / 5 : startMib / 2;
+    int survivorRatio = longQueues ? 1 : 6;
     return List.of(
         // G1's short pauses would cost a quarter of the processor.
         "-XX:+UseParallelGC",
         "-XX:-UseAdaptiveSizePolicy",
         "-Xmx" + Math.max(MIN_LIMIT_MIB, ownMib) + "m",
         "-Xms" + startMib + "m",
-        "-Xmn" + (longQueues ? startMib * 4 / 5 : startMib / 2) + "m",
-        "-XX:SurvivorRatio=" + (longQueues ? 1 : 6),
+        "-Xmn" + youngMib + "m",
+        "-XX:SurvivorRatio=" + survivorRatio,
+        // A full collection leaves the survivor spaces empty, and hardly grows the heap.
+        "-D" + HeapLimit.ROOM_MIB + "=" + (startMib - 2 * youngMib / (survivorRatio + 2)),
         // On virtual machines the first touch of a page is slow.
         "-XX:+AlwaysPreTouch",
         "-XX:ActiveProcessorCount=" + cores,

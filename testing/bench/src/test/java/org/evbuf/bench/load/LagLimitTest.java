@@ -6,8 +6,8 @@ import static org.evbuf.bench.workload.Trigger.micros;
 
 import org.junit.jupiter.api.Test;
 
-class LoadLimitTest {
-  private final LoadLimit limit = new LoadLimit(2_000);
+class LagLimitTest {
+  private final LagLimit limit = new LagLimit(2_000);
 
   @Test
   void aPacerThatStaysBehindIsStopped() {
