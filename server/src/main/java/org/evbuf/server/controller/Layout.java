@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 
@@ -22,6 +23,9 @@ final class Layout {
 
   private final List<ClusterMap.Node> ring;
 
+  /** How many zones a ring has that goes through the same few again and again; otherwise 0. */
+  private final int period;
+
   /**
    * Puts the nodes in a ring, in which neighbours are in different zones as far as can be. Zones
    * whose names are close often share a host or a switch, and slow down together, so they are kept
@@ -37,6 +41,9 @@ final class Layout {
       // In a small ring all are neighbours anyway.
       zonePlaces.put(zones.get(i), zones.size() > FOLLOWER_STEPS.length ? SlotOrder.scatter(i) : i);
     }
+    boolean repeats = nodes.size() > zones.size() && Set.copyOf(seen.values()).size() == 1;
+    period =
+        repeats && zones.size() > 3 && zones.size() <= FOLLOWER_STEPS.length ? zones.size() : 0;
     ring =
         nodes.stream()
             .sorted(
@@ -69,6 +76,11 @@ final class Layout {
 
     for (int follower = 0; follower < replicas - 1; follower++) {
       int step = FOLLOWER_STEPS[(nth * (replicas - 1) + follower) % FOLLOWER_STEPS.length];
+      if (period > 0) {
+        // Each other zone takes its turn, so that a lost zone's work falls on all alike.
+        int zonesAhead = (follower % 2 == 0 ? 1 : -1) * (1 + (nth + follower / 2) % (period - 1));
+        step += Math.floorMod(zonesAhead - step, period);
+      }
       while (sharesZone(chosen, ring.get(Math.floorMod(place + step, ring.size())))) {
         step++;
       }

@@ -23,7 +23,11 @@ public final class NodeLiveness {
   /** Nodes report once a second, so one that has missed three reports is not relied on. */
   static final long QUIET_MS = 3_000;
 
-  private record Heard(NodeReport report, long atMs) {}
+  /** The nodes of a server that starts are heard within this long of each other. */
+  private static final long ARRIVING_MS = 30_000;
+
+  /** The node has reported without a gap from {@code sinceMs} to {@code atMs}. */
+  private record Heard(NodeReport report, long atMs, long sinceMs) {}
 
   private record Tenant(long node, String address) {}
 
@@ -61,7 +65,10 @@ public final class NodeLiveness {
     if (!tenants.add(new Tenant(report.id(), report.address())) && hasSuccessor(report)) {
       return;
     }
-    heard.put(report.id(), new Heard(report, clockMs.getAsLong()));
+    long nowMs = clockMs.getAsLong();
+    Heard last = heard.get(report.id());
+    long sinceMs = last != null && nowMs - last.atMs <= QUIET_MS ? last.sinceMs : nowMs;
+    heard.put(report.id(), new Heard(report, nowMs, sinceMs));
     lastIdAt.put(report.address(), report.id());
     // An untrusted node asks again and again, and never reports. So this one has restarted, and
     // trusts its disk.
@@ -105,6 +112,14 @@ public final class NodeLiveness {
 
   boolean dead(ClusterMap.Node node) {
     return node.retired() || replaced(node) || (!node.out() && silentMs(node.id()) > DEAD_MS);
+  }
+
+  /** Whether it has only just started or come back, and not merely found a new controller. */
+  boolean arriving(long node) {
+    Heard last = heard.get(node);
+    return last != null
+        && last.sinceMs - startMs > QUIET_MS
+        && nowMs() - last.sinceMs < ARRIVING_MS;
   }
 
   long nowMs() {

@@ -166,7 +166,7 @@ final class Placer {
    */
   private void replace(Group group, long member) {
     assignment.usable.stream()
-        .filter(load -> assignment.fits(group, member, load))
+        .filter(load -> assignment.fits(group, member, load) && !awaitsItsServer(load, member))
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
                 .thenComparing(load -> !load.room.ample())
@@ -175,6 +175,24 @@ final class Placer {
                 .thenComparingInt(load -> load.incoming)
                 .thenComparingDouble(load -> -slotOrder.distance(group.id(), load.groups)))
         .ifPresent(load -> assignment.move(group, member, load));
+  }
+
+  /**
+   * A server's nodes arrive one by one. Where no other zone can repair, the first would be given
+   * the replicas of all, fill up, and stop the puts of every group. So it takes only its own share
+   * until the others have had their time.
+   */
+  private boolean awaitsItsServer(Load load, long leaver) {
+    return dead.contains(leaver)
+        && liveness.arriving(load.node.id())
+        && load.groups.size() >= map.shape().replicas() * map.shape().groupsPerNode()
+        && zoneHasOthers(assignment.loadOf(leaver).node);
+  }
+
+  private boolean zoneHasOthers(Node node) {
+    return map.nodes().stream()
+        .anyMatch(
+            other -> other.zone().equals(node.zone()) && !other.address().equals(node.address()));
   }
 
   private void addGroups() {

@@ -5,6 +5,7 @@ import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.protocol.Action;
@@ -25,6 +26,7 @@ public final class LargeCluster {
   private static final int SUBDETECTORS = 2;
   private static final int WORKERS = 16;
   private static final int LOAD_MS = 2_000;
+  private static final int AWAY_S = 15;
 
   /**
    * Times are simulated. The simulator charges for messages' flight and for syncs, not for work.
@@ -43,11 +45,15 @@ public final class LargeCluster {
   }
 
   public static Result run(long seed, int nodes, int groupsPerNode) {
-    return new LargeCluster(new Simulation(seed, Layout.large(nodes, groupsPerNode), null))
-        .play(2 * nodes);
+    return run(seed, Layout.large(nodes, groupsPerNode), 2 * nodes, node -> {});
   }
 
-  private Result play(int events) {
+  /** Each lost node is given to {@code later}, one a second, once all count as dead. */
+  static Result run(long seed, Layout layout, int events, Consumer<SimNode> later) {
+    return new LargeCluster(new Simulation(seed, layout, null)).play(events, later);
+  }
+
+  private Result play(int events, Consumer<SimNode> later) {
     simulation.form();
     long formMs = timeline.nowMs();
     RunSettings settings = RunSettings.of(SUBDETECTORS).withRangeWidth(1);
@@ -66,9 +72,12 @@ public final class LargeCluster {
     }
     timeline.runFor(LOAD_MS / 2);
     String machine = simulation.cluster().ownerOf(0).orElseThrow().zone();
-    simulation.cluster().nodes().stream()
-        .filter(node -> node.zone().equals(machine))
-        .forEach(SimNode::cutPower);
+    List<SimNode> lost =
+        simulation.cluster().nodes().stream().filter(node -> node.zone().equals(machine)).toList();
+    for (SimNode node : lost) {
+      node.cutPower();
+      timeline.afterUs(1_000_000L * (AWAY_S + lost.indexOf(node)), () -> later.accept(node));
+    }
     long lostMs = timeline.nowMs();
     timeline.runFor(LOAD_MS);
 
