@@ -1,18 +1,15 @@
 package org.evbuf.cli;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +23,6 @@ import org.evbuf.protocol.ClusterMap.Shape;
  * </pre>
  */
 final class ClusterFolder implements AutoCloseable {
-  private static final String LAYOUT_FILE = "cluster.json";
   private static final String LOCK_FILE = "cluster.lock";
 
   /**
@@ -60,32 +56,32 @@ final class ClusterFolder implements AutoCloseable {
     lock.lock();
   }
 
+  static SetupFile setupIn(Path folder) {
+    return new SetupFile(folder, "cluster");
+  }
+
   static boolean holdsCluster(Path folder) {
-    return Files.exists(folder.resolve(LAYOUT_FILE));
+    return Files.exists(setupIn(folder).path());
   }
 
   Optional<Layout> layout() throws IOException {
-    Path file = path.resolve(LAYOUT_FILE);
-    try {
-      return Files.exists(file)
-          ? Optional.of(Output.Json.MAPPER.readValue(file.toFile(), Layout.class))
-          : Optional.empty();
-    } catch (JacksonException e) {
-      throw new Failure(file + " is damaged: " + e.getOriginalMessage(), e);
-    }
+    return setupIn(path).read(Layout.class);
+  }
+
+  /** By node number. */
+  Map<Integer, ProcessHandle> running(int nodes) {
+    return NodeProcesses.running(IntStream.range(0, nodes).mapToObj(this::dataOf).toList());
   }
 
   void create(Layout layout) throws IOException {
     for (int node = 0; node < layout.nodes; node++) {
       for (Path taken : List.of(dataOf(node), logOf(node))) {
         if (Files.exists(taken)) {
-          throw new Failure(taken + " exists without a " + LAYOUT_FILE + ". Use another --dir");
+          throw new Failure(taken + " exists without a cluster.json. Use another --dir");
         }
       }
     }
-    Path draft = path.resolve(LAYOUT_FILE + ".new");
-    Files.writeString(draft, Output.Json.of(layout) + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(draft, path.resolve(LAYOUT_FILE), StandardCopyOption.ATOMIC_MOVE);
+    setupIn(path).write(layout);
   }
 
   /** Undoes {@link #create} and what the nodes wrote. Only for a cluster that was never ready. */
@@ -100,7 +96,7 @@ final class ClusterFolder implements AutoCloseable {
       }
       Files.deleteIfExists(logOf(node));
     }
-    Files.deleteIfExists(path.resolve(LAYOUT_FILE));
+    Files.deleteIfExists(setupIn(path).path());
   }
 
   Path dataOf(int node) {

@@ -23,7 +23,7 @@ final class DeclareLostCommand extends ClientCommand {
   @Parameters(
       paramLabel = "NODE",
       arity = "1..*",
-      description = "Their addresses or ids, as `evbuf status` shows them.")
+      description = "Their addresses, ids or servers, as `evbuf status` shows them.")
   List<String> words = List.of();
 
   @Option(names = "--yes", description = "Don't ask for confirmation.")
@@ -35,7 +35,7 @@ final class DeclareLostCommand extends ClientCommand {
   int run(EvbufClient client) throws IOException {
     ClusterMap map = client.admin().map().join();
     List<ClusterMap.Node> nodes =
-        NodeNames.of(words).stream()
+        NodeNames.of(map, words).stream()
             .map(name -> NodeNames.identities(map, name))
             .map(DeclareLostCommand::meant)
             .toList();

@@ -24,7 +24,9 @@ final class DrainCommand extends ClientCommand {
   private static final long QUIET_MS = 3_000;
   private static final long PATIENCE_MS = 15_000;
 
-  @Parameters(paramLabel = "NODE", description = "Addresses or ids, as `evbuf status` shows them.")
+  @Parameters(
+      paramLabel = "NODE",
+      description = "Addresses, ids or servers, as `evbuf status` shows them.")
   List<String> words = List.of();
 
   @Option(names = "--zone", paramLabel = "NAME", description = "Every node of this zone.")
@@ -75,7 +77,7 @@ final class DrainCommand extends ClientCommand {
 
   private Set<Long> identities(ClusterMap map) {
     return Stream.concat(
-            NodeNames.of(words).stream().map(name -> NodeNames.identities(map, name)),
+            NodeNames.of(map, words).stream().map(name -> NodeNames.identities(map, name)),
             zones.stream().map(zone -> NodeNames.inZone(map, zone)))
         // An earlier disk at an address may have been declared lost, and stays so.
         .flatMap(nodes -> nodes.stream().filter(node -> !node.lost() || nodes.size() == 1))

@@ -2,6 +2,7 @@ package org.evbuf.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,12 @@ final class Launch implements AutoCloseable {
   synchronized void start(int node, String jvmFlags, List<String> options) throws IOException {
     if (!settled) {
       started.put(
-          node, NodeProcesses.start(folder.dataOf(node), folder.logOf(node), jvmFlags, options));
+          node,
+          NodeProcesses.start(
+              folder.dataOf(node),
+              Redirect.appendTo(folder.logOf(node).toFile()),
+              jvmFlags,
+              options));
     }
   }
 

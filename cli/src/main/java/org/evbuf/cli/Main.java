@@ -26,6 +26,7 @@ public final class Main implements Runnable {
   private static final List<Class<?>> COMMANDS =
       List.of(
           ClusterCommand.class,
+          ServerCommand.class,
           NodeCommand.class,
           ZoneCommand.class,
           StatusCommand.class,
@@ -56,7 +57,12 @@ public final class Main implements Runnable {
 
   /** Others depend on these, so they must never wait for whoever reads their output. */
   private static final List<Class<?>> SERVICES =
-      List.of(NodeCommand.class, GatewayCommand.class, ArchiveCommand.class, WebCommand.class);
+      List.of(
+          ServerCommand.class,
+          NodeCommand.class,
+          GatewayCommand.class,
+          ArchiveCommand.class,
+          WebCommand.class);
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;

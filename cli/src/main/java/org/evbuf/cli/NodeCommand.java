@@ -4,13 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.evbuf.monitor.ChangeLog;
 import org.evbuf.monitor.NodeEndpoint;
-import org.evbuf.protocol.Role;
-import org.evbuf.protocol.Spelling;
-import org.evbuf.protocol.net.ListenHost;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -38,48 +34,17 @@ final class NodeCommand implements Callable<Integer> {
       description = "Its disk space, such as 35G, taken at once. Required at the first start.")
   long capacityBytes = NodeOptions.AS_ON_DISK;
 
-  @Option(
-      names = "--listen",
-      paramLabel = "HOST:PORT",
-      description = "Beyond loopback it needs credentials. Default: ${DEFAULT-VALUE}.")
-  String listen = "127.0.0.1:" + Connection.DEFAULT_PORT;
-
-  @Option(
-      names = "--advertise",
-      paramLabel = "HOST:PORT",
-      description = "Where others reach it. Default: where it listens.")
-  String advertise = "";
-
-  @Option(
-      names = "--zone",
-      paramLabel = "NAME",
-      description = "No two copies of a fragment share a zone. Default: the host name.")
-  String zone = "";
-
-  @Option(
-      names = "--seeds",
-      paramLabel = "HOST:PORT,...",
-      description = "A few nodes of its cluster. Every node may be given the same list.")
-  List<String> seeds = List.of();
-
-  @Mixin final MetricsPort metricsPort = new MetricsPort();
-
-  @Mixin final CredentialsOption credentials = new CredentialsOption();
+  @Mixin final NodeNetwork network = new NodeNetwork();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (dir == null) {
       throw new IllegalArgumentException("a node needs a data folder: give --dir");
     }
-    NodeOptions options =
-        NodeOptions.of(dir, capacityBytes, listen)
-            .withAdvertise(advertise)
-            .withZone(zone.isEmpty() ? ListenHost.machineName() : zone)
-            .withSeeds(seeds.stream().flatMap(list -> Spelling.items(list).stream()).toList())
-            .withCredentials(credentials.load(Role.NODE));
+    NodeOptions options = network.optionsOf(dir, capacityBytes);
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
     try (Node node = WarmUp.startNode(options, Wiring.DIRECT);
-        NodeEndpoint endpoint = metricsPort.given() ? serveHttp(node, options) : null;
+        NodeEndpoint endpoint = network.metricsPort.given() ? serveHttp(node, options) : null;
         Closeable unused = ChangeLog.follow(node::snapshot)) {
       if (endpoint != null) {
         Output.note("metrics are at " + endpoint.url());
@@ -90,7 +55,8 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeEndpoint serveHttp(Node node, NodeOptions options) throws IOException {
-    var address = new InetSocketAddress(options.listenAddress().getAddress(), metricsPort.number);
+    var address =
+        new InetSocketAddress(options.listenAddress().getAddress(), network.metricsPort.number);
     return NodeEndpoint.start(node::snapshot, address, options.credentials());
   }
 

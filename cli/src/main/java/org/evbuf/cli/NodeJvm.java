@@ -20,7 +20,7 @@ public final class NodeJvm {
     boolean tls;
     try {
       evbuf.parseArgs(Values.rejoin(evbuf, args));
-      tls = node.credentials.tls();
+      tls = node.network.credentials.tls();
     } catch (ParameterException | IOException reportedByTheNodeItself) {
       return;
     }

@@ -1,6 +1,8 @@
 package org.evbuf.cli;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.evbuf.monitor.Servers;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Spelling;
 
@@ -11,6 +13,19 @@ final class NodeNames {
   /** Names may come as words, or with commas between. */
   static List<String> of(List<String> words) {
     return words.stream().flatMap(word -> Spelling.items(word).stream()).distinct().toList();
+  }
+
+  /** The names, with the addresses of its nodes in the place of a server's. */
+  static List<String> of(ClusterMap map, List<String> words) {
+    Servers servers = new Servers(map);
+    return of(words).stream()
+        .flatMap(
+            name ->
+                servers.addressesOf(name).isEmpty()
+                    ? Stream.of(name)
+                    : servers.addressesOf(name).stream())
+        .distinct()
+        .toList();
   }
 
   /** By address or id, oldest first: an address has several if its disk was replaced. */

@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The node processes of a one-machine cluster. They are known by their command lines: a file of
- * process ids would, after a crash or a reboot, name processes that are someone else's.
+ * The node processes of a server or a one-machine cluster. They are known by their command lines: a
+ * file of process ids would, after a crash or a reboot, name processes that are someone else's.
  */
 final class NodeProcesses {
   private static final Duration GRACE = Duration.ofSeconds(10);
@@ -24,13 +24,15 @@ final class NodeProcesses {
   private NodeProcesses() {}
 
   /** By node number. */
-  static Map<Integer, ProcessHandle> running(ClusterFolder folder, int nodes) {
+  static Map<Integer, ProcessHandle> running(List<Path> folders) {
     Map<Integer, ProcessHandle> found = new TreeMap<>();
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       List<String> arguments = commandLineOf(process);
-      for (int node = 0; node < nodes && arguments.contains(Main.class.getName()); node++) {
+      for (int node = 0;
+          node < folders.size() && arguments.contains(Main.class.getName());
+          node++) {
         List<String> mark =
-            List.of(Main.class.getName(), "node", "--dir", folder.dataOf(node).toString());
+            List.of(Main.class.getName(), "node", "--dir", folders.get(node).toString());
         if (Collections.indexOfSubList(arguments, mark) >= 0) {
           found.put(node, process);
         }
@@ -50,7 +52,7 @@ final class NodeProcesses {
   }
 
   /** Starts a node in a session of its own, so that it outlives this command and its terminal. */
-  static Process start(Path data, Path log, String jvmFlags, List<String> options)
+  static Process start(Path data, Redirect log, String jvmFlags, List<String> options)
       throws IOException {
     String launcher = System.getProperty("evbuf.launcher");
     if (launcher == null) {
@@ -62,7 +64,7 @@ final class NodeProcesses {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .redirectOutput(log)
             .redirectErrorStream(true);
     builder.environment().remove(CredentialsOption.VARIABLE);
     builder.environment().put(NodeJvm.VARIABLE, jvmFlags);

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import org.evbuf.cli.ClusterFolder.Layout;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
@@ -106,7 +105,7 @@ final class StartCommand implements Callable<Integer> {
           layout.credentialsDir().isEmpty()
               ? Credentials.none(Role.OPERATOR)
               : Credentials.load(credentialsOf(layout, Role.OPERATOR));
-      Map<Integer, ProcessHandle> running = NodeProcesses.running(folder, layout.nodes());
+      Map<Integer, ProcessHandle> running = folder.running(layout.nodes());
       checkPortsFree(layout, running.keySet());
       if (existing.isEmpty()) {
         folder.create(layout);
@@ -141,35 +140,24 @@ final class StartCommand implements Callable<Integer> {
             Objects.requireNonNullElse(httpPort, 0),
             credentialsDir == null ? "" : canonical(credentialsDir));
     layout.shape();
-    if (Math.max(layout.port(), layout.httpPort()) + count - 1 > Values.Port.MAX) {
-      throw new IllegalArgumentException("the ports of " + count + " nodes would pass 65535");
-    }
-    if (layout.httpPort() != 0 && Math.abs(layout.httpPort() - layout.port()) < count) {
-      throw new IllegalArgumentException("--http-port and --port must be " + count + " apart");
-    }
+    NodeNetwork.checkPorts(layout.port(), layout.httpPort(), count);
     return layout;
   }
 
   private Layout reopened(Layout layout) {
-    checkSame("--nodes", nodes, layout.nodes(), String::valueOf);
-    checkSame("--port", port, layout.port(), String::valueOf);
-    checkSame("--capacity", capacityBytes, layout.capacityBytes(), Values::size);
-    checkSame("--replicas", replicas, layout.replicas(), String::valueOf);
-    checkSame("--http-port", httpPort, layout.httpPort(), p -> p == 0 ? "unset" : p.toString());
-    checkSame(
+    SetupFile file = ClusterFolder.setupIn(dir);
+    file.checkSame("--nodes", nodes, layout.nodes(), String::valueOf);
+    file.checkSame("--port", port, layout.port(), String::valueOf);
+    file.checkSame("--capacity", capacityBytes, layout.capacityBytes(), Values::size);
+    file.checkSame("--replicas", replicas, layout.replicas(), String::valueOf);
+    file.checkSame(
+        "--http-port", httpPort, layout.httpPort(), p -> p == 0 ? "unset" : p.toString());
+    file.checkSame(
         "--credentials-dir",
         credentialsDir == null ? null : canonical(credentialsDir),
         layout.credentialsDir(),
         name -> name.isEmpty() ? "unset" : name);
     return layout;
-  }
-
-  private <T> void checkSame(String option, @Nullable T given, T fixed, Function<T, String> text) {
-    if (given != null && !given.equals(fixed)) {
-      throw new Failure(
-          "the cluster in %s was made with %s %s, not %s. Leave it out, or use another --dir"
-              .formatted(dir, option, text.apply(fixed), text.apply(given)));
-    }
   }
 
   private static String canonical(Path path) {

@@ -22,7 +22,7 @@ final class StopCommand implements Callable<Integer> {
     }
     try (ClusterFolder folder = new ClusterFolder(dir)) {
       int nodes = folder.layout().map(ClusterFolder.Layout::nodes).orElse(0);
-      Map<Integer, ProcessHandle> running = NodeProcesses.running(folder, nodes);
+      Map<Integer, ProcessHandle> running = folder.running(nodes);
       NodeProcesses.stop(running.values());
       output.print(
           "stopped " + Values.count(running.size(), "node"), Map.of("stopped", running.size()));

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.Servers;
 import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "wait",
-    description = "Wait until the next node may be restarted: every group has all its copies.")
+    description = "Wait until the next server may be restarted: every group has all its copies.")
 final class WaitCommand extends ClientCommand {
   @Option(
       names = "--wait",
@@ -29,8 +30,9 @@ final class WaitCommand extends ClientCommand {
   Duration wait = Duration.ofMinutes(10);
 
   @Parameters(
-      paramLabel = "HOST:PORT",
-      description = "New nodes that must have joined, which the cluster can't know of before.")
+      paramLabel = "NODE",
+      description =
+          "New nodes or servers that must have joined, which the cluster can't know of before.")
   List<String> newNodes = List.of();
 
   record Ready(boolean mayRestart) {}
@@ -62,7 +64,9 @@ final class WaitCommand extends ClientCommand {
             .filter(ClusterMap.Node::out)
             .findFirst()
             .map(node -> "zone " + node.zone() + " may be brought back")
-            .orElse("one node may be restarted");
+            .orElse(
+                "one %s may be restarted"
+                    .formatted(new Servers(ready.map()).anyHasSeveralNodes() ? "server" : "node"));
     output.print("every group has all its copies, so " + next, new Ready(true));
     return Exit.OK;
   }
@@ -79,7 +83,9 @@ final class WaitCommand extends ClientCommand {
             .filter(report -> status.map().node(report.id()).isPresent())
             .map(NodeReport::address)
             .collect(Collectors.toSet());
-    return Stream.concat(NodeNames.of(newNodes).stream(), reports.stream().map(NodeReport::address))
+    return Stream.concat(
+            NodeNames.of(status.map(), newNodes).stream(),
+            reports.stream().map(NodeReport::address))
         .filter(address -> !joined.contains(address))
         .findFirst()
         .map(address -> address + " has not joined; check its --seeds, and how it names itself");

@@ -63,19 +63,19 @@ final class Load implements AutoCloseable {
   private volatile boolean working = true;
 
   Load(Cluster cluster) {
-    this(cluster, false);
+    this(cluster.connect(), false);
   }
 
   /**
    * As in a fill: no event starts while the busy signal is up, and a put is sent until it is saved.
    */
   static Load obeyingBusy(Cluster cluster) {
-    return new Load(cluster, true);
+    return new Load(cluster.connect(), true);
   }
 
-  private Load(Cluster cluster, boolean obeysBusy) {
+  Load(EvbufClient client, boolean obeysBusy) {
     this.obeysBusy = obeysBusy;
-    client = cluster.connect();
+    this.client = client;
     client.admin().openRun(RUN, RunSettings.of(SUBDETECTORS).withRangeWidth(4)).join();
     readout = threads.submit(this::putEvents);
     worker = threads.submit(this::filterEvents);

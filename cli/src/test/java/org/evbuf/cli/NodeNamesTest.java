@@ -17,6 +17,25 @@ class NodeNamesTest {
     assertThat(NodeNames.inZone(mapOf(TAKEN_AWAY), "d")).containsExactly(TAKEN_AWAY);
   }
 
+  @Test
+  void aServerMeansItsOwnNodesAndNotItsRacks() {
+    ClusterMap map =
+        mapOf(
+            PRESENT,
+            new ClusterMap.Node(3, "b:2", "d", false),
+            new ClusterMap.Node(4, "c:1", "d", false));
+
+    assertThat(NodeNames.of(map, List.of("b"))).containsExactly("b:1", "b:2");
+    assertThat(NodeNames.of(map, List.of("b:2,c"))).containsExactly("b:2", "c:1");
+  }
+
+  @Test
+  void aHostInSeveralZonesIsNoServer() {
+    ClusterMap map = mapOf(PRESENT, new ClusterMap.Node(3, "b:2", "e", false));
+
+    assertThat(NodeNames.of(map, List.of("b", "e"))).containsExactly("b", "b:2");
+  }
+
   private static ClusterMap mapOf(ClusterMap.Node... nodes) {
     return new ClusterMap(
         1, 1, new ClusterMap.Shape(1, 1, 1), List.of(nodes), List.of(), List.of(), List.of());

@@ -133,8 +133,10 @@ final class Shell implements AutoCloseable {
     for (Process process : processes) {
       // The id of one that has ended may be another's by now, and onExit would wait for that.
       if (process.isAlive()) {
-        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        // The parent first, which might start its children again.
+        List<ProcessHandle> descendants = process.descendants().toList();
         process.destroyForcibly().onExit().join();
+        descendants.forEach(ProcessHandle::destroyForcibly);
       }
     }
   }

@@ -36,12 +36,14 @@ final class ClusterFindings {
 
   private final Summary.Facts facts;
   private final ClusterMap map;
+  private final Servers servers;
   private final Traffic traffic;
   private final List<Finding> found;
 
   ClusterFindings(Summary.Facts facts, ClusterMap map, Traffic traffic, List<Finding> found) {
     this.facts = facts;
     this.map = map;
+    servers = new Servers(map);
     this.traffic = traffic;
     this.found = found;
   }
@@ -59,8 +61,9 @@ final class ClusterFindings {
     return nodes.stream().map(Summary.Node::address).toList();
   }
 
-  private static String nodesAre(List<Summary.Node> nodes) {
-    return named("node", addresses(nodes)) + verb(nodes.size(), " is", " are");
+  private String nodesAre(List<Summary.Node> nodes) {
+    List<String> addresses = addresses(nodes);
+    return servers.describe(addresses) + verb(servers.shorten(addresses).size(), " is", " are");
   }
 
   void histories() {
@@ -120,7 +123,7 @@ final class ClusterFindings {
           acute(
                   "restart",
                   waiting.size(),
-                  wait + " for " + named("node", absent) + " after a reboot or a restore",
+                  wait + " for " + servers.describe(absent) + " after a reboot or a restore",
                   "Start what is awaited on its own data, which may be the only copy. If that is gone for good, run "
                       + declareLost(absent))
               .about(absent));
@@ -146,8 +149,10 @@ final class ClusterFindings {
     }
   }
 
-  private static String declareLost(List<String> nodes) {
-    return nodes.stream().map(Words::plain).collect(joining(" ", "evbuf node declare-lost ", "."));
+  private String declareLost(List<String> nodes) {
+    return servers.shorten(nodes).stream()
+        .map(Words::plain)
+        .collect(joining(" ", "evbuf node declare-lost ", "."));
   }
 
   /** Whether it would lack a majority even with all its nodes up. */

@@ -232,6 +232,7 @@ public record Summary(
   public record Node(
       String id,
       String address,
+      String server,
       String zone,
       Condition condition,
       String denial,

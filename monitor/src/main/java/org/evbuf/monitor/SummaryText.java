@@ -11,16 +11,23 @@ import static org.evbuf.monitor.Words.percent;
 import static org.evbuf.monitor.Words.plain;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 
 /** A summary for a terminal: the sentence, then a screenful of figures at any cluster size. */
 public final class SummaryText {
-  private static final int MOST_NODES = 8;
+  private static final int MOST_ROWS = 8;
+  private static final Comparator<Summary.Node> WORST_FIRST =
+      Comparator.comparing(Summary.Node::condition).thenComparing(Summary.Node::address);
 
   private final Summary.Facts facts;
   private final List<String> lines = new ArrayList<>();
@@ -127,33 +134,93 @@ public final class SummaryText {
     }
   }
 
+  /** Where servers have several nodes, a node gets a row only if it is worse than another there. */
   private void nodes() {
-    List<Summary.Node> shown =
-        facts.nodes().stream()
-            .sorted(
-                Comparator.comparing(Summary.Node::condition).thenComparing(Summary.Node::address))
-            .limit(MOST_NODES)
+    Collection<List<Summary.Node>> servers =
+        facts.nodes().stream().collect(groupingBy(Summary.Node::server)).values();
+    List<Summary.Node> single = facts.nodes();
+    if (servers.size() < single.stream().map(Summary.Node::address).distinct().count()) {
+      table("server", Summary.Node::server, "NODES", SummaryText::nodesUp, servers);
+      single = servers.stream().flatMap(SummaryText::worseThanTheBest).toList();
+      if (single.isEmpty()) {
+        return;
+      }
+      lines.add("");
+    }
+    table(
+        "node",
+        Summary.Node::address,
+        "ID",
+        one -> one.get(0).id(),
+        single.stream().map(List::of).toList());
+  }
+
+  private static String nodesUp(List<Summary.Node> nodes) {
+    return nodes.stream().filter(node -> !node.condition().silent()).count()
+        + " of "
+        + nodes.size()
+        + " up";
+  }
+
+  private static Stream<Summary.Node> worseThanTheBest(List<Summary.Node> nodes) {
+    Condition best = Collections.max(nodes, WORST_FIRST).condition();
+    return nodes.stream().filter(node -> node.condition() != best);
+  }
+
+  /** A row for each of the worst few units, with the sum or the worst of its nodes' figures. */
+  private void table(
+      String noun,
+      Function<Summary.Node, String> name,
+      String heading,
+      Function<List<Summary.Node>, String> detail,
+      Collection<List<Summary.Node>> units) {
+    List<List<Summary.Node>> shown =
+        units.stream()
+            .sorted(Comparator.comparing(unit -> Collections.min(unit, WORST_FIRST), WORST_FIRST))
+            .limit(MOST_ROWS)
             .toList();
-    int addressWidth = shown.stream().mapToInt(n -> n.address().length()).reduce(4, Math::max);
-    String format = "%-" + addressWidth + "s  %-16s  %-9s  %4s  %4s  %9s  %8s  %s";
-    lines.add(String.format(format, "NODE", "ID", "STATE", "FILL", "OWNS", "IN", "FSYNC", "ZONE"));
-    for (Summary.Node node : shown) {
-      boolean down = node.condition().silent();
+    int width =
+        shown.stream()
+            .mapToInt(unit -> name.apply(unit.get(0)).length())
+            .reduce(noun.length(), Math::max);
+    String format = "%-" + width + "s  %-16s  %-9s  %4s  %4s  %9s  %8s  %s";
+    lines.add(
+        String.format(
+            format,
+            noun.toUpperCase(Locale.ROOT),
+            heading,
+            "STATE",
+            "FILL",
+            "OWNS",
+            "IN",
+            "FSYNC",
+            "ZONE"));
+    for (List<Summary.Node> unit : shown) {
+      Summary.Node worst = Collections.min(unit, WORST_FIRST);
+      boolean down = unit.stream().allMatch(node -> node.condition().silent());
       lines.add(
           String.format(
               format,
-              plain(node.address()),
-              node.id(),
-              lower(node.condition()),
-              down ? "-" : percent(node.fillPermille()),
-              down ? "-" : node.ownedGroups(),
-              down ? "-" : bytes(node.bytesPerSecond()) + "/s",
-              down ? "-" : duration(node.slowestSyncMs()),
-              plain(node.zone())));
+              plain(name.apply(worst)),
+              detail.apply(unit),
+              lower(worst.condition()),
+              down
+                  ? "-"
+                  : percent(
+                      unit.stream().mapToInt(Summary.Node::fillPermille).reduce(0, Math::max)),
+              down ? "-" : unit.stream().mapToInt(Summary.Node::ownedGroups).sum(),
+              down
+                  ? "-"
+                  : bytes(unit.stream().mapToDouble(Summary.Node::bytesPerSecond).sum()) + "/s",
+              down
+                  ? "-"
+                  : duration(
+                      unit.stream().mapToInt(Summary.Node::slowestSyncMs).reduce(0, Math::max)),
+              plain(worst.zone())));
     }
-    int more = facts.nodes().size() - shown.size();
+    int more = units.size() - shown.size();
     if (more > 0) {
-      lines.add("and " + count(more, "more node") + ", none worse; --json lists them all");
+      lines.add("and " + count(more, "more " + noun) + ", none worse; --json lists them all");
     }
   }
 }

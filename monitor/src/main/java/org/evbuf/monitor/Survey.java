@@ -29,11 +29,13 @@ final class Survey {
   static final int LATELY_S = 5;
 
   private final Sample sample;
+  private final Servers servers;
   private final List<NodeReport> up;
   private final Traffic traffic;
 
   private Survey(Sample sample, Traffic traffic) {
     this.sample = sample;
+    servers = new Servers(sample.map());
     up = sample.up();
     this.traffic = traffic;
   }
@@ -150,6 +152,7 @@ final class Survey {
             new Summary.Node(
                 Words.id(node.id()),
                 node.address(),
+                servers.at(node.address()),
                 node.zone(),
                 whySilent(node),
                 sample
@@ -190,6 +193,7 @@ final class Survey {
     return new Summary.Node(
         Words.id(node.id()),
         node.address(),
+        servers.at(node.address()),
         node.zone(),
         Condition.of(report.gauges(), node.draining()),
         "",

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.evbuf.monitor.HttpServer.Content;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.net.Addresses;
 
 /**
  * The nodes, for Prometheus's HTTP discovery. They come from the map, so a node that is down stays
@@ -28,7 +29,7 @@ final class Targets {
       return Content.text(
           HttpResponseStatus.SERVICE_UNAVAILABLE, "the node has not joined a cluster");
     }
-    int offset = ownHttpPort - portOf(ownAddress);
+    int offset = ownHttpPort - Addresses.parse(ownAddress).getPort();
     Set<Long> inGroups =
         map.groups().stream()
             .flatMap(group -> group.candidates().stream())
@@ -37,18 +38,13 @@ final class Targets {
     for (ClusterMap.Node node : map.nodes()) {
       if (!node.lost() && (!node.draining() || inGroups.contains(node.id()))) {
         String address = node.address();
-        String host = address.substring(0, address.lastIndexOf(':') + 1);
         byAddress.put(
             address,
             new Group(
-                List.of(host + (portOf(address) + offset)),
+                List.of(Addresses.plusPorts(address, offset)),
                 Map.of("__meta_evbuf_zone", node.zone())));
       }
     }
     return Content.json(JSON, byAddress.values());
-  }
-
-  private static int portOf(String address) {
-    return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
   }
 }

@@ -333,6 +333,26 @@ class DiagnosisTest {
   }
 
   @Test
+  void aServersNodesAreToldTogetherUnlessTheyDiffer() {
+    ModelCluster servers = new ModelCluster(24);
+    servers.nodesPerServer = 8;
+    servers.down.addAll(List.of(9, 10, 11, 12, 13, 14, 15, 16));
+    assertThat(servers.diagnose().findings()).map(Finding::text).contains("server buffer2 is down");
+
+    servers.down.add(18);
+    Summary summary = servers.diagnose();
+    assertThat(summary.findings())
+        .map(Finding::text)
+        .contains("server buffer2 and node buffer3:7401 are down");
+    assertThat(SummaryText.of(summary).lines().filter(line -> line.startsWith("buffer")))
+        .satisfiesExactly(
+            line -> assertThat(line).matches("buffer2 +0 of 8 up +down +- .*"),
+            line -> assertThat(line).matches("buffer3 +7 of 8 up +down +\\d+% .*"),
+            line -> assertThat(line).matches("buffer1 +8 of 8 up +ok .*"),
+            line -> assertThat(line).matches("buffer3:7401 .* down .*"));
+  }
+
+  @Test
   void repairWithNowhereToGo() {
     ModelCluster three = new ModelCluster(3);
     three.down.add(3);

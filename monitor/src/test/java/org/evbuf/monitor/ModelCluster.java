@@ -55,7 +55,8 @@ final class ModelCluster {
   final Map<Integer, Integer> readMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
   final int[] lacking = new int[SUBDETECTORS];
-  IntFunction<String> zoneOf = node -> "zone-" + node;
+  int nodesPerServer = 1;
+  IntFunction<String> zoneOf = node -> "zone-" + (1 + (node - 1) / nodesPerServer);
   List<RunRecord.LeftOut> leftOut = List.of();
   RunRecord.State runState = RunRecord.State.OPEN;
   Judges judges = Judges.NONE;
@@ -253,8 +254,11 @@ final class ModelCluster {
             .toList());
   }
 
-  private static String address(int node) {
-    return "buffer" + node + ":7400";
+  private String address(int node) {
+    return "buffer"
+        + (1 + (node - 1) / nodesPerServer)
+        + ":"
+        + (7400 + (node - 1) % nodesPerServer);
   }
 
   private Membership members(int group) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
@@ -88,6 +89,17 @@ class StatusPageTest {
     page.close();
     browser.await("#sentence", "no news from its server");
     assertThat(browser.texts("#state")).containsExactly("unknown");
+  }
+
+  @Test
+  void aServersNodesShareABlockUnderItsName() throws Exception {
+    ModelCluster cluster = new ModelCluster(24);
+    cluster.nodesPerServer = 8;
+    open(cluster);
+    assertThat(browser.texts(".block h3"))
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .containsExactly("buffer1", "buffer2", "buffer3");
+    assertThat(browser.texts(".block:first-child .node")).hasSize(8);
   }
 
   @Test

@@ -68,19 +68,26 @@ function tile(node, asCard) {
   return made;
 }
 
-/** Cards for a few nodes. For many, squares, in blocks by zone if zones hold several each. */
+function groupBy(nodes, field) {
+  const groups = new Map();
+  for (const node of nodes) groups.set(node[field], [...(groups.get(node[field]) ?? []), node]);
+  return groups;
+}
+
+/** Cards for a few nodes, and squares for many. They are in blocks if servers or zones hold several each. */
 function layOut(nodes, asCards) {
   tiles.clear();
-  const zones = new Map();
-  for (const node of nodes) zones.set(node.zone, [...(zones.get(node.zone) ?? []), node]);
+  const servers = groupBy(nodes, "server");
+  const byServer = servers.size * 2 <= groupBy(nodes, "address").size;
+  const groups = byServer ? servers : groupBy(nodes, "zone");
   const block = (members) => element("div", "tiles", ...members.map((n) => tile(n, asCards)));
-  const byZone = !asCards && zones.size > 1 && zones.size * 4 <= nodes.length;
-  const blocks = byZone
-    ? [...zones].map(([zone, members]) =>
-        element("div", "zone", element("h3", "", zone), block(members)),
-      )
-    : [block(nodes)];
-  byId("node-map").style.setProperty("--columns", nodes.length / zones.size > 40 ? 30 : 10);
+  const blocks =
+    byServer || (!asCards && groups.size > 1 && groups.size * 4 <= nodes.length)
+      ? [...groups].map(([name, members]) =>
+          element("div", "block", element("h3", "", name), block(members)),
+        )
+      : [block(nodes)];
+  byId("node-map").style.setProperty("--columns", nodes.length / groups.size > 40 ? 30 : 10);
   byId("node-map").className = asCards ? "cards" : "squares";
   byId("node-map").replaceChildren(...blocks);
 }

@@ -26,6 +26,17 @@ public final class Addresses {
     return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
   }
 
+  /** The host as it is written, so with an IPv6 one's brackets. */
+  public static String hostOf(String address) {
+    int colon = address.lastIndexOf(':');
+    return colon < 0 ? address : address.substring(0, colon);
+  }
+
+  /** The address so many ports further on the same host. */
+  public static String plusPorts(String address, int ports) {
+    return hostOf(address) + ":" + (parse(address).getPort() + ports);
+  }
+
   /** Parses, then looks the host up, which may block. */
   public static InetSocketAddress resolve(String address) throws UnknownHostException {
     return resolveAll(address).get(0);

@@ -45,6 +45,13 @@ public final class JvmFlags {
     return Math.max(heapBytes / 2, (heapBytes - WORKING_HEAP_BYTES) / 5 * 4);
   }
 
+  /** The most heap that a node of this capacity takes. */
+  public static long heapMib(long capacityBytes) {
+    long capacityMib = capacityBytes >> 20;
+    long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
+    return Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
+  }
+
   /** For each of so many nodes that share this machine. */
   public static List<String> of(long capacityBytes, int nodes, boolean tls) {
     int cores = Runtime.getRuntime().availableProcessors() / nodes;
@@ -54,13 +61,10 @@ public final class JvmFlags {
     boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
     // With less than a core each, the nodes' warm-ups would add up to minutes.
     boolean warmUp = cores >= 1 && capacityBytes >= MIN_CAPACITY_TO_WARM_UP_BYTES;
-    long capacityMib = capacityBytes >> 20;
-    long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
-    long heapMib = Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
     List<String> flags =
         List.of(
             "-Xms64m",
-            "-Xmx" + heapMib + "m",
+            "-Xmx" + heapMib(capacityBytes) + "m",
             // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
             // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
             "-XX:MaxDirectMemorySize=1t",

@@ -1,0 +1,114 @@
+package org.evbuf.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.evbuf.server.node.JvmFlags;
+import org.evbuf.server.store.StoreSizes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a machine has, and the nodes that suit it. All nodes get the same share of the events, so
+ * they are alike, and each drive has as many.
+ *
+ * @param driveBytes what is free on the drive with the least
+ */
+record Hardware(int cores, long memoryBytes, List<String> drives, long driveBytes) {
+  /** A node's deciding thread, those of its links and its disk, and its collector. */
+  private static final int CORES_PER_NODE = 4;
+
+  /** The JVM's own memory, and the most that a node's buffers take. */
+  private static final long BESIDE_HEAP_MIB = 1024;
+
+  /** Of the memory and of each drive, the rest is left to the system. */
+  private static final double USABLE = 0.9;
+
+  static Hardware ofThisMachine(List<String> drives) throws IOException {
+    List<FileStore> stores = new ArrayList<>();
+    for (String drive : drives) {
+      stores.add(Files.getFileStore(Path.of(drive)));
+    }
+    long leastBytes = Long.MAX_VALUE;
+    for (FileStore store : stores) {
+      leastBytes =
+          Math.min(leastBytes, store.getUsableSpace() / Collections.frequency(stores, store));
+    }
+    return new Hardware(
+        Runtime.getRuntime().availableProcessors(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        drives,
+        leastBytes);
+  }
+
+  /** Chooses whichever of the two the operator has not. */
+  ServerLayout layOut(@Nullable Integer nodes, @Nullable Long capacityBytes) {
+    if (nodes != null && (nodes < 1 || nodes % drives.size() != 0)) {
+      throw new IllegalArgumentException(
+          "--nodes must give each of %s the same number, one or more"
+              .formatted(Values.count(drives.size(), "drive")));
+    }
+    int count = nodes != null ? nodes : mostNodes(capacityBytes);
+    long bytes = capacityBytes != null ? capacityBytes : mostBytes(count);
+    if (bytes / drives.size() > driveBytes) {
+      throw new Failure(
+          "a capacity of %s needs %s on each drive, and one has %s free"
+              .formatted(
+                  Values.size(bytes), Values.size(bytes / drives.size()), Values.size(driveBytes)));
+    } else if ((nodes == null || capacityBytes == null) && !fitsMemory(count, bytes)) {
+      throw new IllegalArgumentException(
+          "%s with %s in all may take %s of memory, too much of this machine's %s"
+              .formatted(
+                  Values.count(count, "node"),
+                  Values.size(bytes),
+                  Values.size(memoryFor(count, bytes)),
+                  Values.size(memoryBytes)));
+    } else if (bytes / count < StoreSizes.MIN_CAPACITY_BYTES) {
+      throw new IllegalArgumentException(
+          "a capacity of %s is too little for %s, as each needs %s"
+              .formatted(
+                  Values.size(bytes),
+                  Values.count(count, "node"),
+                  Values.size(StoreSizes.MIN_CAPACITY_BYTES)));
+    }
+    return new ServerLayout(drives, count, bytes);
+  }
+
+  private int mostNodes(@Nullable Long capacityBytes) {
+    int nodes = Math.max(1, cores / CORES_PER_NODE / drives.size()) * drives.size();
+    while (nodes > drives.size() && !suits(nodes, capacityBytes)) {
+      nodes -= drives.size();
+    }
+    return nodes;
+  }
+
+  /** If the capacity is open, half of the memory is left for its index. */
+  private boolean suits(int nodes, @Nullable Long capacityBytes) {
+    return capacityBytes == null
+        ? fitsMemory(2 * nodes, 0)
+        : fitsMemory(nodes, capacityBytes)
+            && capacityBytes / nodes >= StoreSizes.MIN_CAPACITY_BYTES;
+  }
+
+  /** What the drives hold, or as much of it as the memory can index. */
+  private long mostBytes(int nodes) {
+    long nodeMib = (long) (USABLE * driveBytes * drives.size() / nodes) >> 20;
+    while (nodeMib > 0 && !fitsMemory(nodes, (nodeMib * nodes) << 20)) {
+      nodeMib = nodeMib * 99 / 100;
+    }
+    return (nodeMib * nodes) << 20;
+  }
+
+  private boolean fitsMemory(int nodes, long capacityBytes) {
+    return memoryFor(nodes, capacityBytes) <= USABLE * memoryBytes;
+  }
+
+  private static long memoryFor(int nodes, long capacityBytes) {
+    return (nodes * (JvmFlags.heapMib(capacityBytes / nodes) + BESIDE_HEAP_MIB)) << 20;
+  }
+}

@@ -1,0 +1,145 @@
+package org.evbuf.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.evbuf.protocol.net.Addresses;
+import org.evbuf.server.node.NodeOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "server",
+    description = {
+      "Run the nodes that suit this machine, in one zone, until it is stopped.",
+      "The first start fixes the drives, the nodes and the capacity. Node i takes each port + i."
+    })
+final class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "Where it notes its set-up. Without --drive, the data goes there too.")
+  Path dir = Path.of("");
+
+  @Option(
+      names = "--drive",
+      paramLabel = "DIR",
+      split = ",",
+      description = "A folder on each drive that is to hold data.")
+  List<Path> drives = List.of();
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Default: one for four cores, as the memory allows, and as many on each drive.")
+  @Nullable Integer nodes;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "SIZE",
+      converter = Values.Size.class,
+      description =
+          "Disk space of all its nodes together, taken at once. Default, with --drive: 90%% of the drives, as the memory allows.")
+  @Nullable Long capacityBytes;
+
+  @Mixin final NodeNetwork network = new NodeNetwork();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeOptions first = network.optionsOf(dir, NodeOptions.AS_ON_DISK).checked();
+    try (FileChannel lock = openLock()) {
+      if (lock.tryLock() == null) {
+        throw new Failure("a server is running in " + dir + " already");
+      }
+      ServerLayout layout = layout();
+      Output.note(
+          "this server has %s of %s on %s, in zone %s"
+              .formatted(
+                  Values.count(layout.nodes(), "node"),
+                  Values.size(layout.nodeBytes()),
+                  Values.count(layout.drives().size(), "drive"),
+                  first.zone()));
+      supervise(layout, first);
+    }
+    return Exit.OK;
+  }
+
+  /** Whoever can read the file can lock it, and so keep the server from starting. */
+  private FileChannel openLock() throws IOException {
+    return FileChannel.open(
+        Files.createDirectories(dir).resolve("server.lock"),
+        Set.of(CREATE, WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  private ServerLayout layout() throws IOException {
+    SetupFile file = new SetupFile(dir, "server");
+    Optional<ServerLayout> noted = file.read(ServerLayout.class);
+    List<String> named =
+        (drives.isEmpty() ? List.of(dir) : drives)
+            .stream()
+                .map(drive -> drive.toAbsolutePath().normalize().toString())
+                .distinct()
+                .toList();
+    ServerLayout layout = noted.isPresent() ? noted.get() : firstLayout(named);
+    file.checkSame(
+        "--drive",
+        drives.isEmpty() ? null : named,
+        layout.drives(),
+        list -> String.join(",", list));
+    file.checkSame("--nodes", nodes, layout.nodes(), String::valueOf);
+    // As it is printed, since the files that were found have been rounded to blocks.
+    file.checkSame(
+        "--capacity",
+        capacityBytes == null ? null : Values.size(capacityBytes),
+        Values.size(layout.capacityBytes()),
+        size -> size);
+    network.checkPorts(layout.nodes());
+    if (noted.isEmpty()) {
+      for (Path folder : layout.folders()) {
+        Files.createDirectories(folder);
+      }
+      file.write(layout);
+    }
+    return layout;
+  }
+
+  private ServerLayout firstLayout(List<String> named) throws IOException {
+    Optional<ServerLayout> found = ServerLayout.foundOn(named);
+    if (found.isPresent()) {
+      return found.get();
+    } else if (drives.isEmpty() && capacityBytes == null) {
+      throw new IllegalArgumentException("a new server needs --drive or --capacity");
+    }
+    return Hardware.ofThisMachine(named).layOut(nodes, capacityBytes);
+  }
+
+  private void supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
+    List<Path> folders = layout.folders();
+    // A server that was killed has left them running, with nobody to read their logs.
+    NodeProcesses.stop(NodeProcesses.running(folders).values());
+    Supervisor supervisor =
+        new Supervisor(
+            layout.nodeBytes(),
+            NodeJvm.flagsFor(layout.nodeBytes(), layout.nodes(), first.credentials().tls()));
+    for (int node = 0; node < layout.nodes(); node++) {
+      supervisor.keepRunning(
+          Addresses.plusPorts(first.advertise(), node),
+          folders.get(node),
+          network.argumentsOf(node, first));
+    }
+    supervisor.awaitStop();
+  }
+}

@@ -1,0 +1,53 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evbuf.server.node.DataFolder;
+
+/**
+ * A server's nodes, which are dealt to its drives in turn.
+ *
+ * @param capacityBytes of all together
+ */
+record ServerLayout(List<String> drives, int nodes, long capacityBytes) {
+  long nodeBytes() {
+    return capacityBytes / nodes;
+  }
+
+  /** By node number. */
+  List<Path> folders() {
+    return IntStream.range(0, nodes)
+        .mapToObj(node -> Path.of(drives.get(node % drives.size()), "node" + node))
+        .toList();
+  }
+
+  /** That of the nodes whose data is on these drives, as after the system's disk was replaced. */
+  static Optional<ServerLayout> foundOn(List<String> drives) throws IOException {
+    Set<Path> found = new HashSet<>();
+    for (String drive : drives) {
+      try (Stream<Path> folders = Files.list(Path.of(drive))) {
+        folders
+            .filter(folder -> Files.isRegularFile(DataFolder.fileIn(folder)))
+            .forEach(found::add);
+      }
+    }
+    long bytes = 0;
+    for (Path folder : found) {
+      bytes += DataFolder.madeBytes(folder, Files.size(DataFolder.fileIn(folder)));
+    }
+    ServerLayout layout = new ServerLayout(drives, found.size(), bytes);
+    if (!found.containsAll(layout.folders())) {
+      throw new Failure(
+          "there is data in %s, but a server's nodes would be in %s. Mount all its drives and name them in their order, or rename the folders"
+              .formatted(found.stream().sorted().toList(), layout.folders()));
+    }
+    return found.isEmpty() ? Optional.empty() : Optional.of(layout);
+  }
+}
