@@ -42,7 +42,8 @@ record ServerLayout(List<String> drives, int nodes, long capacityBytes) {
     for (Path folder : found) {
       bytes += DataFolder.madeBytes(folder, Files.size(DataFolder.fileIn(folder)));
     }
-    ServerLayout layout = new ServerLayout(drives, found.size(), bytes);
+    int nodes = found.size() + Math.floorMod(-found.size(), drives.size());
+    ServerLayout layout = new ServerLayout(drives, nodes, bytes);
     if (!found.containsAll(layout.folders())) {
       throw new Failure(
           "there is data in %s, but a server's nodes would be in %s. Mount all its drives and name them in their order, or rename the folders"

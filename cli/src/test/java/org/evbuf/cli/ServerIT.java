@@ -108,6 +108,9 @@ class ServerIT {
       shell
           .evbuf("server --dir s0 --drive b0,a0 --listen " + address(0))
           .exits(Exit.FAILED, "in their order");
+      shell
+          .evbuf("server --dir s0 --drive a0,s0 --listen " + address(0))
+          .exits(Exit.FAILED, "Mount all its drives");
 
       Shell.Job server = awaitNodes(start(0, ""));
 
