@@ -57,3 +57,27 @@ So it sends its groups' generations, and the node reads its disk as a dump would
 
 **Doubts.** A dropped survivor might catch up from the heir's log instead of a state, and apply the entries that drop its copies. That needs the log to stay untrimmed, which 24 timings didn't bring about.
 The status names neither a declared-lost node that holds such events, nor a drained one whose disk is untrusted. A drain knows of a stopped node's only while the controller has its last report.
+
+## A third test: what the heir's own log may hold
+
+A third model checked these promises against a record of the gateway's answers. A saved fragment is readable, or else in a gap or a `SALVAGED` claim.
+Nothing that was readable after the salvage vanishes when the lost nodes return. The dumps have every saved fragment of an undeleted event, and every keep with its result. A full buffer drains with whole events.
+
+| Find | State |
+|---|---|
+| [A deposed owner's stale deletes were applied](bugs/salvage-applies-a-stale-delete.md): 8 of 24 kept events were gone | Fixed: none |
+| [Its mark or close hid a gap](bugs/deposed-heir-hides-a-gap.md): 8 of 24 lost fragments were unlisted | Fixed: none |
+| [A refused `run open` advised a salvage that does nothing](bugs/refused-open-advises-a-vain-salvage.md) | Fixed |
+
+Reading found the first two. They need a freeze with cut links, as when a virtual machine is paused. Two tries with `SIGSTOP` alone missed them, probably because the node then finds the new term in its sockets.
+
+| Tried without a find, on real processes of 128M and before these fixes | Result |
+|---|---|
+| One node is killed, frozen or rolled back under puts and keeps, and misses an open and a close. Two or three others are lost, salvaged around, mostly group by group, and return: six times | Of 7,025 saved fragments 1,289 were gone, and each was accounted for. The dumps had them all, and all 416 keeps |
+| The same with a reboot | No verdict: groups waited as documented, and the script ran out of time |
+| A buffer that is full of half-built events, and a reboot of one node, or of all. Their late copies then count as repair | 7,000 of 7,000 events whole, each time |
+| Such a buffer on five nodes, of which two are salvaged around and return | 6,716 whole. The other 284 waited for a lost fragment, and the status said so. They were not compared with dumps |
+
+**Doubt.** A put can make a stale heir log a run's close before it has proposed that run's gap, which would then be skipped. Ten tries in the simulator didn't bring that about.
+
+**Not tried:** two histories with a damaged disk, and rotten payloads.

@@ -154,7 +154,7 @@ public final class AdminCommands {
     if (!unheard.isEmpty()) {
       return new Reply.Busy(
           Answer.NO_MAJORITY,
-          "the controller may have forgotten a run %d, and can't ask group %d%s. Start the nodes that are down, or run evbuf cluster salvage"
+          "the controller may have forgotten a run %d, and can't ask group %d%s. Start the nodes that are down, or do as evbuf status says"
               .formatted(
                   run,
                   unheard.get(0),

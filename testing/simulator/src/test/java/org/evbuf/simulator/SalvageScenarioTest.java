@@ -228,6 +228,9 @@ class SalvageScenarioTest {
 
     assertThat(simulation.await(simulation.operator().openRun(RUN + 1, RunSettings.of(2))).answer())
         .isEqualTo(Answer.NO_MAJORITY);
+    var again = simulation.operator().unchecked().admin().openRun(RUN + 1, RunSettings.of(2));
+    assertThat(scenario.<Throwable>await(again.handle((opened, refusal) -> refusal)))
+        .hasMessageContaining("evbuf status");
   }
 
   @Test
