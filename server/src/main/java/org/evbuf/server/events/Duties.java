@@ -1,6 +1,8 @@
 package org.evbuf.server.events;
 
+import java.util.Optional;
 import org.evbuf.protocol.Judges;
+import org.evbuf.protocol.wire.Codec;
 
 /**
  * One group's place among a run's {@link Judges}. Those that are not slots are groups' numbers.
@@ -21,19 +23,22 @@ public record Duties(
   /** In a run without judges. */
   public static final Duties NONE = new Duties(0, 0, -1, 0, 0, -1, 0);
 
-  static Duties of(Judges judges, int[] groups, int slot) {
+  static final int BYTES = Codec.of(Duties.class).size(NONE);
+
+  static Optional<Duties> of(Judges judges, int[] groups, int slot) {
     if (!judges.exist()) {
-      return NONE;
+      return Optional.empty();
     }
     Judges.Table table = judges.unpack(groups.length);
     int guestSlot = table.guestOf(slot);
-    return new Duties(
-        groups[table.standIns()[slot]],
-        groups[table.referees()[slot]],
-        guestSlot,
-        groups[guestSlot],
-        groups[table.referees()[guestSlot]],
-        table.refereedBy(slot),
-        table.generations().getOrDefault(groups[slot], 0L));
+    return Optional.of(
+        new Duties(
+            groups[table.standIns()[slot]],
+            groups[table.referees()[slot]],
+            guestSlot,
+            groups[guestSlot],
+            groups[table.referees()[guestSlot]],
+            table.refereedBy(slot),
+            table.generations().getOrDefault(groups[slot], 0L)));
   }
 }

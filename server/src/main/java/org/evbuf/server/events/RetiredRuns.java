@@ -93,12 +93,9 @@ final class RetiredRuns extends Item {
     return digest;
   }
 
-  boolean hasRecordOtherThan(int recordBytes) {
-    int at = 0;
-    while (at < bytes() && records.getChar(at + 4) == recordBytes) {
-      at = after(at);
-    }
-    return at < bytes();
+  /** The one that was added first, from which the others differ. */
+  byte[] firstRecord() {
+    return recordAt(0);
   }
 
   /** Empties it, and returns its records by run. */

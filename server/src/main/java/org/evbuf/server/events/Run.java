@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
@@ -24,7 +25,10 @@ final class Run extends Item {
   /** Estimates for a run without its events. */
   static final int HEAP_BYTES = 1600;
 
-  static final int SNAPSHOT_BYTES = 200;
+  static final int SNAPSHOT_BYTES = 143;
+
+  /** Its {@link Duties}, and the {@link Share} of its guests. */
+  static final int JUDGED_BYTES = Duties.BYTES + 3 * Long.BYTES;
 
   private static final int NARROW_SUBDETECTORS = 256;
 
@@ -48,7 +52,7 @@ final class Run extends Item {
       boolean discarding,
       long discarded,
       long replayed,
-      Share.Saved guests) {
+      Optional<Share.Saved> guests) {
     @FormerComponents(before = 9)
     Saved(
         RunConfig config,
@@ -74,7 +78,7 @@ final class Run extends Item {
           discarding,
           discarded,
           replayed,
-          Share.Saved.EMPTY);
+          Optional.empty());
     }
 
     @FormerComponents(before = 8)
@@ -337,7 +341,7 @@ final class Run extends Item {
             discarding,
             discarded,
             replayed,
-            guests.saved()));
+            guests.begun == 0 ? Optional.empty() : Optional.of(guests.saved())));
   }
 
   /** Reads its {@link #record}. */
@@ -346,7 +350,7 @@ final class Run extends Item {
     setConfig(saved.config);
     retired = saved.retired;
     own.restore(new Share.Saved(saved.begun, saved.lowest, saved.highest));
-    guests.restore(saved.guests);
+    saved.guests.ifPresent(guests::restore);
     deleted = saved.deleted;
     archived = saved.archived;
     incomplete = saved.incomplete;

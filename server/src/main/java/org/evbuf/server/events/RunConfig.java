@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Judges;
@@ -31,7 +32,7 @@ public record RunConfig(
     boolean closed,
     @Packed(LeftOuts.Form.class) List<RunRecord.LeftOut> leftOut,
     boolean leftOutInMap,
-    Duties duties,
+    Optional<Duties> anyDuties,
     Judges judges) {
 
   public RunConfig {
@@ -58,7 +59,7 @@ public record RunConfig(
         closed,
         leftOut,
         leftOutInMap,
-        Duties.NONE,
+        Optional.empty(),
         Judges.NONE);
   }
 
@@ -98,45 +99,49 @@ public record RunConfig(
 
   public RunConfig withLeftOut(List<RunRecord.LeftOut> spans) {
     return new RunConfig(
-        run, settings, slots, slot, revision, closed, spans, false, duties, judges);
+        run, settings, slots, slot, revision, closed, spans, false, anyDuties, judges);
   }
 
   public RunConfig withLeftOutInMap() {
     return new RunConfig(
-        run, settings, slots, slot, revision, closed, List.of(), true, duties, judges);
+        run, settings, slots, slot, revision, closed, List.of(), true, anyDuties, judges);
   }
 
   /** Without what only its events had a use for, so that all retired runs' records are alike. */
   RunConfig retired() {
     return new RunConfig(
-        run, settings, slots, slot, revision, closed, List.of(), false, duties, Judges.NONE);
+        run, settings, slots, slot, revision, closed, List.of(), false, anyDuties, Judges.NONE);
   }
 
   /** If not, all of the slot's ranges are this group's, and no others. */
   public boolean judged() {
-    return duties.guestSlot() >= 0;
+    return anyDuties.isPresent();
+  }
+
+  public Duties duties() {
+    return anyDuties.orElse(Duties.NONE);
   }
 
   /** Whether the event is of the slot for which this group stands in. */
   public boolean isGuest(long event) {
-    return judged() && placement().slotOf(event) == duties.guestSlot();
+    return judged() && placement().slotOf(event) == duties().guestSlot();
   }
 
   /** Whether the group is the event's home or its stand-in. */
   public boolean mayHold(long event) {
     int its = placement().slotOf(event);
-    return its == slot || its == duties.guestSlot();
+    return its == slot || its == duties().guestSlot();
   }
 
   /** Its own slot, and any for which it stands in. */
   IntStream heldSlots() {
-    return judged() ? IntStream.of(slot, duties.guestSlot()) : IntStream.of(slot);
+    return judged() ? IntStream.of(slot, duties().guestSlot()) : IntStream.of(slot);
   }
 
   /** As {@link #mayHold}, for any event of the span. */
   public boolean mayHoldAny(long firstEvent, long lastEvent) {
     return placement().slotHasAny(slot, firstEvent, lastEvent)
-        || (judged() && placement().slotHasAny(duties.guestSlot(), firstEvent, lastEvent));
+        || (judged() && placement().slotHasAny(duties().guestSlot(), firstEvent, lastEvent));
   }
 
   /** What its leave-outs take, in the heap and in a checkpoint alike. */
@@ -144,9 +149,9 @@ public record RunConfig(
     return LeftOuts.of(leftOut).packedBytes();
   }
 
-  /** The same with its judges. */
+  /** The same, with what judges add to the run's record. */
   int variableBytes() {
-    return leftOutBytes() + judges.packed().length;
+    return leftOutBytes() + (judged() ? Run.JUDGED_BYTES + judges.packed().length : 0);
   }
 
   LoggedRun loggedBy(int group, long heldEvents) {

@@ -2,13 +2,12 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
@@ -104,11 +103,10 @@ final class RunIndex {
    * record would differ from such a one in most of its bytes.
    */
   private void repackOldRecords() {
-    Run plain = new Run(0, snapshot);
-    plain.setConfig(new RunConfig(0, RunSettings.of(1), 1, 0, 1, true, List.of()));
-    int plainBytes = plain.record().length;
     for (RetiredRuns bucket : buckets.values()) {
-      if (bucket.hasRecordOtherThan(plainBytes)) {
+      Run first = unpack(0, bucket.firstRecord());
+      first.setConfig(first.config().retired());
+      if (!Arrays.equals(first.record(), bucket.firstRecord())) {
         retiredBytes -= bucket.bytes();
         bucket.takeAll().forEach((number, record) -> addRetired(unpack(number, record)));
       }

@@ -8,9 +8,7 @@ import org.evbuf.server.store.IncrementalSnapshot;
  * slots number their events from 0, so each needs its own record of them.
  */
 final class Share {
-  record Saved(long begun, long lowest, long highest) {
-    static final Saved EMPTY = new Saved(0, -1, 0);
-  }
+  record Saved(long begun, long lowest, long highest) {}
 
   final Run run;
 

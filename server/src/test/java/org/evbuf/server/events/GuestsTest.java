@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -91,7 +92,7 @@ class GuestsTest extends GroupFixture {
         closed,
         List.of(),
         false,
-        new Duties(2, 2, 1, 2, 1, 1, 0),
+        Optional.of(new Duties(2, 2, 1, 2, 1, 1, 0)),
         Judges.NONE);
   }
 }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Action;
@@ -53,7 +54,8 @@ class SpanCounterTest {
     this.start = start;
     this.step = step;
     RunSettings settings = RunSettings.of(2).withRangeWidth(7);
-    Duties duties = new Duties(0, 0, guestSlot, 0, 0, -1, 0);
+    Optional<Duties> duties =
+        Optional.of(new Duties(0, 0, guestSlot, 0, 0, -1, 0)).filter(any -> guestSlot >= 0);
     RunConfig config =
         new RunConfig(
             RUN, settings, slots, slots - 1, 1, false, List.of(), false, duties, Judges.NONE);
