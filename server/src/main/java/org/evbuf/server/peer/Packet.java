@@ -35,8 +35,8 @@ public record Packet(
     this(from, clusterId, to, sequence, yourBoot, health, Work.NONE, messages);
   }
 
-  Packet withOnly(PeerMessage message) {
-    return new Packet(from, clusterId, to, sequence, yourBoot, health, work, List.of(message));
+  public Packet with(List<PeerMessage> others) {
+    return new Packet(from, clusterId, to, sequence, yourBoot, health, work, others);
   }
 
   /** Whether the sender waits for the receiver's word on a log. */

@@ -64,7 +64,7 @@ public final class PeerLinks implements Link.Listener {
     } catch (OversizeFrameException e) {
       List<PeerMessage> messages = packet.messages();
       if (messages.size() > 1) {
-        messages.forEach(message -> send(link, packet.withOnly(message)));
+        messages.forEach(message -> send(link, packet.with(List.of(message))));
       } else {
         LOG.error(
             "dropped a {} for {}: {}",

@@ -42,7 +42,7 @@ final class OwnersRulingHost implements RulingHost {
   @Override
   public @Nullable Seat seatIn(long run) {
     RunConfig config = owner.loggedOrMappedConfig(run);
-    if (config == null || config.closed() || !config.judged()) {
+    if (config == null || !needsRulings(config)) {
       return null;
     }
     Duties duties = config.duties();
@@ -53,6 +53,10 @@ final class OwnersRulingHost implements RulingHost {
         new Seat.Panel(duties.guestSlot(), duties.guestsHome(), group, duties.guestsReferee()),
         duties.refereedSlot(),
         duties.generation());
+  }
+
+  private static boolean needsRulings(RunConfig config) {
+    return config.judged() && !config.closed();
   }
 
   @Override

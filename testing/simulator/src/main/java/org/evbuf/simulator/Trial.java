@@ -91,6 +91,10 @@ public final class Trial {
             role -> simulation.newClient(role, random.oneOf(300, 1_500, 5_000)),
             simulation.cluster().layout().sizes().segmentBytes() / 2);
     Faults faults = new Faults(simulation, workload);
+    Runnable endFalseConditions =
+        random.chance(0.5)
+            ? simulation.network().distort(new FalseConditions(random.fork()))
+            : () -> {};
     Timeline timeline = simulation.timeline();
     timeline.runFor(
         random.chance(0.2) ? random.between(15_000, 30_000) : random.between(3_000, 12_000));
@@ -103,6 +107,7 @@ public final class Trial {
       timeline.runFor(random.between(1_000, 5_000));
     }
 
+    endFalseConditions.run();
     boolean healed = !idled && random.chance(0.5);
     faults.stop(!healed && random.chance(0.5));
     OperatorOnCall operator = new OperatorOnCall(simulation);

@@ -45,6 +45,11 @@ class PlantedBugTest {
   /** A public test that must fail, and what its complaint contains. */
   private record Catcher(Class<?> type, String method, String complaint) {}
 
+  private static Catcher splitRangeIn(String method) {
+    return new Catcher(
+        SingleHolderScenarioTest.class, method, SingleHolderScenarioTest.TWO_HOLDERS);
+  }
+
   private record Catch(long seed, Throwable failure) {}
 
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
@@ -281,6 +286,56 @@ class PlantedBugTest {
 java.util.List old = olderThan(30000, $1, $3);
 if (!old.isEmpty()) return giveUp($1, old, org.evbuf.protocol.Incomplete.SPACE, $4);
 """)),
+    BEGINNING_A_RANGE_WITHOUT_A_RULING(
+        splitRangeIn("aHomeThatReturnsLeavesARangeWithItsStandIn"),
+        new Patch(
+            "rulings.Home",
+            "holderOf",
+            """
+            if (heard.at($1) == null)
+              return org.evbuf.server.rulings.Holder.HERE;
+            """)),
+    STANDING_IN_ON_THE_REFEREES_WORD_ALONE(
+        splitRangeIn("aRefereesLateAwayGivesTheStandInNothing"),
+        new Patch(
+            "rulings.StandIn",
+            "holderOf",
+            """
+            if (heard.at($1) == org.evbuf.server.rulings.Ruling.AWAY)
+              return org.evbuf.server.rulings.Holder.HERE;
+            """)),
+    RULING_AWAY_WITHOUT_THE_REFEREE(
+        splitRangeIn("aStandInGetsOnlyTheRangesAroundOneThatTheRefereeGaveToTheHome"),
+        new Patch(
+            "rulings.StandIn",
+            "choose",
+            """
+            heard.fill(new org.evbuf.server.rulings.RuledSpan(
+                $1.rounds, org.evbuf.server.rulings.Ruling.AWAY));
+            """)),
+    OVERWRITING_A_RULING(
+        splitRangeIn("aStandInGetsOnlyTheRangesAroundOneThatTheRefereeGaveToTheHome"),
+        new Patch("rulings.RuledSpans", "fill", "overlapping($1.rounds()).clear();")),
+    TELLING_A_RULING_BEFORE_ITS_COMMIT(
+        splitRangeIn("aRulingThatNeverCommitsIsNeverUsed"),
+        new Patch(
+            "rulings.Judge",
+            "stored",
+            """
+            if (!underWay.isEmpty()) {
+              org.evbuf.server.rulings.RuledSpans early = new org.evbuf.server.rulings.RuledSpans();
+              early.fill(
+                  ((org.evbuf.server.rulings.Judge$Proposal) underWay.iterator().next()).span());
+              return early;
+            }
+            """)),
+    RULING_AFTER_A_SALVAGE(
+        splitRangeIn("aSalvagedRefereeDoesNotRuleAgain"),
+        new Patch("rulings.Judge", "isSilenced", "if ($0 != null) return false;")),
+    RULING_IN_A_CLOSED_RUN(
+        splitRangeIn("aLateRequestGetsNoNewRulingInAClosedRun"),
+        new Patch("rulings.Rulings", "isClosed", "if ($0 != null) return false;"),
+        new Patch("replica.OwnersRulingHost", "needsRulings", "if ($1.judged()) return true;")),
     FREEING_A_SEGMENT_EARLY(
         new Patch(
             "store.Segments",

@@ -28,7 +28,13 @@ class TrialTest {
         .isGreaterThan(50L * SEEDS);
     assertThat(results.stream().mapToInt(Trial.Result::lateCopyHoldersLost).sum())
         .isGreaterThan(SEEDS / 10);
-    Set<CoverageMark> missed = EnumSet.complementOf(EnumSet.of(CoverageMark.SALVAGED));
+    for (CoverageMark away : List.of(CoverageMark.AWAY_FROM_UNFIT, CoverageMark.AWAY_FROM_SILENT)) {
+      assertThat(results)
+          .filteredOn(result -> result.reached().contains(away))
+          .hasSizeGreaterThan(SEEDS / 12);
+    }
+    Set<CoverageMark> missed =
+        EnumSet.complementOf(EnumSet.of(CoverageMark.RULINGS_CAPPED, CoverageMark.SALVAGED));
     results.forEach(result -> missed.removeAll(result.reached()));
     for (long seed = SEEDS; seed < MOST_SEEDS && !missed.isEmpty(); seed += MORE_SEEDS) {
       run(seed, MORE_SEEDS).forEach(result -> missed.removeAll(result.reached()));

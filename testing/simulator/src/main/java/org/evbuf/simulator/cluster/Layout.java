@@ -22,6 +22,9 @@ public record Layout(
   private static final int KIB = 1024;
   private static final long AMPLE_INDEX_BYTES = 64 << 20;
 
+  /** So many clusters are large enough for their runs to have judges. */
+  private static final double JUDGED_SHARE = 0.3;
+
   /** With a real node's byte limits, which so small a disk never reaches. */
   public Layout(
       ClusterMap.Shape shape, int nodesPerZone, int segments, StoreSizes sizes, long indexBytes) {
@@ -37,7 +40,9 @@ public record Layout(
     int segmentBytes = random.oneOf(32, 48, 64) * KIB;
     return new Layout(
         new ClusterMap.Shape(
-            Math.max(replicas, 3) + random.oneOf(0, 0, 1, 1, 2),
+            random.chance(JUDGED_SHARE)
+                ? random.between(7, 9)
+                : Math.max(replicas, 3) + random.oneOf(0, 0, 1, 1, 2),
             replicas,
             random.oneOf(1, 1, 1, 2)),
         1,

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.evbuf.protocol.Role;
+import org.evbuf.server.peer.Packet;
 
 /** The hosts, and what happens to packets between them. */
 public final class Network {
@@ -39,6 +41,7 @@ public final class Network {
   private final Map<String, Host> staleNames = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
+  private UnaryOperator<Packet> distortion = UnaryOperator.identity();
   private int linksMade;
 
   public Network(Timeline timeline, SeededRandom random) {
@@ -117,6 +120,16 @@ public final class Network {
     staleNames.put(one.address(), other);
     staleNames.put(other.address(), one);
     return () -> staleNames.keySet().removeAll(List.of(one.address(), other.address()));
+  }
+
+  /** Changes each packet between nodes, until the undo is run. Taps see it unchanged. */
+  public Runnable distort(UnaryOperator<Packet> change) {
+    distortion = change;
+    return () -> distortion = UnaryOperator.identity();
+  }
+
+  Packet distorted(Packet packet) {
+    return distortion.apply(packet);
   }
 
   public void setWeather(Weather weather) {

@@ -11,6 +11,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.peer.Packet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +93,10 @@ final class SimLink implements Link {
     if (closed) {
       return;
     }
-    byte[] frame = codec.encode(message);
+    byte[] frame =
+        message instanceof Packet packet
+            ? Packet.CODEC.encode(network.distorted(packet))
+            : codec.encode(message);
     if (frame.length > Limits.MAX_FRAME_BYTES) {
       throw new Violation(
           Violation.Rule.INTERNAL, "%s sent %d bytes as a frame", host, frame.length);

@@ -1,0 +1,226 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.PutStages;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where new ranges go, and what their rulings cost the puts. */
+@Tag("slow")
+class StandInScenarioTest {
+  private record Ended(long event, long dueMs, long tookMs, Answer answer) {}
+
+  private final JudgedSlot slot = new JudgedSlot();
+  private final Scenario scenario = slot.scenario;
+  private final Simulation simulation = scenario.simulation;
+  private final Timeline timeline = simulation.timeline();
+  private long nextEvent;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40})
+  void aHealthyRunStaysAtHomeAndSeldomWaits(int gapMs) {
+    trigger(2_000, gapMs);
+    long waitedAtStart = count(CoverageMark.PUT_AWAITED_RULING);
+    List<Ended> puts = trigger(6_000, gapMs);
+
+    assertThat(puts).allMatch(put -> put.answer == Answer.SAVED && !isAway(put));
+    assertThat(count(CoverageMark.PUT_AWAITED_RULING) - waitedAtStart)
+        .isLessThanOrEqualTo(puts.size() / 200);
+    assertThat(slot.mostSpans()).isLessThanOrEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10, 40, 150})
+  void aLostMajorityStrandsASecondOrTwoRanges(int gapMs) {
+    trigger(5_000, gapMs);
+    slot.killMajorityOf(slot.home);
+    List<Ended> puts = trigger(Math.max(4_000, 100 * gapMs), gapMs);
+
+    List<Ended> unsaved =
+        puts.stream().filter(put -> isOfSlot(put) && put.answer != Answer.SAVED).toList();
+    long ofASecond = 1_100 / gapMs * JudgedSlot.WIDTH / slot.eventsPerRound();
+    assertThat(unsaved).hasSizeLessThanOrEqualTo((int) Math.max(ofASecond, 2 * JudgedSlot.WIDTH));
+    long boundMs = Math.max(1_500, 2 * gapMs * slot.eventsPerRound());
+    assertThat(puts)
+        .filteredOn(put -> put.dueMs > boundMs)
+        .anyMatch(this::isAway)
+        .allMatch(put -> put.answer == Answer.SAVED);
+  }
+
+  @Test
+  void rangesMoveWithoutTheController() {
+    scenario.save(slot.event(0));
+    List<Host> voters =
+        scenario.cluster.holdersOf(ClusterMap.CONTROLLER).stream().map(SimNode::host).toList();
+    simulation.network().cut((from, to) -> voters.contains(from) && voters.contains(to));
+    slot.stop(slot.home);
+    scenario.pass(3_000);
+    assertThat(scenario.cluster.ownerOf(ClusterMap.CONTROLLER)).isEmpty();
+
+    scenario.save(slot.event(5));
+    assertThat(scenario.groupOf(slot.event(5))).isEqualTo(slot.standIn);
+  }
+
+  @Test
+  void aHomeWithADeadMemberYieldsUntilItIsFitAgain() {
+    SimNode member = slot.followersOf(slot.home).get(0);
+    member.kill();
+    List<Ended> degraded = trigger(5_000, 20);
+    assertThat(degraded).allMatch(put -> put.answer == Answer.SAVED);
+    assertThat(degraded)
+        .filteredOn(put -> isOfSlot(put) && put.dueMs > 3_000)
+        .isNotEmpty()
+        .allMatch(this::isAway);
+
+    member.start();
+    assertThat(trigger(16_000, 20))
+        .allMatch(put -> put.answer == Answer.SAVED && (put.dueMs < 14_000 || !isAway(put)));
+  }
+
+  @Test
+  void aNearlyFullHomeYieldsAndAFullJudgeStillRules() {
+    long round = 0;
+    int atHome = 0;
+    for (; scenario.put(slot.event(round), 0, new byte[12_000]) == Answer.SAVED; round++) {
+      atHome += scenario.groupOf(slot.event(round)) == slot.home ? 1 : 0;
+      scenario.pass(250);
+    }
+    assertThat((double) atHome / round).as("the home's share").isBetween(0.4, 0.6);
+
+    // A slot whose stand-in is the full home, and whose referee is gone.
+    simulation.insist(() -> simulation.operator().openRun(RUN + 1, JudgedSlot.SETTINGS));
+    int guestsHome = slot.duties().guestsHome();
+    long event = 0;
+    while (scenario.cluster.homeOf(RUN + 1, event) != guestsHome) {
+      event++;
+    }
+    Host asker = slot.ownerOf(guestsHome).host();
+    Host referee = slot.ownerOf(slot.duties().guestsReferee()).host();
+    simulation.network().cut((from, to) -> from == referee && to == asker);
+    Key key = new Key(RUN + 1, event, 0);
+    assertThat(simulation.await(scenario.readout.put(key, new byte[8])).answer())
+        .isIn(Answer.SAVED, Answer.FULL);
+  }
+
+  @Test
+  void numbersThatJumpHoldUpNoPut() {
+    for (int jump = 0; jump < 4; jump++, nextEvent += 1 << 24) {
+      assertThat(trigger(5_000, 5)).allMatch(put -> put.answer == Answer.SAVED && put.tookMs < 200);
+    }
+  }
+
+  @Test
+  void hashedNumbersAreSoonAllRuled() {
+    Random random = new Random(1);
+    assertThat(trigger(6_000, 2, random::nextLong)).allMatch(put -> put.answer == Answer.SAVED);
+    long waited = count(CoverageMark.PUT_AWAITED_RULING);
+    assertThat(trigger(1_000, 2, random::nextLong)).allMatch(put -> put.answer == Answer.SAVED);
+    assertThat(count(CoverageMark.PUT_AWAITED_RULING)).isEqualTo(waited);
+  }
+
+  @Test
+  void scatteredRulingsStopGrowingAtTheCapAndKeepTheirAways() {
+    Runnable restart = slot.stop(slot.home);
+    scenario.save(slot.event(0));
+    restart.run();
+    scenario.pass(12_000);
+
+    int mostSpans = 0;
+    for (long round = 10; round < 7_000; round += 10) {
+      mostSpans = Math.max(mostSpans, slot.mostSpans());
+      scenario.save(slot.event(round));
+      scenario.pass(450);
+    }
+    assertThat(mostSpans).as("the cap of segments this small").isBetween(630, 650);
+    long waited = count(CoverageMark.PUT_AWAITED_RULING);
+    scenario.save(slot.event(1_000_000));
+    assertThat(count(CoverageMark.PUT_AWAITED_RULING)).isEqualTo(waited);
+
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    assertThat(slot.put(slot.event(0) + 1)).isEqualTo(Answer.SAVED);
+    assertThat(scenario.groupOf(slot.event(0) + 1)).isEqualTo(slot.standIn);
+  }
+
+  @Test
+  void aWaitForSlowJudgesIsShownAndIsNoLoad() {
+    scenario.save(slot.event(0));
+    scenario.pass(2_000);
+    Host home = slot.ownerOf(slot.home).host();
+    List<PutStages> stages = new ArrayList<>();
+    List<Integer> loadsMs = new ArrayList<>();
+    simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Response each && each.reply() instanceof Reply.Answers saved) {
+                saved.stages().ifPresent(stages::add);
+              } else if (from == home && message instanceof Packet packet) {
+                loadsMs.add(packet.health().load().waitMs());
+              }
+            });
+    List<Host> judges =
+        List.of(slot.ownerOf(slot.standIn).host(), slot.ownerOf(slot.referee).host());
+    judges.forEach(judge -> simulation.network().lag(judge, 70));
+
+    scenario.save(slot.event(10));
+    scenario.pass(500);
+    assertThat(stages).singleElement().matches(put -> put.ruledMs() >= 280);
+    assertThat(loadsMs).isNotEmpty().allMatch(waitMs -> waitMs < 10);
+  }
+
+  private List<Ended> trigger(int durationMs, int gapMs) {
+    return trigger(durationMs, gapMs, () -> nextEvent++);
+  }
+
+  private List<Ended> trigger(int durationMs, int gapMs, LongSupplier numbers) {
+    List<Ended> ended = new ArrayList<>();
+    List<Pending<PutResult>> puts = new ArrayList<>();
+    for (long startMs = timeline.nowMs(); timeline.nowMs() < startMs + durationMs; ) {
+      long event = numbers.getAsLong();
+      long madeMs = timeline.nowMs();
+      long dueMs = madeMs - startMs;
+      puts.add(
+          scenario
+              .readout
+              .put(Scenario.key(event, 0), new byte[0])
+              .onEnd(
+                  answer -> ended.add(new Ended(event, dueMs, timeline.nowMs() - madeMs, answer))));
+      scenario.pass(gapMs);
+    }
+    puts.forEach(simulation::await);
+    return ended;
+  }
+
+  private boolean isOfSlot(Ended put) {
+    return scenario.cluster.homeOf(RUN, put.event) == slot.home;
+  }
+
+  private boolean isAway(Ended put) {
+    return scenario.groupOf(put.event) != scenario.cluster.homeOf(RUN, put.event);
+  }
+
+  private long count(CoverageMark mark) {
+    return simulation.coverage().count(mark);
+  }
+}
