@@ -43,17 +43,18 @@ class ArchitectureTest {
       Map.ofEntries(
           uses("support", ""),
           uses("scheduler", "support"),
+          uses("fitness", ""),
           uses("raft", "support"),
           uses("store", "support"),
           uses("rulings", "support store"),
           uses("events", "support store rulings"),
           uses("controller", "support raft store"),
-          uses("config", "support store"),
+          uses("config", "support fitness store"),
           uses("metrics", "support store"),
-          uses("peer", "support scheduler raft store rulings events controller metrics"),
+          uses("peer", "support fitness scheduler raft store rulings events controller metrics"),
           uses(
               "replica",
-              "support scheduler raft store rulings events controller config metrics peer"),
+              "support fitness scheduler raft store rulings events controller config metrics peer"),
           uses("inspect", "raft store events controller config replica"),
           uses("capacity", "support scheduler store events controller config metrics peer replica"),
           uses(
@@ -61,7 +62,7 @@ class ArchitectureTest {
               "support scheduler raft store events controller config metrics peer replica capacity"),
           uses(
               "cluster",
-              "support scheduler raft store events controller config metrics peer replica capacity maintenance"),
+              "support fitness scheduler raft store events controller config metrics peer replica capacity maintenance"),
           uses("session", "support scheduler"),
           uses(
               "admission",
@@ -72,7 +73,7 @@ class ArchitectureTest {
           uses(
               "core",
               "support scheduler raft store controller config metrics peer replica inspect capacity maintenance cluster admission request"),
-          uses("node", "support store config peer core"));
+          uses("node", "support fitness store config peer core"));
 
   private static final String IO_AND_THREADS =
       String.join(

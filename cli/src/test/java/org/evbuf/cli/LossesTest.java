@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.cli.Losses.Loss;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
@@ -244,7 +245,7 @@ class LossesTest {
         "n" + id,
         "z" + id,
         mapVersion,
-        new NodeReport.Gauges(0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
+        new NodeReport.Gauges(0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
         null,
         List.of(replicas),
         List.of(),

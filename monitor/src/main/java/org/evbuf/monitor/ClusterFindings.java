@@ -12,11 +12,14 @@ import static org.evbuf.monitor.Words.verb;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
 
@@ -387,6 +390,29 @@ final class ClusterFindings {
                   "Run evbuf slow to see where the puts wait.")
               .about(addresses(slow)));
     }
+  }
+
+  /** A disk that has lasted as slow is left to {@link #nodesSlow}, which has its figures. */
+  void nodesUnfit() {
+    Map<Fitness.Reason, List<Summary.Node>> unfit = new EnumMap<>(Fitness.Reason.class);
+    for (Summary.Node node : facts.nodes()) {
+      boolean disk =
+          node.reason() == Fitness.Reason.SLOW_DISK || node.reason() == Fitness.Reason.HUNG_DISK;
+      if (node.verdict() != Fitness.Verdict.FIT
+          && !node.condition().silent()
+          && !(disk && node.condition() == Condition.SLOW)) {
+        unfit.computeIfAbsent(node.reason(), first -> new ArrayList<>()).add(node);
+      }
+    }
+    unfit.forEach(
+        (reason, nodes) ->
+            found.add(
+                standing(
+                        "unfit " + reason,
+                        nodes.size(),
+                        nodesAre(nodes) + " unfit to own groups (" + reason.text() + ")",
+                        "Fitter nodes take the groups. If it lasts, check the machine or drain its node.")
+                    .about(addresses(nodes))));
   }
 
   void controller() {

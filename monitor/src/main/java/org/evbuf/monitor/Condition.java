@@ -18,6 +18,8 @@ public enum Condition {
   /** It refuses new events. */
   FULL,
   SLOW,
+  /** It leaves its groups to fitter nodes. */
+  UNFIT,
   /** It is fetching replicas from its peers. */
   REPAIRING,
   DRAINING,
@@ -32,6 +34,8 @@ public enum Condition {
       return FULL;
     } else if (gauges.slow()) {
       return SLOW;
+    } else if (!gauges.fitness().fit()) {
+      return UNFIT;
     } else if (gauges.repairPendingBytes() > 0) {
       return REPAIRING;
     }

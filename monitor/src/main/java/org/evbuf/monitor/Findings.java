@@ -41,6 +41,7 @@ final class Findings {
     moving.forEach(events::stuck);
     events.overdue();
     events.quarantine();
+    cluster.nodesUnfit();
     cluster.nodesSlow();
     facts.runs().forEach(readouts::late);
     facts.runs().forEach(events::leftOut);

@@ -3,12 +3,14 @@ package org.evbuf.monitor;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.BusySignal.Cause;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
@@ -106,6 +108,21 @@ final class NodeMetrics extends Metrics {
 
   private void gauges(NodeReport.Gauges now) {
     gauge("warming", "1 while it warms up after a start.", now.warming() ? 1 : 0);
+    Fitness fitness = now.fitness();
+    gauge(
+        "fit",
+        "1 while it is fit to own groups.",
+        Map.of(
+            Labels.of(
+                "verdict",
+                fitness.verdict().name().toLowerCase(Locale.ROOT),
+                "reason",
+                fitness.reason().name().toLowerCase(Locale.ROOT)),
+            fitness.fit() ? 1.0 : 0.0));
+    gauge(
+        "weight_ratio",
+        "Its speed, against that of its usual neighbour.",
+        (double) fitness.weight() / Fitness.USUAL_WEIGHT);
     gauge("capacity_bytes", "The size of the node's store.", (double) now.capacityBytes());
     gauge("stored_bytes", "Live payload, owned or followed.", (double) now.storedBytes());
     gauge("fill_ratio", "How full it is; new events are refused at 1.", now.fillPermille() / 1e3);

@@ -3,6 +3,7 @@ package org.evbuf.monitor;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
@@ -228,6 +229,7 @@ public record Summary(
    * @param id in hexadecimal, as JSON numbers can't hold 64 bits
    * @param denial why it refuses links, if it is incompatible
    * @param refusedFragments since it started
+   * @param weight its speed, where 100 is that of its usual neighbour
    */
   public record Node(
       String id,
@@ -243,5 +245,8 @@ public record Summary(
       long refusedFragments,
       int slowestSyncMs,
       int slowestReadMs,
-      int slowestPutMs) {}
+      int slowestPutMs,
+      Fitness.Verdict verdict,
+      Fitness.Reason reason,
+      int weight) {}
 }

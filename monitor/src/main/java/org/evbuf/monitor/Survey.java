@@ -10,6 +10,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
@@ -167,6 +168,9 @@ final class Survey {
                 0,
                 0,
                 0,
+                0,
+                Fitness.Verdict.DOWN,
+                Fitness.Reason.SILENT,
                 0));
       }
     }
@@ -204,6 +208,9 @@ final class Survey {
         report.counters().refusedFragments(),
         report.gauges().slowestSyncMs(),
         report.gauges().slowestReadMs(),
-        report.gauges().slowestPutMs());
+        report.gauges().slowestPutMs(),
+        report.gauges().fitness().verdict(),
+        report.gauges().fitness().reason(),
+        report.gauges().fitness().weight());
   }
 }

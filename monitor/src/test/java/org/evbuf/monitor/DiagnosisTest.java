@@ -14,6 +14,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Membership;
@@ -463,6 +464,15 @@ class DiagnosisTest {
     cluster.awaited.add(2L);
 
     assertThat(cluster.diagnose().advice().get(0)).endsWith("declare-lost " + Words.id(2) + ".");
+  }
+
+  @Test
+  void starvedNode() {
+    cluster.unfit.put(4, Fitness.Reason.STARVED);
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        FLOWING + ", but node buffer4:7400 is unfit to own groups (starved of processor time).");
   }
 
   @Test

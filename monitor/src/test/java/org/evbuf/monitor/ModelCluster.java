@@ -16,6 +16,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
@@ -52,6 +53,7 @@ final class ModelCluster {
   final List<ClusterStatus.Unheard> unheard = new ArrayList<>();
   final List<Long> awaited = new ArrayList<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
+  final Map<Integer, Fitness.Reason> unfit = new HashMap<>();
   final Map<Integer, Integer> readMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
   final int[] lacking = new int[SUBDETECTORS];
@@ -326,7 +328,8 @@ final class ModelCluster {
             lateCopyBytes,
             lateCopyBytes > 0 ? 4_000 : 0,
             false,
-            (syncMs.containsKey(node) || readMs.containsKey(node)) && !thawed.contains(node)),
+            (syncMs.containsKey(node) || readMs.containsKey(node)) && !thawed.contains(node),
+            Fitness.USUAL.atBest(unfit.getOrDefault(node, Fitness.Reason.NONE))),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,

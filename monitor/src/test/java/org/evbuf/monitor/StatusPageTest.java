@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -346,6 +347,15 @@ class StatusPageTest {
 
   private double measure(String script) {
     return ((Number) browser.driver.executeScript(script)).doubleValue();
+  }
+
+  @Test
+  void anUnfitNodeIsShownWithItsReason() throws Exception {
+    ModelCluster cluster = new ModelCluster(30);
+    cluster.unfit.put(4, Fitness.Reason.SLOW_LINK);
+    open(cluster);
+    assertThat(browser.texts("#node-trouble li").get(0))
+        .contains("buffer4:7400", "unfit · follow only: slow link");
   }
 
   @Test

@@ -21,26 +21,40 @@ public record Fitness(Reason reason, int weight) {
 
   /** Why a node has its verdict, the mildest first. */
   public enum Reason {
-    NONE(Verdict.FIT),
-    WARMING(Verdict.FOLLOW_ONLY),
-    /** Most of its clients can't reach it. */
-    UNREACHABLE(Verdict.FOLLOW_ONLY),
-    /** Half-built events have taken its last reserve. */
-    OVERFULL(Verdict.FOLLOW_ONLY),
-    /** Its machine has little processor time to give it. */
-    STARVED(Verdict.FOLLOW_ONLY),
-    SLOW_DISK(Verdict.FOLLOW_ONLY),
-    SLOW_LINK(Verdict.FOLLOW_ONLY),
-    HUNG_DISK(Verdict.DOWN),
-    /** It is heard, but doesn't get what is sent to it. */
-    DEAF(Verdict.DOWN),
-    SILENT(Verdict.DOWN);
+    NONE(Verdict.FIT, "no fault"),
+    /** It keeps its groups, but is the last to be given more. */
+    WARMING(Verdict.FIT, "warming up"),
+    UNREACHABLE(Verdict.FOLLOW_ONLY, "most clients are cut off"),
+    OVERFULL(Verdict.FOLLOW_ONLY, "half-built events have taken the last reserve"),
+    STARVED(Verdict.FOLLOW_ONLY, "starved of processor time"),
+    SLOW_DISK(Verdict.FOLLOW_ONLY, "slow disk"),
+    SLOW_LINK(Verdict.FOLLOW_ONLY, "slow network"),
+    MUTE(Verdict.FOLLOW_ONLY, "outgoing data is lost"),
+    DEAF(Verdict.DOWN, "incoming data is lost"),
+    HUNG_DISK(Verdict.DOWN, "hung disk"),
+    SILENT(Verdict.DOWN, "silent");
 
     private final Verdict verdict;
+    private final String text;
 
-    Reason(Verdict verdict) {
+    Reason(Verdict verdict, String text) {
       this.verdict = verdict;
+      this.text = text;
     }
+
+    /** A few words for operators. */
+    public String text() {
+      return text;
+    }
+
+    public Reason worse(Reason other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
+  }
+
+  /** This one, unless that reason is worse than its own. */
+  public Fitness atBest(Reason other) {
+    return reason.worse(other) == reason ? this : new Fitness(other, weight);
   }
 
   public Verdict verdict() {
@@ -53,6 +67,11 @@ public record Fitness(Reason reason, int weight) {
 
   public boolean down() {
     return verdict() == Verdict.DOWN;
+  }
+
+  /** Whether all of it works, but its processor, disk or network is far slower than is usual. */
+  public boolean slow() {
+    return needsRelief() && reason.compareTo(Reason.SLOW_LINK) <= 0;
   }
 
   /** Whether any work is slow there, and not only an owner's. */

@@ -60,6 +60,7 @@ public record NodeReport(
    * @param warming it has just started, and doesn't run at full speed yet
    * @param slow its syncs, reads or puts have been slow for longer than one stall or freeze
    *     explains
+   * @param fitness its own verdict on itself, with its weight
    */
   public record Gauges(
       long capacityBytes,
@@ -75,7 +76,8 @@ public record NodeReport(
       long lateCopyBytes,
       long lateCopyAgeMs,
       boolean warming,
-      boolean slow) {
+      boolean slow,
+      Fitness fitness) {
     public static final int SLOW_SYNC_MS = 150;
 
     /** Half of what a readout can typically hold. */

@@ -10,6 +10,7 @@ const MARKS = {
   OUT: "O",
   FULL: "F",
   SLOW: "S",
+  UNFIT: "!",
   REPAIRING: "R",
   DRAINING: "D",
   OK: "",
@@ -23,6 +24,8 @@ let layout = "";
 let shown = [];
 let pointedAt = "";
 
+const words = (name) => name.toLowerCase().replaceAll("_", " ");
+
 function figures(node) {
   if (node.condition === "DOWN") return "down";
   if (node.condition === "REPLACED") return "replaced by an empty disk";
@@ -32,6 +35,7 @@ function figures(node) {
   if (node.condition === "OUT") return "out for maintenance";
   return [
     node.condition.toLowerCase(),
+    ...(node.verdict === "FIT" ? [] : [`${words(node.verdict)}: ${words(node.reason)}`]),
     `${percent(node.fillPermille)} full`,
     `${bytes(node.bytesPerSecond)}/s`,
     node.condition === "SLOW" && node.slowestReadMs > node.slowestSyncMs

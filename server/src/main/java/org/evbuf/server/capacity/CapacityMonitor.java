@@ -5,7 +5,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Footprint;
@@ -14,7 +13,6 @@ import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.RoomLedger;
-import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.RoomForRuns;
@@ -38,7 +36,6 @@ public final class CapacityMonitor {
   private final LongSupplier clockMs;
   private final Space space;
   private final MapMachine cachedMap;
-  private final SyncDelay syncDelay;
   private final Replicas replicas;
   private final Supplier<NodeLoad> load;
 
@@ -65,14 +62,12 @@ public final class CapacityMonitor {
       LongSupplier clockMs,
       Space space,
       MapMachine cachedMap,
-      SyncDelay syncDelay,
       Replicas replicas,
       Supplier<NodeLoad> load) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.space = space;
     this.cachedMap = cachedMap;
-    this.syncDelay = syncDelay;
     this.replicas = replicas;
     this.load = load;
   }
@@ -276,9 +271,6 @@ public final class CapacityMonitor {
         goneBytes > goneLimitBytes ? goneLimitBytes / groups : goneLimitBytes,
         // The other half is for the puts that ask.
         ordinary.diskBytes() / 2 / groups,
-        syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
-            || overfull
-            || settings.warming().getAsBoolean(),
         load.get());
   }
 

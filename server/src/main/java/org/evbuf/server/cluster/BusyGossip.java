@@ -176,7 +176,7 @@ public final class BusyGossip {
     followMap();
     heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
     // The groups go on without a node that doesn't work, so its room is of no account.
-    boolean working = !peers.sick(peers.selfId()) && !peers.deaf();
+    boolean working = !peers.ownFitness().down();
     int fullHops = full && working ? hops : 0;
     int overloadedHops = overloaded && working ? hops : 0;
     int[] fillWithin = new int[hops];

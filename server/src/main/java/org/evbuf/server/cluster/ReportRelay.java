@@ -3,6 +3,7 @@ package org.evbuf.server.cluster;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -64,7 +65,7 @@ public final class ReportRelay {
    * A node that has lost most of its neighbours is better replaced, unless a group needs its word.
    */
   void sendRoundIfNeeded(NodeReport own) {
-    if (!direct() && !peers.badlyLinked()) {
+    if (!direct() && peers.linkFault() == Fitness.Reason.NONE) {
       Set<Long> neighbours = replicas.neighbours();
       if (2 * linked(neighbours).size() >= neighbours.size()
           || replicas.leading().stream().anyMatch(this::lacksOtherReporter)) {
@@ -103,7 +104,7 @@ public final class ReportRelay {
 
   private List<Long> linked(Set<Long> neighbours) {
     return neighbours.stream()
-        .filter(node -> peers.live(node) && !peers.sick(node) && !peers.missesUs(node))
+        .filter(node -> peers.live(node) && !peers.givesNoPayloads(node))
         .toList();
   }
 

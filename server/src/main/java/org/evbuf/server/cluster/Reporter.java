@@ -259,7 +259,8 @@ public final class Reporter {
         payloads(false).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
         settings.warming().getAsBoolean(),
-        slowTicks == SLOW_AFTER_TICKS);
+        slowTicks == SLOW_AFTER_TICKS,
+        health.load().fitness());
   }
 
   private long longestWaitMs(List<OwnerState> owned, Queue queue) {

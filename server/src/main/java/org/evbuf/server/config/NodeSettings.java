@@ -2,6 +2,7 @@ package org.evbuf.server.config;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.evbuf.server.fitness.Processors;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
 
@@ -22,6 +23,7 @@ public record NodeSettings(
     StoreSizes sizes,
     ByteLimits limits,
     BooleanSupplier warming,
+    Processors processors,
     DumpReceipt dumped) {
   /** For a node that needs no warm-up, and was never dumped. */
   public NodeSettings(
@@ -31,6 +33,15 @@ public record NodeSettings(
       long indexBytes,
       StoreSizes sizes,
       ByteLimits limits) {
-    this(address, zone, seeds, indexBytes, sizes, limits, () -> false, DumpReceipt.NONE);
+    this(
+        address,
+        zone,
+        seeds,
+        indexBytes,
+        sizes,
+        limits,
+        () -> false,
+        Processors.UNKNOWN,
+        DumpReceipt.NONE);
   }
 }

@@ -18,14 +18,14 @@ import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.ControllerService;
+import org.evbuf.server.cluster.FitnessMonitor;
 import org.evbuf.server.cluster.GroupCensus;
-import org.evbuf.server.cluster.HandoverPolicy;
 import org.evbuf.server.cluster.MembershipReconciler;
+import org.evbuf.server.cluster.OwnershipPolicy;
 import org.evbuf.server.cluster.ReportRelay;
 import org.evbuf.server.cluster.Reporter;
 import org.evbuf.server.cluster.RunRecorder;
 import org.evbuf.server.cluster.SeedAddresses;
-import org.evbuf.server.cluster.UplinkMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
@@ -93,8 +93,8 @@ final class ActiveNode implements NodeState {
   private final Load load;
   private final Replicas replicas;
   private final OwnerAnnouncer announcer;
-  private final HandoverPolicy handovers;
-  private final UplinkMonitor uplink;
+  private final FitnessMonitor fitness;
+  private final OwnershipPolicy ownership;
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
@@ -158,23 +158,22 @@ final class ActiveNode implements NodeState {
             stats,
             state);
     announcer = new OwnerAnnouncer(peers, replicas);
-    handovers =
-        new HandoverPolicy(
+    fitness =
+        new FitnessMonitor(
+            settings,
             clockMs,
-            random,
-            cachedMap,
             peers,
+            replicas,
             load,
             environment.scheduler().speed,
             putDelay,
             syncDelay,
-            announcer::listeners,
-            announcer::readouts,
-            replicas);
+            announcer::listeners);
+    ownership =
+        new OwnershipPolicy(
+            clockMs, cachedMap, peers, replicas, fitness, load, putDelay, announcer::readouts);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
-    capacity =
-        new CapacityMonitor(
-            settings, clockMs, space, cachedMap, syncDelay, replicas, handovers::ownLoad);
+    capacity = new CapacityMonitor(settings, clockMs, space, cachedMap, replicas, fitness::ownLoad);
     checkpointer =
         new Checkpointer(
             clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
@@ -185,8 +184,7 @@ final class ActiveNode implements NodeState {
     repair = new PayloadRepair(boot, clockMs, store, space, peers, load, stats, replicas);
     salvages =
         new Salvages(boot, settings.dumped(), store.sizes(), space, cachedMap, peers, replicas);
-    uplink = new UplinkMonitor(peers, replicas);
-    reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
+    reconciler = new MembershipReconciler(space, cachedMap, peers, replicas);
     controller =
         new ControllerService(
             clockMs, space, peers, replicas, new RunRecorder(clockMs, space, gossip));
@@ -287,7 +285,7 @@ final class ActiveNode implements NodeState {
         reporter,
         owners,
         announcer,
-        new ReachabilityMonitor(clockMs, peers, replicas, handovers),
+        new ReachabilityMonitor(clockMs, peers, replicas, fitness, ownership),
         busy,
         new Forwarder(environment.deputy(), settings.limits(), cachedMap, peers),
         new Tickets(boot, clockMs),
@@ -324,7 +322,10 @@ final class ActiveNode implements NodeState {
     requests.tick();
     environment.scheduler().takeLongUnread(requests::showLife);
 
-    watchDisk();
+    if (fitness.tick(watchDisk())) {
+      peers.setOwnHealth(capacity.health());
+      controllerClient.reportSoon();
+    }
     // A survey is a fifth of a tick's work, so it is seldom made unless it may show something new.
     boolean surveyDue =
         (ticks - wroteAtTick < Ticks.PER_SECOND && capacity.needsSurvey())
@@ -348,6 +349,7 @@ final class ActiveNode implements NodeState {
     if (number % (2 * Ticks.PER_HEARTBEAT) == 0) {
       Set<Long> neighbours = replicas.neighbours();
       peers.keepInTouch(neighbours);
+      fitness.setNeighbours(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
       requests.spreadFilterFailures(gossip.targets());
@@ -376,7 +378,8 @@ final class ActiveNode implements NodeState {
     }
   }
 
-  private void watchDisk() {
+  /** Returns the time of the sync or read that the disk is at. */
+  private long watchDisk() {
     Store.Activity disk = store.activity();
     wroteAtTick = disk.syncs() == seenSyncs && disk.runningSyncMs() == 0 ? wroteAtTick : ticks;
     seenSyncs = disk.syncs();
@@ -385,7 +388,7 @@ final class ActiveNode implements NodeState {
     syncDelay.tick(Math.max(disk.lastSyncMs(), disk.runningSyncMs()), readMs);
     // Nothing can replace the only replica, so that still counts while one of its reads hangs.
     long hungReadMs = cachedMap.map().shape().replicas() == 1 ? store.reader().silentMs() : readMs;
-    peers.onDiskBusyFor(Math.max(disk.runningSyncMs(), hungReadMs));
+    return Math.max(disk.runningSyncMs(), hungReadMs);
   }
 
   private void tickGroups(long number) {
@@ -410,10 +413,9 @@ final class ActiveNode implements NodeState {
       }
     }
     if (ticks % 4 == 0) {
-      uplink.tick(ticks);
       reconciler.reconcile();
     }
-    handovers.tick(ticks);
+    ownership.tick(ticks);
     if (ticks % (5 * Ticks.PER_SECOND) == 0) {
       replicas.askAboutStrays();
     }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
@@ -178,7 +179,21 @@ final class UntrustedNode implements NodeState {
         environment.settings().zone(),
         map.version(),
         new NodeReport.Gauges(
-            environment.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
+            environment.disk().sizeBytes(),
+            0,
+            0,
+            true,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            false,
+            false,
+            Fitness.USUAL.atBest(Fitness.Reason.SILENT)),
         new Stats().counters(new Store.Activity(0, 0, 0, 0)),
         List.of(),
         List.of(),

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.Optional;
@@ -155,6 +156,7 @@ public final class Node implements AutoCloseable {
                   StoreSizes.forCapacity(madeBytes),
                   ByteLimits.DEFAULT,
                   warming,
+                  new KernelProcessors(Path.of("/"), clockMs),
                   dumped);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);

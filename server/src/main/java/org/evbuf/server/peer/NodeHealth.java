@@ -2,6 +2,7 @@ package org.evbuf.server.peer;
 
 import java.util.Optional;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.store.Room;
 
 /**
@@ -14,8 +15,6 @@ import org.evbuf.server.store.Room;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param ordinaryBytes how much one of its groups may put above its last reserve before hearing
  *     from it again
- * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner, or
- *     it is overfull, or most of the data links from or to it have stalled
  */
 public record NodeHealth(
     long mapVersion,
@@ -26,7 +25,6 @@ public record NodeHealth(
     long indexCreditBytes,
     long goneShareBytes,
     long ordinaryBytes,
-    boolean slow,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -38,7 +36,6 @@ public record NodeHealth(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
-          false,
           NodeLoad.UNKNOWN);
 
   /**
@@ -102,7 +99,7 @@ public record NodeHealth(
    * Whether it has plenty of room, but its slow disk has freed less than {@code leastBytes} of it.
    */
   public boolean collectsTooSlowly(long leastBytes) {
-    return slow
+    return load.syncMs() >= NodeReport.Gauges.SLOW_SYNC_MS
         && shortage.isEmpty()
         && fillPermille < BusySignal.RISE_PERMILLE
         && headroomBytes < leastBytes;
@@ -112,30 +109,7 @@ public record NodeHealth(
   public NodeHealth withoutCredits() {
     long any = Long.MAX_VALUE;
     return new NodeHealth(
-        mapVersion,
-        shortage,
-        fillPermille,
-        any,
-        any,
-        any,
-        goneShareBytes,
-        ordinaryBytes,
-        slow,
-        load);
-  }
-
-  NodeHealth asSlow() {
-    return new NodeHealth(
-        mapVersion,
-        shortage,
-        fillPermille,
-        creditBytes,
-        headroomBytes,
-        indexCreditBytes,
-        goneShareBytes,
-        ordinaryBytes,
-        true,
-        load);
+        mapVersion, shortage, fillPermille, any, any, any, goneShareBytes, ordinaryBytes, load);
   }
 
   /** The condition of a group that has replicas on both nodes. */
@@ -149,7 +123,6 @@ public record NodeHealth(
         Math.min(indexCreditBytes, other.indexCreditBytes),
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.min(ordinaryBytes, other.ordinaryBytes),
-        slow || other.slow,
         load);
   }
 }

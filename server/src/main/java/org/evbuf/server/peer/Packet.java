@@ -59,14 +59,12 @@ public record Packet(
   }
 
   /**
-   * What shows that the sender's links and disk work, which its being heard doesn't.
+   * What shows that the sender's links work, which its being heard doesn't.
    *
    * @param onDataLink which link carries this packet
    * @param controlPackets how many the sender has had on the receiver's control link
    * @param dataPackets likewise, on its data link
    * @param dataLinkStalled what the sender puts on its own data link doesn't reach the receiver
-   * @param dataTransitMs how long the last packet on the receiver's data link was held up
-   * @param commitLagMs how long entries wait to commit in the slowest group that the sender owns
    * @param wantsLargeProbes a peer has said that of the sender, which so asks the others to try
    * @param hopsToController how many links the sender's reports cross, or {@link #NO_WAY}
    */
@@ -74,17 +72,29 @@ public record Packet(
       boolean onDataLink,
       int controlPackets,
       int dataPackets,
-      boolean diskHung,
       boolean dataLinkStalled,
-      int dataTransitMs,
-      int commitLagMs,
+      Timing timing,
       boolean wantsLargeProbes,
       RoomForRuns roomForRuns,
       int hopsToController) {
     public static final int NO_WAY = Integer.MAX_VALUE;
 
     static final Work NONE =
-        new Work(false, 0, 0, false, false, 0, 0, false, RoomForRuns.ENOUGH, NO_WAY);
+        new Work(false, 0, 0, false, Timing.NONE, false, RoomForRuns.ENOUGH, NO_WAY);
+  }
+
+  /**
+   * What shows how quick the links between two nodes are.
+   *
+   * @param sentMs by the sender's clock
+   * @param yourWayMs how long the receiver's last packet on its control link took, plus the
+   *     difference of their clocks. That cancels out in the sum of both ways
+   * @param dataTransitMs how long the last packet on the receiver's data link was held up
+   * @param dataBytesPerS the rate that this link has lately shown
+   */
+  public record Timing(long sentMs, long yourWayMs, int dataTransitMs, int dataBytesPerS) {
+    static final long UNTIMED = Long.MIN_VALUE;
+    static final Timing NONE = new Timing(0, UNTIMED, 0, 0);
   }
 
   /**

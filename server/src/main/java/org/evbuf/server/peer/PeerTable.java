@@ -2,11 +2,12 @@ package org.evbuf.server.peer;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Limits;
@@ -14,6 +15,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.store.LogWriter;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.RoomForRuns;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,55 +41,11 @@ public final class PeerTable {
   private static final List<PeerMessage> LARGE_PROBE =
       List.of(new PeerMessage.Padding(new byte[Limits.LARGE_PROBE_BYTES]));
 
-  /** A disk that has been at one sync or read for this long has hung. */
-  private static final long HUNG_MS = 5000;
+  /** Enough to tell a link of 100 Mbit/s from a quick one. */
+  public static final int MAX_RATE_PROBE_BYTES = ByteLimits.DEFAULT.appendMessage();
 
   /** A longer step of the clock is a pause of this node, and says nothing about its links. */
   private static final int MAX_STEP_MS = 300;
-
-  /** A data link that holds a packet up for this long is congested. */
-  private static final int CONGESTED_MS = 1000;
-
-  /** It counts as that for a while, since dialling again empties it. */
-  private static final int STAYS_CONGESTED_MS = 2 * CONGESTED_MS;
-
-  /** Only an owner's load shows whether an uplink has recovered, so it is tried this often. */
-  private static final int SLOW_UPLINK_MS = 60_000;
-
-  private static final class Peer {
-    final long id;
-    final List<PeerMessage> outbox = new ArrayList<>();
-    final LinkWatch control = new LinkWatch();
-    final LinkWatch data = new LinkWatch();
-    String address = "";
-    NodeHealth health = NodeHealth.UNKNOWN;
-    long heardMs = Long.MIN_VALUE / 2;
-    long sentMs;
-    long dataSentMs;
-    long resetMs;
-    long largeProbeMs;
-    Packet.Work work = Packet.Work.NONE;
-    boolean loggedSick;
-
-    /** It says that its data link to this node has stalled. */
-    boolean missesUs;
-
-    TransitDelay transit = new TransitDelay();
-    int transitMs;
-    int dataTransitMs;
-    long congestedUntilMs = Long.MIN_VALUE;
-
-    /** It has seen this boot, and found no fault with its disk. */
-    boolean vouched;
-
-    Peer(long id) {
-      this.id = id;
-    }
-
-    LinkWatch link(boolean bulk) {
-      return bulk ? data : control;
-    }
-  }
 
   private final Packet.Sender self;
   private final RollbackDetector rollbackDetector;
@@ -98,16 +56,15 @@ public final class PeerTable {
   private final Long2ObjectMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Peer> waiting = new LinkedHashSet<>();
   private NodeHealth health = NodeHealth.UNKNOWN;
-  private boolean diskHung;
   private boolean anyDataLinkStalled;
-  private boolean mostDataLinksStalled;
   private boolean wantsLargeProbes;
-  private boolean deaf;
+  private Fitness.Reason linkFault = Fitness.Reason.NONE;
   private RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
   private int hopsToController = Packet.Work.NO_WAY;
   private long watchedMs;
-  private int commitLagMs;
-  private long slowUplinkUntilMs = Long.MIN_VALUE;
+  private int secondMs;
+  private int rateProbeBytes;
+  private int rateProbes;
 
   public PeerTable(
       Packet.Sender self,
@@ -130,12 +87,7 @@ public final class PeerTable {
   }
 
   public void setOwnHealth(NodeHealth own) {
-    health = badlyLinked() ? own.asSlow() : own;
-  }
-
-  /** Takes the time of the sync or read that this node's disk is at. */
-  public void onDiskBusyFor(long ms) {
-    diskHung = ms >= HUNG_MS;
+    health = own;
   }
 
   public void setRoomForRuns(RoomForRuns room) {
@@ -146,13 +98,9 @@ public final class PeerTable {
     hopsToController = hops;
   }
 
-  public void setCommitLagMs(int ms) {
-    commitLagMs = ms;
-  }
-
-  /** See {@link Packet.Work#commitLagMs}. */
-  public int commitLagMsOf(long node) {
-    return peerOf(node).work.commitLagMs();
+  /** Sends so much to one neighbour each second, as an idle link shows no rate. 0 ends that. */
+  public void setRateProbeBytes(int bytes) {
+    rateProbeBytes = bytes;
   }
 
   public int hopsToController(long node) {
@@ -184,14 +132,11 @@ public final class PeerTable {
       peer.control.onReceipt(packet.work().controlPackets());
       peer.data.onReceipt(packet.work().dataPackets());
     }
-    peer.transit = restarted ? new TransitDelay() : peer.transit;
-    peer.transitMs = peer.transit.onMessage(packet.health().load().atMs(), peer.heardMs);
-    peer.dataTransitMs = packet.work().onDataLink() ? peer.transitMs : peer.dataTransitMs;
-    // The control link has long since brought newer word than a packet from a congested link.
-    if (!packet.work().onDataLink() || peer.transitMs < CONGESTED_MS) {
-      peer.health = packet.health();
-      peer.work = packet.work();
+    if (restarted) {
+      peer.transit = new TransitDelay();
+      peer.work = Packet.Work.NONE;
     }
+    peer.note(packet, packet.yourBoot() == self.boot());
     peer.vouched |= packet.yourBoot() == self.boot();
     if (restarted || packet.yourBoot() != self.boot()) {
       waiting.add(peer);
@@ -205,29 +150,19 @@ public final class PeerTable {
 
   /** The verdict on a node, as seen from this one. */
   public Fitness fitnessOf(long node) {
-    if (node != self.id() && !live(node)) {
-      return new Fitness(Fitness.Reason.SILENT, 0);
-    } else if (sick(node)) {
-      return new Fitness(Fitness.Reason.DEAF, 0);
+    if (node == self.id()) {
+      return health.load().fitness();
     }
-    return healthOf(node).slow() ? new Fitness(Fitness.Reason.SLOW_DISK, 0) : Fitness.USUAL;
+    return peerOf(node).fitness().atBest(live(node) ? Fitness.Reason.NONE : Fitness.Reason.SILENT);
   }
 
   public boolean live(long node) {
     return heardWithin(node, LIVE_MS);
   }
 
-  /**
-   * Whether it is heard, but doesn't get what this node sends, or its disk has hung. What it says
-   * of itself is then out of date, and it counts no more than a dead node. A full or slow one isn't
-   * sick.
-   */
+  /** Whether it is down for another reason than silence. What it says is then out of date. */
   public boolean sick(long node) {
-    if (node == self.id()) {
-      return diskHung;
-    }
-    Peer peer = peerOf(node);
-    return peer.work.diskHung() || peer.control.stalled() || peer.data.stalled();
+    return (node == self.id() ? ownFitness() : peerOf(node).fitness()).down();
   }
 
   /** Whether the node is heard, but gets no entries from this one. */
@@ -235,23 +170,18 @@ public final class PeerTable {
     return peerOf(node).data.stalled();
   }
 
-  /**
-   * Whether this node's data doesn't reach most neighbours, or only over a slow uplink, or most say
-   * that theirs doesn't reach it. It should then own nothing: what stops their entries is likely to
-   * stop puts too, and as the controller it would take healthy nodes for sick.
-   */
-  public boolean badlyLinked() {
-    return mostDataLinksStalled || deaf || clockMs.getAsLong() < slowUplinkUntilMs;
+  /** {@code MUTE} or {@code DEAF} if most data links from or to this node have stalled. */
+  public Fitness.Reason linkFault() {
+    return linkFault;
   }
 
   /** Whether this node's data has lately been held up on its way to that one. */
   public boolean dataLinkCongested(long node) {
-    return clockMs.getAsLong() < peerOf(node).congestedUntilMs;
+    return node != self.id() && clockMs.getAsLong() < peerOf(node).congestedUntilMs;
   }
 
-  /** Counts as {@link #badlyLinked} for a while, and drops what is queued on congested links. */
-  public void onSlowUplink() {
-    slowUplinkUntilMs = clockMs.getAsLong() + SLOW_UPLINK_MS;
+  /** Drops what is queued on congested links. */
+  public void dropCongestedData() {
     for (Peer peer : peers.values()) {
       if (dataLinkCongested(peer.id)) {
         links.reset(peer.address, true);
@@ -259,19 +189,24 @@ public final class PeerTable {
     }
   }
 
-  /** Whether most neighbours say that their data doesn't reach this node, and so count it sick. */
-  public boolean deaf() {
-    return deaf;
+  /** The shortest of the last second or two, or the greatest {@code int} if none was timed. */
+  public int roundTripMsTo(long node) {
+    return peerOf(node).meter.roundTripMs();
   }
 
-  /** Whether the node says that its data doesn't reach this one. */
-  public boolean missesUs(long node) {
-    return peerOf(node).missesUs;
+  /** The rate that this node's data link to that one has lately shown. */
+  public int bytesPerSTo(long node) {
+    return peerOf(node).work.timing().dataBytesPerS();
+  }
+
+  /** An older map has an older target, and may not know a voter at all. */
+  public boolean anyHasNewerMap(List<Long> nodes) {
+    return nodes.stream().anyMatch(node -> healthOf(node).mapVersion() > map.map().version());
   }
 
   /** Whether a fetch from the node is unlikely to be answered, though the node may be heard. */
   public boolean givesNoPayloads(long node) {
-    return sick(node) || missesUs(node);
+    return sick(node) || peerOf(node).missesUs;
   }
 
   public boolean heardWithin(long node, long ms) {
@@ -361,15 +296,19 @@ public final class PeerTable {
                   bulk,
                   peer.control.received,
                   peer.data.received,
-                  diskHung,
                   peer.data.stalled(),
-                  peer.dataTransitMs,
-                  commitLagMs,
+                  new Packet.Timing(
+                      clockMs.getAsLong(), peer.wayMs, peer.dataTransitMs, peer.meter.bytesPerS()),
                   wantsLargeProbes,
                   roomForRuns,
                   hopsToController),
               messages));
     }
+  }
+
+  /** Sends each a packet in this turn, and so this node's health. */
+  public void greet(Collection<Long> nodes) {
+    nodes.forEach(node -> waiting.add(peerOf(node)));
   }
 
   /** Keeps in touch with the nodes that share a group with this one. */
@@ -389,9 +328,12 @@ public final class PeerTable {
     }
     watchLinks(nowMs);
     anyDataLinkStalled = peers.values().stream().anyMatch(peer -> peer.data.stalled());
-    mostDataLinksStalled =
-        2 * neighbours.stream().filter(this::dataLinkStalled).count() > neighbours.size();
-    countComplaints(neighbours);
+    findLinkFault(neighbours);
+    if (secondMs >= PROBE_MS) {
+      secondMs = 0;
+      peers.values().forEach(peer -> peer.meter.nextSecond());
+      probeRate(neighbours);
+    }
     peers
         .values()
         .removeIf(
@@ -400,14 +342,28 @@ public final class PeerTable {
     links.closeUnused();
   }
 
-  private void countComplaints(Set<Long> neighbours) {
-    long complaints = neighbours.stream().filter(node -> live(node) && missesUs(node)).count();
+  private void findLinkFault(Set<Long> neighbours) {
     // A learner that gets no state has no neighbour.
     wantsLargeProbes = peers.values().stream().anyMatch(peer -> peer.missesUs && live(peer.id));
-    boolean wasDeaf = deaf;
-    deaf = 2 * complaints > neighbours.size();
-    if (deaf && !wasDeaf) {
-      LOG.warn("What most peers send doesn't reach this node, so it hands its groups over");
+    if (most(neighbours, node -> live(node) && peerOf(node).missesUs)) {
+      linkFault = Fitness.Reason.DEAF;
+    } else {
+      linkFault =
+          most(neighbours, this::dataLinkStalled) ? Fitness.Reason.MUTE : Fitness.Reason.NONE;
+    }
+  }
+
+  private static boolean most(Set<Long> nodes, Predicate<Long> test) {
+    return 2 * nodes.stream().filter(test).count() > nodes.size();
+  }
+
+  private void probeRate(Set<Long> neighbours) {
+    List<Long> working = neighbours.stream().filter(node -> !fitnessOf(node).down()).toList();
+    if (rateProbeBytes > 0 && !working.isEmpty()) {
+      long next = working.get(Math.floorMod(rateProbes++, working.size()));
+      if (!dataLinkCongested(next) && canSendBulk(next)) {
+        sendBulk(next, new PeerMessage.Padding(new byte[rateProbeBytes]));
+      }
     }
   }
 
@@ -441,6 +397,7 @@ public final class PeerTable {
   private void watchLinks(long nowMs) {
     int stepMs = (int) Math.min(nowMs - watchedMs, MAX_STEP_MS);
     watchedMs = nowMs;
+    secondMs += stepMs;
     for (Peer peer : peers.values()) {
       if (nowMs - peer.heardMs > RESET_MS) {
         // The control link stays as it was, since a deaf node finds the controller only now and
@@ -452,8 +409,10 @@ public final class PeerTable {
         links.reset(peer.address, false);
         waiting.add(peer);
       }
-      if (Math.max(peer.data.stalledMs(), peer.work.dataTransitMs()) >= CONGESTED_MS) {
-        peer.congestedUntilMs = nowMs + STAYS_CONGESTED_MS;
+      if (Math.max(peer.data.stalledMs(), peer.work.timing().dataTransitMs())
+          >= Peer.CONGESTED_MS) {
+        // It counts as that for a while, since dialling again empties it.
+        peer.congestedUntilMs = nowMs + 2 * Peer.CONGESTED_MS;
       }
       if (peer.data.tick(stepMs)) {
         links.reset(peer.address, true);
@@ -470,9 +429,7 @@ public final class PeerTable {
         LOG.info("{} works again", peer.address);
       } else {
         LOG.warn(
-            "{} is heard, but counts as down: {}",
-            peer.address,
-            peer.work.diskHung() ? "its disk has hung" : "what this node sends doesn't reach it");
+            "{} is heard, but counts as down: {}", peer.address, peer.fitness().reason().text());
       }
     }
   }

@@ -268,6 +268,11 @@ public final class Leadership<E extends LogEntry> {
     return node == self || (follower != null && upToDate(follower));
   }
 
+  /** Whether this other member has lately answered. */
+  public boolean answers(long node) {
+    return followers.all.stream().anyMatch(follower -> follower.node == node && follower.live());
+  }
+
   /** Whether the member lacks entries, and has taken none for seconds. */
   public boolean stuck(long node) {
     Progress follower = followers.get(node);

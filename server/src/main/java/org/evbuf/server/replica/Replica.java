@@ -207,9 +207,9 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     return election.observe(group, raft, serving(), nowMs);
   }
 
-  /** An owner whose disk has stalled steps down first, if another member would do better. */
+  /** An owner whose disk is dead steps down first. */
   public void tick(long tick) {
-    if (leads() && policy.shouldStepDown(members().voters())) {
+    if (leads() && policy.diskIsDead()) {
       raft.stepDown();
     }
     // A read for a follower may end after this replica has been deposed.

@@ -2,8 +2,9 @@ package org.evbuf.server.replica;
 
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftPolicy;
@@ -14,9 +15,6 @@ import org.evbuf.server.store.Store;
  * followers should get payloads first. No safety rule depends on it.
  */
 final class RolePolicy implements RaftPolicy {
-  /** A disk that has been at one sync for this long has stalled. */
-  private static final long STALLED_SYNC_MS = 1000;
-
   private static final long DEAD_SYNC_MS = 3000;
   private static final long SILENT_MS = 300;
 
@@ -35,16 +33,17 @@ final class RolePolicy implements RaftPolicy {
     this.peers = peers;
   }
 
-  /**
-   * Stepping down is no help while the other voters' disks are slow too, as when they share one.
-   */
-  boolean shouldStepDown(List<Long> voters) {
-    return diskSilentMs() >= DEAD_SYNC_MS || anotherWouldDoBetter(voters);
+  /** Its owner steps down even with no successor, so that callers are told. */
+  boolean diskIsDead() {
+    return diskSilentMs() >= DEAD_SYNC_MS;
   }
 
   @Override
   public boolean fitToLead(List<Long> voters) {
-    return diskSilentMs() < STALLED_SYNC_MS && !anotherWouldDoBetter(voters);
+    return diskSilentMs() < Assessor.STALLED_MS
+        && (store.reader().runningReadMs() < Assessor.STALLED_MS
+            || voters.stream()
+                .noneMatch(each -> peers.fitnessOf(each).fitterThan(peers.ownFitness())));
   }
 
   /** An owner needs its reads as much as its syncs. But one dead sector stops only its own. */
@@ -52,18 +51,10 @@ final class RolePolicy implements RaftPolicy {
     return Math.max(store.activity().runningSyncMs(), store.reader().silentMs());
   }
 
-  private boolean anotherWouldDoBetter(List<Long> voters) {
-    long stalledMs = Math.max(store.activity().runningSyncMs(), store.reader().runningReadMs());
-    return stalledMs >= STALLED_SYNC_MS
-        && voters.stream()
-            .anyMatch(
-                voter ->
-                    voter != peers.selfId() && peers.live(voter) && !peers.healthOf(voter).slow());
-  }
-
   @Override
   public int rank() {
-    return rankOf(peers.selfId());
+    return rankOf(peers.selfId())
+        + (peers.ownFitness().fit() ? 0 : cachedMap.map().shape().replicas());
   }
 
   @Override
@@ -93,8 +84,9 @@ final class RolePolicy implements RaftPolicy {
 
   @Override
   public int expectedMs(long follower) {
-    NodeHealth health = peers.healthOf(follower);
-    return health.load().expectedMs() + (health.slow() ? (int) STALLED_SYNC_MS : 0);
+    NodeLoad load = peers.healthOf(follower).load();
+    return load.expectedMs()
+        + (load.fitness().reason() == Fitness.Reason.NONE ? 0 : Assessor.STALLED_MS);
   }
 
   /**

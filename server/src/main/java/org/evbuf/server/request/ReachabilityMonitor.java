@@ -8,7 +8,8 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Request;
-import org.evbuf.server.cluster.HandoverPolicy;
+import org.evbuf.server.cluster.FitnessMonitor;
+import org.evbuf.server.cluster.OwnershipPolicy;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replica;
@@ -18,7 +19,7 @@ import org.evbuf.server.session.ClientSession;
 /**
  * Notices an owner that its peers can reach and most of its clients can't, which no election would
  * replace. Such clients complain to the followers, which tell the owner how many they are. The
- * owner alone knows how many do reach it, so it decides whether to lend its groups.
+ * owner alone knows how many do reach it, so it decides whether it is unfit.
  */
 public final class ReachabilityMonitor {
   private static final int PERIOD_TICKS = 8;
@@ -35,8 +36,8 @@ public final class ReachabilityMonitor {
   /** In a large cluster a working readout may have nothing for this node for many seconds. */
   private static final int READOUT_PAUSE_MS = 30_000;
 
-  /** A group is closed during a handover, so one that fails must not be repeated at once. */
-  private static final int LENDING_GAP_MS = 2_000;
+  /** Clients have little cause to call a node without groups, so it is tried again after this. */
+  private static final int UNREACHABLE_MS = 600_000;
 
   private record Complainant(ClientSession session, long owner) {}
 
@@ -47,7 +48,7 @@ public final class ReachabilityMonitor {
   private final LongSupplier clockMs;
   private final PeerTable peers;
   private final Replicas replicas;
-  private final HandoverPolicy handovers;
+  private final FitnessMonitor fitness;
 
   /** About other nodes. */
   private final Map<Complainant, Complaint> complaints = new LinkedHashMap<>();
@@ -56,15 +57,24 @@ public final class ReachabilityMonitor {
   private final Map<Long, Report> reports = new HashMap<>();
 
   private long ticks;
-  private long nextLendingMs = Long.MIN_VALUE;
+  private long diallingUntilMs = Long.MIN_VALUE;
   private int mostSessions;
+  private long unreachableUntilMs = Long.MIN_VALUE;
+
+  /** How many it had when it was last found unreachable, with those that were cut off. */
+  private long allClients;
 
   public ReachabilityMonitor(
-      LongSupplier clockMs, PeerTable peers, Replicas replicas, HandoverPolicy handovers) {
+      LongSupplier clockMs,
+      PeerTable peers,
+      Replicas replicas,
+      FitnessMonitor fitness,
+      OwnershipPolicy ownership) {
     this.clockMs = clockMs;
     this.peers = peers;
     this.replicas = replicas;
-    this.handovers = handovers;
+    this.fitness = fitness;
+    ownership.prefer(reports::containsKey);
   }
 
   /** Notes the request's complaint, if it is about the node that still owns the group. */
@@ -95,7 +105,7 @@ public final class ReachabilityMonitor {
     if (sessions.size() > mostSessions) {
       // Clients are still getting through, as when hundreds of them dial a node that has restarted.
       mostSessions = sessions.size();
-      nextLendingMs = Math.max(nextLendingMs, nowMs + LASTING_MS);
+      diallingUntilMs = Math.max(diallingUntilMs, nowMs + LASTING_MS);
     }
     tellOwners(nowMs);
     reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
@@ -107,10 +117,20 @@ public final class ReachabilityMonitor {
             complaining,
             readouts(
                 sessions, each -> each.forwarded() && each.activeSince(nowMs - HEARD_MS), nowMs));
-    if (cutOff > 0 && nowMs >= nextLendingMs && outnumberTheRest(cutOff, sessions, nowMs)) {
-      nextLendingMs = nowMs + LENDING_GAP_MS;
-      handovers.lendAll(cutOff, reports::containsKey);
+    long heard =
+        sessions.stream()
+            .filter(each -> !each.forwarded() && each.activeSince(nowMs - HEARD_MS))
+            .count();
+    // One client alone may be at fault itself, and has its detour.
+    if (cutOff > 1
+        && nowMs >= diallingUntilMs
+        && cutOff > Math.max(heard, rest(cutOff, sessions, nowMs))) {
+      unreachableUntilMs = nowMs + UNREACHABLE_MS;
+      allClients = heard + cutOff;
+    } else if (heard >= allClients) {
+      unreachableUntilMs = Long.MIN_VALUE;
     }
+    fitness.setUnreachable(nowMs < unreachableUntilMs);
   }
 
   private void tellOwners(long nowMs) {
@@ -126,14 +146,9 @@ public final class ReachabilityMonitor {
         (owner, clients) -> peers.send(owner, new PeerMessage.Unreachable(clients)));
   }
 
-  private static boolean outnumberTheRest(
-      int cutOff, Collection<ClientSession> sessions, long nowMs) {
-    long heard =
-        sessions.stream()
-            .filter(each -> !each.forwarded() && each.activeSince(nowMs - HEARD_MS))
-            .count();
-    // A link that was cut silently is still open here, so these may include those that complain.
-    return cutOff > Math.max(heard, readouts(sessions, each -> !each.forwarded(), nowMs) - cutOff);
+  /** A link that was cut silently is still open here, so those that complain are taken off. */
+  private static int rest(int cutOff, Collection<ClientSession> sessions, long nowMs) {
+    return readouts(sessions, each -> !each.forwarded(), nowMs) - cutOff;
   }
 
   private static int readouts(

@@ -1,6 +1,7 @@
 package org.evbuf.server.scheduler;
 
 import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.Ticks;
 
 /**
  * How long this node's loop takes to read a range, which is 400 puts of 26 KB. It goes by the
@@ -13,14 +14,15 @@ public final class SpeedMeter {
   /** It follows the last eight ranges. */
   private static final double RANGE_WEIGHT = 1.0 / 8;
 
-  /** Without puts it halves in a minute, so a node that gave up all its groups is tried again. */
-  private static final double FADING_PER_TICK = 0.9997;
+  /** Without puts it is forgotten, so a node that gave up all its groups is tried again. */
+  private static final int VALID_TICKS = 60 * Ticks.PER_SECOND;
 
   private final ByteLimits limits;
   private double rangeMs;
   private double ranges;
   private long spentMs;
   private double puts;
+  private int idleTicks;
 
   SpeedMeter(ByteLimits limits) {
     this.limits = limits;
@@ -28,6 +30,7 @@ public final class SpeedMeter {
 
   /** Half of a usual put's cost goes by its bytes. */
   public void onPut(int bytes) {
+    idleTicks = 0;
     puts += 0.5 + 0.5 * bytes / limits.usualPut();
   }
 
@@ -44,10 +47,17 @@ public final class SpeedMeter {
   }
 
   public void tick() {
-    rangeMs *= FADING_PER_TICK;
+    if (++idleTicks == VALID_TICKS) {
+      idleTicks = 0;
+      rangeMs = 0;
+      ranges = 0;
+      spentMs = 0;
+      puts = 0;
+    }
   }
 
+  /** 0 if it is not known. */
   public int rangeMs() {
-    return (int) rangeMs;
+    return ranges == 0 ? 0 : Math.max(1, (int) rangeMs);
   }
 }

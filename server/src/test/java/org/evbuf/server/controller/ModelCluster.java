@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -207,7 +208,8 @@ final class ModelCluster {
         node.address(),
         node.zone(),
         map.version(),
-        new NodeReport.Gauges(1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
+        new NodeReport.Gauges(
+            1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
         new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         replicas,
         List.of(),

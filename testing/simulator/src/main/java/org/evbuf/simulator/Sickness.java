@@ -16,13 +16,18 @@ enum Sickness {
   DATA_LINKS_FROM,
   DATA_LINKS_TO,
   LARGE_PACKETS_FROM,
-  LARGE_PACKETS_TO;
+  LARGE_PACKETS_TO,
+  /** Another tenant takes most of its processor. */
+  STARVED;
 
   private static final int JUMBO_FRAME_BYTES = 9_000;
 
   /** Whether the node may go on getting every entry, so that nothing calls for its replacement. */
   boolean mayFollow() {
-    return this == DATA_LINKS_FROM || this == LARGE_PACKETS_FROM || this == LARGE_PACKETS_TO;
+    return this == DATA_LINKS_FROM
+        || this == LARGE_PACKETS_FROM
+        || this == LARGE_PACKETS_TO
+        || this == STARVED;
   }
 
   /** Returns the cure. */
@@ -40,6 +45,7 @@ enum Sickness {
       case DATA_LINKS_TO -> network.cutDataLinks((from, to) -> to == host);
       case LARGE_PACKETS_FROM -> network.limitFrames(host, JUMBO_FRAME_BYTES);
       case LARGE_PACKETS_TO -> network.limitFramesTo(host, JUMBO_FRAME_BYTES);
+      case STARVED -> host.processor().starve(0.8);
     };
   }
 }

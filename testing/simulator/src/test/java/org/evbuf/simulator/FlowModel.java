@@ -79,7 +79,9 @@ final class FlowModel {
     /** One client dumps a run in the first burst, and another scans it again and again. */
     GREEDY,
     /** Many nodes on {@link SharedHosts}, through longer bursts. It takes 2 minutes, and 5 GB. */
-    STOLEN
+    STOLEN,
+    /** Of twelve equal nodes, three in turn lose most of their processor for seconds. */
+    THIEVES
   }
 
   /** A lull comes first, and after each burst. */
@@ -100,6 +102,7 @@ final class FlowModel {
         case QUICK -> new Setup(3, 250, quick, 0, 12, 200);
         case FAST -> new Setup(3, 600, quick, LULL_MS, 1, 0);
         case STOLEN -> new Setup(30, 6, new CpuCost(50, 0.07), 0, 30, 500);
+        case THIEVES -> new Setup(12, 6, new CpuCost(50, 0.07), 0, 12, 500);
         case LATE_FARM -> onSmallMachines(LULL_MS);
         case NO_FARM, REPAIR -> onSmallMachines(2 * (LULL_MS + BURST_MS));
         default -> onSmallMachines(0);
@@ -171,7 +174,12 @@ final class FlowModel {
   private FlowModel(long seed, Case trouble) {
     this.trouble = trouble;
     setup = Setup.of(trouble);
-    traffic = trouble == Case.STOLEN ? Traffic.LASTING : Traffic.BRIEF;
+    traffic =
+        switch (trouble) {
+          case STOLEN -> Traffic.LASTING;
+          case THIEVES -> new Traffic(8, 50, 4, 2, 5_000, 5_000);
+          default -> Traffic.BRIEF;
+        };
     fragment = new byte[RANGE_BYTES / traffic.rangeWidth / traffic.readouts];
     RunSettings run = RunSettings.of(traffic.readouts).withRangeWidth(traffic.rangeWidth);
     simulation = Models.start(seed, setup.nodes, traffic.groupsPerNode, run);
@@ -181,6 +189,13 @@ final class FlowModel {
     Collections.rotate(nodes, (int) seed);
     for (int i = 0; i < nodes.size(); i++) {
       nodes.get(i).setCost(setup.cost.times(UNEVEN[i % UNEVEN.length]));
+      if (trouble == Case.THIEVES) {
+        SimNode node = nodes.get(i);
+        node.setCost(setup.cost);
+        if (i % 4 == 3) {
+          timeline.afterMs(3_000 + 600L * i, () -> rob(node));
+        }
+      }
       nodePrograms.add(nodes.get(i).host().program());
     }
     if (trouble == Case.STOLEN) {
@@ -255,7 +270,7 @@ final class FlowModel {
   private Runnable troubleOfFirstBurst() {
     SimNode victim = nodes.get(0);
     return switch (trouble) {
-      case QUICK, BURSTS, LATE_FARM, NO_FARM, STOLEN -> () -> {};
+      case QUICK, BURSTS, LATE_FARM, NO_FARM, STOLEN, THIEVES -> () -> {};
       case FAST -> () -> nodes.forEach(node -> node.disk().setSlowestUs(200));
       case REPAIR ->
           () -> {
@@ -287,6 +302,11 @@ final class FlowModel {
           stop(node, random.nextInt(100, 400));
           starve(node);
         });
+  }
+
+  private void rob(SimNode node) {
+    timeline.afterMs(4_500, node.host().processor().starve(0.8));
+    timeline.afterMs(10_000, () -> rob(node));
   }
 
   private Runnable greedyClients() {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.Claim;
@@ -28,24 +27,11 @@ import org.junit.jupiter.api.Test;
 /** A node that works, but slowly. Each node starts out owning one group. */
 @Tag("slow")
 class SlowNodeScenarioTest {
-  private Scenario scenario;
-  private List<CheckedClient> readouts;
-  private SimNode slow;
-  private long nextEvent;
-
-  SlowNodeScenarioTest() {
-    form(1);
-  }
-
-  private void form(long seed) {
-    scenario =
-        new Scenario(
-            new Simulation(seed, Layout.of(3, 1), null), RunSettings.of(1).withRangeWidth(1));
-    readouts =
-        Stream.generate(() -> scenario.simulation.newClient(Role.READOUT)).limit(10).toList();
-    slow = scenario.ownerOf(0);
-    nextEvent = 1;
-  }
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(1));
+  private final List<CheckedClient> readouts =
+      Stream.generate(() -> scenario.simulation.newClient(Role.READOUT)).limit(10).toList();
+  private final SimNode slow = scenario.ownerOf(0);
+  private long nextEvent = 1;
 
   @Test
   void itLendsItsGroupWithTheLeasesAndGetsItBackNoSoonerThanAMinuteLater() {
@@ -92,32 +78,21 @@ class SlowNodeScenarioTest {
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) <= 2);
   }
 
-  /** Whether both decide before either hears of the other's loan depends on the seed. */
   @Test
-  void ofTwoLoansThatComeTogetherOnlyOneIsKept() {
-    int together = 0;
-    for (long seed = 1; seed <= 60 && together < 3; seed++) {
-      form(seed);
-      together += groupsAfterBothFollowersLend() == 3 ? 1 : 0;
-    }
-    assertThat(together).isEqualTo(3);
-  }
-
-  /** What the borrower owns before they recover. */
-  private long groupsAfterBothFollowersLend() {
+  void aBorrowerPassesOnWhatItCannotBearBeforeTheLendersHaveRested() {
     putFor(2_000);
     SimNode borrower = scenario.ownerOf(0);
     List<Runnable> recoveries =
         scenario.followersOf(0).stream()
-            .map(lender -> scenario.simulation.network().lag(lender.host(), 80))
+            .map(lender -> Sickness.STARVED.afflict(lender, scenario.simulation.network()))
             .toList();
-    // The borrower's own puts would wait for a slow follower, and it would seem no quicker.
-    putFor(3_000, event -> scenario.groupOf(event) != scenario.groupOf(0));
-    long groups = groupsOwnedBy(borrower);
+    putFor(3_000);
+    assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
+
     recoveries.forEach(Runnable::run);
-    scenario.pass(10_000);
-    assertThat(groupsOwnedBy(borrower)).isBetween(groups == 3 ? 2L : 1L, 2L);
-    return groups;
+    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 80));
+    putFor(10_000);
+    assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) == 1);
   }
 
   @Test
@@ -239,17 +214,11 @@ class SlowNodeScenarioTest {
   }
 
   private void putFor(int durationMs) {
-    putFor(durationMs, event -> true);
-  }
-
-  private void putFor(int durationMs, LongPredicate wanted) {
     for (int passedMs = 0; passedMs < durationMs; passedMs += 20) {
       long event = nextEvent++;
-      if (wanted.test(event)) {
-        readouts
-            .get((int) (event % readouts.size()))
-            .put(Scenario.key(event, 0), Scenario.bytes("a fragment"));
-      }
+      readouts
+          .get((int) (event % readouts.size()))
+          .put(Scenario.key(event, 0), Scenario.bytes("a fragment"));
       scenario.pass(20);
     }
   }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data links that move, but carry less than the 20 kB a second that each owner is given. */
 @Tag("slow")
@@ -85,9 +84,6 @@ class SlowUplinkScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node with no entries under way passes for quick",
-      withExceptions = AssertionError.class)
   void aGroupThatAloneHasLoadStaysAmongNodesThatAreAllSlow() {
     long elections = scenario.electionsWon();
     nodes.forEach(node -> network.throttleDataLinks(node.host(), 4_000));
@@ -97,9 +93,6 @@ class SlowUplinkScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It resigns again and again, though only it can be elected",
-      withExceptions = AssertionError.class)
   void groupsHaveAnOwnerAlthoughTheFollowersCannotReachEachOther() {
     List<Host> apart = List.of(nodes.get(1).host(), nodes.get(2).host());
     network.cut((from, to) -> apart.contains(from) && apart.contains(to));

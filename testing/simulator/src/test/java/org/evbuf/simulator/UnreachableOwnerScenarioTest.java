@@ -57,7 +57,7 @@ class UnreachableOwnerScenarioTest {
     assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
     network.tap(
         (from, to, message) -> {
-          if (message instanceof Packet packet && !packet.health().load().reachable()) {
+          if (message instanceof Packet packet && !packet.health().load().fitness().fit()) {
             unreachableReports++;
           } else if (message instanceof Call call
               && call.request() instanceof Request.Put
@@ -120,6 +120,19 @@ class UnreachableOwnerScenarioTest {
     assertThat(groupsOwned()).isZero();
     scenario.pass(510_000);
     assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Cut.class)
+  void theOnlyClientOfAnIdleClusterMovesNothing(Cut cut) {
+    cutOff(node, hostsOf(readouts.subList(0, 1)), cut);
+    var prepared = readouts.get(0).unchecked().prepare(Scenario.RUN);
+    scenario.pass(5_000);
+    assertThat(prepared).isCompleted();
+    putFor(8_000, readouts.subList(0, 1));
+
+    assertAllSaved();
+    assertNothingLent();
   }
 
   @Test
@@ -263,7 +276,7 @@ class UnreachableOwnerScenarioTest {
     assertThat(unreachableReports).isZero();
     assertThat(simulation.coverage().reached())
         .doesNotContain(
-            CoverageMark.GROUP_TRANSFERRED_FOR_REACH, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
+            CoverageMark.GROUP_LEFT_UNFIT_OWNER, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
   }
 
   private void assertAllSaved() {

@@ -49,6 +49,7 @@ public final class SimNode {
     this.host = host;
     this.disk = disk;
     this.settings = settings;
+    configure(settings.zone(), settings.dumped());
   }
 
   public Host host() {
@@ -90,6 +91,7 @@ public final class SimNode {
             settings.sizes(),
             settings.limits(),
             settings.warming(),
+            host.processor(),
             dumped);
   }
 

@@ -13,6 +13,7 @@ public final class Host implements Link.Dialer, Link.Deputy {
   private final String address;
   private final Role role;
   private final Set<SimLink> links = new LinkedHashSet<>();
+  private final SimProcessor processor;
   private Program program;
   private Link.@Nullable Listener acceptor;
   private boolean powered = true;
@@ -21,7 +22,8 @@ public final class Host implements Link.Dialer, Link.Deputy {
     this.network = network;
     this.address = address;
     this.role = role;
-    program = new Program(network.timeline(), network.random());
+    processor = new SimProcessor(network.timeline());
+    program = new Program(network.timeline(), network.random(), processor);
   }
 
   public String address() {
@@ -31,6 +33,10 @@ public final class Host implements Link.Dialer, Link.Deputy {
   /** The present program, or the last if it has ended. */
   public Program program() {
     return program;
+  }
+
+  public SimProcessor processor() {
+    return processor;
   }
 
   public void listen(Link.Listener listener) {
@@ -80,7 +86,7 @@ public final class Host implements Link.Dialer, Link.Deputy {
 
   public Program boot() {
     powered = true;
-    program = new Program(network.timeline(), network.random());
+    program = new Program(network.timeline(), network.random(), processor);
     return program;
   }
 

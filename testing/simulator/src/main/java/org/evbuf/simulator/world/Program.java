@@ -31,12 +31,18 @@ public final class Program {
   private long busyUntilUs;
 
   private long spentUs;
+  private final SimProcessor processor;
   private boolean alive = true;
   private boolean paused;
   private long clockOffsetMs = EPOCH_MS;
   private int clockPercent = 100;
 
   public Program(Timeline timeline, SeededRandom random) {
+    this(timeline, random, new SimProcessor(timeline));
+  }
+
+  Program(Timeline timeline, SeededRandom random, SimProcessor processor) {
+    this.processor = processor;
     this.timeline = timeline;
     this.random = random;
   }
@@ -55,7 +61,7 @@ public final class Program {
   /** Spends the time that it takes to send or receive a frame. */
   void charge(int frameBytes) {
     long costUs = cost.ofFrameUs(frameBytes);
-    busyUntilUs = timeline.nowUs() + busyUs() + costUs;
+    busyUntilUs = timeline.nowUs() + busyUs() + processor.run(costUs);
     spentUs += costUs;
   }
 
@@ -90,7 +96,8 @@ public final class Program {
   private void turnSoon() {
     if (turn != null && !turnDue) {
       turnDue = true;
-      timeline.afterUs(busyUs() + random.between(0, 100), this::turnNow);
+      timeline.afterUs(
+          busyUs() + processor.wakeUs(busyUs()) + random.between(0, 100), this::turnNow);
     }
   }
 

@@ -1,0 +1,207 @@
+package org.evbuf.server.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Fitness;
+import org.evbuf.protocol.Fitness.Reason;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.fitness.Assessor;
+import org.evbuf.server.fitness.Observation;
+import org.evbuf.server.fitness.ProcessorMeter;
+import org.evbuf.server.fitness.Supply;
+import org.evbuf.server.peer.NodeLoad;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.scheduler.PutDelay;
+import org.evbuf.server.scheduler.SpeedMeter;
+import org.evbuf.server.scheduler.SyncDelay;
+import org.evbuf.server.support.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers what this node's {@link Assessor} goes by, and what the node tells others of itself. */
+public final class FitnessMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(FitnessMonitor.class);
+
+  private static final int JUST_HEARD_MS = 2 * Ticks.PER_HEARTBEAT * Ticks.TICK_MS;
+
+  /** What has slowed a machine tends to come back, and each onset holds puts up. */
+  private static final int REST_MS = 75_000;
+
+  /** By then a restarted node has its readouts back, and has compiled the path of a put. */
+  private static final int COLD_MS = 15_000;
+
+  /** A probe takes this long on the uplink that is in doubt. */
+  private static final int PROBE_MS = 125;
+
+  private final NodeSettings settings;
+  private final LongSupplier clockMs;
+  private final PeerTable peers;
+  private final Replicas replicas;
+  private final Load load;
+  private final SpeedMeter speed;
+  private final PutDelay putDelay;
+  private final SyncDelay syncDelay;
+  private final IntSupplier clients;
+  private final ProcessorMeter processor = new ProcessorMeter();
+  private final Assessor assessor = new Assessor();
+  private final long coldUntilMs;
+  private Set<Long> neighbours = Set.of();
+  private List<Long> unreached = List.of();
+  private Fitness fitness = Fitness.USUAL;
+  private boolean unreachable;
+  private int roundTripMs;
+  private int uplinkBytesPerS;
+  private int askedProbeBytes;
+  private long assessedMs;
+  private long restingUntilMs;
+
+  public FitnessMonitor(
+      NodeSettings settings,
+      LongSupplier clockMs,
+      PeerTable peers,
+      Replicas replicas,
+      Load load,
+      SpeedMeter speed,
+      PutDelay putDelay,
+      SyncDelay syncDelay,
+      IntSupplier clients) {
+    this.settings = settings;
+    this.clockMs = clockMs;
+    this.peers = peers;
+    this.replicas = replicas;
+    this.load = load;
+    this.speed = speed;
+    this.putDelay = putDelay;
+    this.syncDelay = syncDelay;
+    this.clients = clients;
+    coldUntilMs = clockMs.getAsLong() + (replicas.held().isEmpty() ? 0 : COLD_MS);
+  }
+
+  public void setNeighbours(Set<Long> nodes) {
+    neighbours = nodes;
+  }
+
+  /** Whether most of this node's clients are cut off from it. */
+  public void setUnreachable(boolean cutOff) {
+    unreachable = cutOff;
+  }
+
+  /** Takes no group back for a while. */
+  void rest() {
+    restingUntilMs = clockMs.getAsLong() + REST_MS;
+  }
+
+  /**
+   * Says whether the reason for the verdict has changed.
+   *
+   * @param diskBusyMs the time of the sync or read that the disk is at
+   */
+  public boolean tick(long diskBusyMs) {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs - assessedMs < Assessor.PERIOD_MS - Ticks.TICK_MS / 2) {
+      return false;
+    }
+    assessedMs = nowMs;
+    settings.processors().read().ifPresent(times -> processor.add(nowMs, times));
+    Fitness before = fitness;
+    fitness = assessor.assess(observe(diskBusyMs));
+    if (fitness.slow()) {
+      rest();
+    }
+    if (fitness.reason() == before.reason()) {
+      return false;
+    } else if (!fitness.fit()) {
+      LOG.warn("This node is unfit to own groups: {}. {}", fitness.reason().text(), supply());
+    } else if (!before.fit()) {
+      LOG.info("This node is fit again");
+    }
+    peers.greet(neighbours);
+    return true;
+  }
+
+  private Observation observe(long diskBusyMs) {
+    List<Supply> living = new ArrayList<>();
+    List<Supply> justHeard = new ArrayList<>();
+    List<Long> down = new ArrayList<>();
+    int nearestMs = Integer.MAX_VALUE;
+    long congestedBytesPerS = 0;
+    long wantedProbeBytes = 0;
+    uplinkBytesPerS = 0;
+    for (long node : neighbours) {
+      if (peers.fitnessOf(node).down()) {
+        down.add(node);
+      }
+      if (peers.live(node)) {
+        NodeLoad there = peers.healthOf(node).load();
+        living.add(there.supply());
+        if (peers.heardWithin(node, JUST_HEARD_MS)) {
+          justHeard.add(there.supply());
+        }
+        wantedProbeBytes = Math.max(wantedProbeBytes, there.probeBytes());
+        nearestMs = Math.min(nearestMs, peers.roundTripMsTo(node));
+        uplinkBytesPerS = Math.max(uplinkBytesPerS, peers.bytesPerSTo(node));
+        congestedBytesPerS += peers.dataLinkCongested(node) ? peers.bytesPerSTo(node) : 0;
+      }
+    }
+    unreached = down;
+    roundTripMs = nearestMs == Integer.MAX_VALUE ? 0 : nearestMs;
+    boolean congested =
+        replicas.leading().stream()
+            .anyMatch(replica -> replica.members().isQuorum(peers::dataLinkCongested));
+    int probeBytes = boundedProbe(assessor.doubtedBytesPerS() * PROBE_MS / 1000);
+    askedProbeBytes = congested ? probeBytes : 0;
+    peers.setRateProbeBytes(boundedProbe(Math.max(probeBytes, wantedProbeBytes)));
+    return new Observation(
+        supply(),
+        living,
+        justHeard,
+        diskBusyMs,
+        congested ? OptionalLong.of(congestedBytesPerS) : OptionalLong.empty(),
+        peers.linkFault().worse(ownFault()));
+  }
+
+  private int boundedProbe(long bytes) {
+    return (int) Math.min(bytes, PeerTable.MAX_RATE_PROBE_BYTES);
+  }
+
+  private Reason ownFault() {
+    if (peers.healthOf(peers.selfId()).overfull()) {
+      return Reason.OVERFULL;
+    } else if (unreachable) {
+      return Reason.UNREACHABLE;
+    }
+    return settings.warming().getAsBoolean() ? Reason.WARMING : Reason.NONE;
+  }
+
+  private Supply supply() {
+    return new Supply(
+        processor.leastPercent(),
+        processor.mostPercent(),
+        speed.rangeMs(),
+        syncDelay.longestMs(),
+        roundTripMs,
+        uplinkBytesPerS);
+  }
+
+  /** What this node tells the others. */
+  public NodeLoad ownLoad() {
+    long nowMs = clockMs.getAsLong();
+    return new NodeLoad(
+        load.waitMs(),
+        putDelay.usualMs(),
+        replicas.ledGroups(),
+        clients.getAsInt(),
+        nowMs < coldUntilMs,
+        nowMs < restingUntilMs,
+        supply(),
+        fitness,
+        askedProbeBytes,
+        unreached);
+  }
+}

@@ -1,0 +1,159 @@
+package org.evbuf.server.fitness;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.evbuf.protocol.Fitness;
+import org.evbuf.protocol.Fitness.Reason;
+import org.evbuf.protocol.NodeReport;
+
+/**
+ * Turns a node's observations into the verdict on it. It is slow only beside its usual neighbour,
+ * so no limit fits just one kind of machine, and nodes that are all slow are all fit. See
+ * journal/fitness.md.
+ */
+public final class Assessor {
+  /** The time between two observations. */
+  public static final int PERIOD_MS = 50;
+
+  /** A disk that has been at one sync or read for this long has stalled. */
+  public static final int STALLED_MS = 1000;
+
+  private static final int HUNG_MS = 5000;
+
+  /**
+   * A node is starved below this share of its neighbours' processor, until it is above the next.
+   */
+  private static final double STARVED_SHARE = 0.55;
+
+  private static final double FED_SHARE = 0.75;
+
+  /** Added to both sides of a share, so that the noise in two small figures makes none. */
+  private static final int CORE_SLACK_PERCENT = 20;
+
+  private static final int RANGE_SLACK_MS = 10;
+  private static final int ROUND_TRIP_SLACK_MS = 50;
+
+  /** A disk or a link is slow if the usual one is this many times as quick. */
+  private static final int SLOW_FACTOR = 4;
+
+  /** One pause shows in two observations of the processor. */
+  private static final int LASTING_SHORTAGE_MS = 3 * PERIOD_MS;
+
+  /** When all links get longer at once, some nodes say so this much later than others. */
+  private static final int LASTING_LAG_MS = 1600;
+
+  /** One stall stays in the figures of a disk or a link for up to 2 s. */
+  private static final int LASTING_DELAY_MS = 2500;
+
+  private static final int RECOVERY_MS = 1000;
+
+  /** The weight follows the processor of the last half second. */
+  private static final double SMOOTHING = 0.1;
+
+  /** Begins once its sign has lasted, and ends once the sign of recovery has. */
+  private static final class Symptom {
+    final int onsetMs;
+    boolean present;
+    int contraryMs;
+
+    Symptom(int onsetMs) {
+      this.onsetMs = onsetMs;
+    }
+
+    void observe(boolean bad, boolean good) {
+      contraryMs = (present ? good : bad) ? contraryMs + PERIOD_MS : 0;
+      if (contraryMs >= (present ? RECOVERY_MS : onsetMs)) {
+        present = !present;
+        contraryMs = 0;
+      }
+    }
+  }
+
+  private final Symptom starved = new Symptom(LASTING_SHORTAGE_MS);
+  private final Symptom slowDisk = new Symptom(LASTING_DELAY_MS);
+  private final Symptom distant = new Symptom(LASTING_LAG_MS);
+  private final Symptom narrowUplink = new Symptom(LASTING_DELAY_MS);
+  private double meanCoreShare = 1;
+  private long congestedBytesPerS;
+  private boolean congested;
+
+  public Fitness assess(Observation seen) {
+    observeProcessor(seen);
+    Supply own = seen.own();
+    long usualSyncMs = usualDelay(seen, Supply::syncMs);
+    boolean syncsLate = own.syncMs() > SLOW_FACTOR * usualSyncMs + NodeReport.Gauges.SLOW_SYNC_MS;
+    slowDisk.observe(syncsLate, !syncsLate);
+    observeLinks(seen);
+
+    Reason found = Reason.NONE;
+    if (seen.diskBusyMs() >= HUNG_MS) {
+      found = Reason.HUNG_DISK;
+    } else if (distant.present || narrowUplink.present) {
+      found = Reason.SLOW_LINK;
+    } else if (slowDisk.present || (syncsLate && seen.diskBusyMs() >= STALLED_MS)) {
+      found = Reason.SLOW_DISK;
+    } else if (starved.present) {
+      found = Reason.STARVED;
+    }
+    double speed = speedOf(own, seen.neighbours());
+    // The time for a range shows a shortage of processor too, but later.
+    double weight = Math.min(speed, Math.max(1, speed) * meanCoreShare);
+    return new Fitness(
+        found.worse(seen.fault()), (int) Math.max(1, Math.round(Fitness.USUAL_WEIGHT * weight)));
+  }
+
+  private static double speedOf(Supply own, List<Supply> neighbours) {
+    List<Supply> timed = neighbours.stream().filter(node -> node.rangeMs() > 0).toList();
+    double usualMs = (double) -usual(own, timed, node -> -node.rangeMs());
+    return own.rangeMs() == 0 ? 1 : (usualMs + RANGE_SLACK_MS) / (own.rangeMs() + RANGE_SLACK_MS);
+  }
+
+  /** Its best case against the others' worst: on processors that they share, it is never behind. */
+  private void observeProcessor(Observation seen) {
+    if (seen.justHeard().isEmpty() && !seen.neighbours().isEmpty()) {
+      return;
+    }
+    double share = coreShare(seen, Supply::leastCorePercent);
+    starved.observe(share < STARVED_SHARE, coreShare(seen, Supply::mostCorePercent) > FED_SHARE);
+    meanCoreShare += SMOOTHING * (Math.min(1, share) - meanCoreShare);
+  }
+
+  private static double coreShare(Observation seen, ToIntFunction<Supply> ofOthers) {
+    return (double) (seen.own().mostCorePercent() + CORE_SLACK_PERCENT)
+        / (Math.max(0, usual(seen.own(), seen.justHeard(), ofOthers)) + CORE_SLACK_PERCENT);
+  }
+
+  private void observeLinks(Observation seen) {
+    Supply own = seen.own();
+    long usualTripMs = usualDelay(seen, Supply::roundTripMs);
+    boolean far = own.roundTripMs() > SLOW_FACTOR * usualTripMs + ROUND_TRIP_SLACK_MS;
+    distant.observe(far, !far);
+
+    congested = seen.congestedBytesPerS().isPresent();
+    if (congested && !narrowUplink.present) {
+      congestedBytesPerS = Math.max(seen.congestedBytesPerS().getAsLong(), own.uplinkBytesPerS());
+    }
+    long usualRate = usual(own, seen.neighbours(), Supply::uplinkBytesPerS);
+    narrowUplink.observe(
+        congested && usualRate > SLOW_FACTOR * congestedBytesPerS,
+        own.uplinkBytesPerS() > SLOW_FACTOR / 2 * congestedBytesPerS);
+  }
+
+  /** The rate that this node's uplink must be seen to beat, or 0 if it is in no doubt. */
+  public long doubtedBytesPerS() {
+    return congested || narrowUplink.present ? congestedBytesPerS : 0;
+  }
+
+  private static long usualDelay(Observation seen, ToIntFunction<Supply> delay) {
+    return -usual(seen.own(), seen.neighbours(), node -> -delay.applyAsInt(node));
+  }
+
+  /** The median, since the best of sixteen always seems much better. Of two, it is the greater. */
+  private static long usual(Supply own, List<Supply> others, ToIntFunction<Supply> figure) {
+    int[] values = new int[others.size()];
+    Arrays.setAll(values, i -> figure.applyAsInt(others.get(i)));
+    Arrays.sort(values);
+    return others.isEmpty() ? figure.applyAsInt(own) : values[values.length / 2];
+  }
+}

@@ -1,0 +1,58 @@
+package org.evbuf.server.fitness;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.evbuf.server.fitness.Processors.Times;
+
+/**
+ * How much of one core the node's loop could get, whether or not it has work. No counter says that,
+ * so it gives two bounds. See journal/fitness.md.
+ */
+public final class ProcessorMeter {
+  /** The kernel counts in steps of 10 ms, which is too coarse for the time between two readings. */
+  private static final int WINDOW_READINGS = 2;
+
+  /** Only work shows what a host withholds, so the last estimate weighs as much as this much. */
+  private static final int REMEMBERED_US = 50_000;
+
+  private record Reading(long atMs, Times times) {}
+
+  private final Deque<Reading> readings = new ArrayDeque<>();
+  private double granted = 1;
+  private double least = 1;
+  private double most = 1;
+
+  /** Takes readings that are some tens of milliseconds apart. */
+  public void add(long nowMs, Times now) {
+    if (readings.size() == WINDOW_READINGS) {
+      Times last = readings.getLast().times;
+      long busyUs = Math.max(0, now.busyUs() - last.busyUs());
+      long stolenUs = Math.max(0, now.stolenUs() - last.stolenUs());
+      granted = (busyUs + REMEMBERED_US * granted) / (busyUs + stolenUs + REMEMBERED_US);
+      Reading first = readings.remove();
+      measure(first.times, now, 1000.0 * (nowMs - first.atMs));
+    }
+    readings.add(new Reading(nowMs, now));
+  }
+
+  private void measure(Times from, Times to, double windowUs) {
+    double idleUs = granted * Math.max(0, to.idleUs() - from.idleUs());
+    long loopUs = to.loopUs() - from.loopUs();
+    long queuedUs = to.queuedUs() - from.queuedUs();
+    double unusedByOthers = (idleUs + to.processUs() - from.processUs()) / windowUs;
+    // Programs of a lower priority leave no idle time, and yet give way at once.
+    double won = queuedUs <= 0 ? granted : granted * loopUs / (loopUs + queuedUs);
+    double limit = Math.min(granted, to.quotaCores());
+    most = Math.min(limit, Math.max(unusedByOthers, won));
+    least = Math.min(most, (idleUs + loopUs) / windowUs);
+  }
+
+  /** What the loop has used, and what nobody has. */
+  public int leastPercent() {
+    return (int) Math.round(100 * least);
+  }
+
+  public int mostPercent() {
+    return (int) Math.round(100 * most);
+  }
+}

@@ -1,0 +1,22 @@
+package org.evbuf.server.fitness;
+
+/**
+ * What a node can get of processor, disk and network. None of it improves as the node goes idle.
+ *
+ * @param leastCorePercent how much of a core its loop is sure to get
+ * @param mostCorePercent how much it may get at best
+ * @param rangeMs how long it takes to read a range, which shows how quick a machine it is; 0 if it
+ *     has had no puts lately
+ * @param syncMs its slowest recent sync or read
+ * @param roundTripMs the shortest recent one, to its nearest neighbour
+ * @param uplinkBytesPerS the rate that its best data link has lately been seen to carry
+ */
+public record Supply(
+    int leastCorePercent,
+    int mostCorePercent,
+    int rangeMs,
+    int syncMs,
+    int roundTripMs,
+    int uplinkBytesPerS) {
+  public static final Supply UNKNOWN = new Supply(100, 100, 0, 0, 0, 0);
+}

@@ -1,0 +1,78 @@
+package org.evbuf.server.peer;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Fitness;
+import org.evbuf.server.scheduler.TransitDelay;
+
+/** What a node knows of another, and of the links between them. */
+final class Peer {
+  /** A data link that holds a packet up for this long is congested. */
+  static final int CONGESTED_MS = 1000;
+
+  final long id;
+  final List<PeerMessage> outbox = new ArrayList<>();
+  final LinkWatch control = new LinkWatch();
+  final LinkWatch data = new LinkWatch();
+  final LinkMeter meter = new LinkMeter();
+  String address = "";
+  NodeHealth health = NodeHealth.UNKNOWN;
+  long heardMs = Long.MIN_VALUE / 2;
+  long sentMs;
+  long dataSentMs;
+  long resetMs;
+  long largeProbeMs;
+  Packet.Work work = Packet.Work.NONE;
+  boolean loggedSick;
+
+  /** It says that its data link to this node has stalled. */
+  boolean missesUs;
+
+  TransitDelay transit = new TransitDelay();
+  int transitMs;
+  int dataTransitMs;
+  long congestedUntilMs = Long.MIN_VALUE;
+
+  /** See {@link Packet.Timing#yourWayMs}. */
+  long wayMs = Packet.Timing.UNTIMED;
+
+  /** It has seen this boot, and found no fault with its disk. */
+  boolean vouched;
+
+  Peer(long id) {
+    this.id = id;
+  }
+
+  LinkWatch link(boolean bulk) {
+    return bulk ? data : control;
+  }
+
+  /** Takes the times and the word of a packet that has just been heard. */
+  void note(Packet packet, boolean knowsThisBoot) {
+    Packet.Timing timing = packet.work().timing();
+    transitMs = transit.onMessage(timing.sentMs(), heardMs);
+    if (packet.work().onDataLink()) {
+      dataTransitMs = transitMs;
+      meter.onData(Packet.CODEC.size(packet), transitMs, heardMs);
+    } else if (timing.sentMs() != 0) {
+      wayMs = heardMs - timing.sentMs();
+      if (knowsThisBoot && timing.yourWayMs() != Packet.Timing.UNTIMED) {
+        meter.onRoundTrip(wayMs + timing.yourWayMs());
+      }
+    }
+    // The control link has long since brought newer word than a packet from a congested link.
+    if (!packet.work().onDataLink() || timing.sentMs() >= work.timing().sentMs()) {
+      health = packet.health();
+      work = packet.work();
+    }
+  }
+
+  /** Its own verdict, and what only the links with it show, as a cut may part just two nodes. */
+  Fitness fitness() {
+    Fitness own = health.load().fitness();
+    if (control.stalled() || data.stalled()) {
+      return own.atBest(Fitness.Reason.DEAF);
+    }
+    return missesUs ? own.atBest(Fitness.Reason.MUTE) : own;
+  }
+}

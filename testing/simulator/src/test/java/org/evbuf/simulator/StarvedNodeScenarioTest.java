@@ -1,0 +1,129 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.protocol.Fitness;
+import org.evbuf.protocol.Fitness.Reason;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.CpuCost;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another tenant takes most of a machine. Each node starts out owning four groups. */
+@Tag("slow")
+class StarvedNodeScenarioTest {
+  private static final int EVENTS_PER_S = 100;
+
+  private final BurstModel model =
+      new BurstModel(6, RunSettings.of(4).withRangeWidth(1), 2_000, new CpuCost(50, 0.07));
+  private final SimNode node = model.nodes.get(0);
+
+  StarvedNodeScenarioTest() {
+    putFor(5_000);
+    assertThat(model.ownsAGroup(node)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 14, 28, 42})
+  void itsGroupsHaveOtherOwnersWithinThreeTenthsOfASecond(int phaseMs) {
+    putFor(phaseMs);
+    starve(node);
+    putFor(300);
+
+    assertThat(fitnessOf(node).reason()).isEqualTo(Reason.STARVED);
+    assertThat(node.replicas()).noneMatch(Replica::leads);
+    assertThat(putFor(2_000).longestPutMs()).isLessThan(300);
+  }
+
+  @Test
+  void itStaysUnfitWhileItIsIdleAndGetsItsGroupsBackOnceItHasRecovered() {
+    Runnable recover = starve(node);
+    putFor(1_000);
+    for (int second = 0; second < 200; second++) {
+      model.timeline.runFor(1_000);
+      assertThat(fitnessOf(node).reason()).isEqualTo(Reason.STARVED);
+      assertThat(model.ownsAGroup(node)).isFalse();
+    }
+    assertThat(fitnessOf(node).weight()).isLessThan(Fitness.USUAL_WEIGHT / 2);
+
+    recover.run();
+    model.timeline.runFor(3_000);
+    assertThat(fitnessOf(node).fit()).isTrue();
+    model.timeline.runFor(100_000);
+    assertThat(node.replicas()).filteredOn(Replica::leads).hasSize(4);
+  }
+
+  @Test
+  void itIsRelievedBeforeAFillBegins() {
+    model.timeline.runFor(60_000);
+    starve(node);
+    model.timeline.runFor(2_000);
+
+    assertThat(model.ownsAGroup(node)).isFalse();
+  }
+
+  @Test
+  void aGroupWithTwoStarvedMembersGoesToTheThird() {
+    List<SimNode> starved = model.nodes.subList(0, 2);
+    starved.forEach(this::starve);
+    putFor(1_000);
+
+    assertThat(starved).noneMatch(model::ownsAGroup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, EVENTS_PER_S})
+  void nodesThatAreAllStarvedTogetherMoveNothing(int eventsPerS) {
+    long elections = elections();
+    for (int spell = 0; spell < 12; spell++) {
+      List<Runnable> recoveries = model.nodes.stream().map(this::starve).toList();
+      model.trigger(eventsPerS, 1_014);
+      recoveries.forEach(Runnable::run);
+      model.trigger(eventsPerS, 1_000);
+    }
+
+    assertThat(elections()).isEqualTo(elections);
+  }
+
+  @Test
+  void nodesThatAreAllSaturatedMoveNothing() {
+    long elections = elections();
+
+    assertThat(model.trigger(4_000, 4_000).longestPutMs()).isGreaterThan(1_000);
+    assertThat(elections()).isEqualTo(elections);
+  }
+
+  @Test
+  void aSlowDiskIsRelievedButNotIfAllAreAsSlow() {
+    long elections = elections();
+    model.nodes.forEach(each -> each.disk().setSlowestUs(400_000));
+    putFor(8_000);
+    assertThat(elections()).isEqualTo(elections);
+
+    model.nodes.subList(1, 6).forEach(each -> each.disk().setSlowestUs(2_000));
+    putFor(8_000);
+    assertThat(fitnessOf(node).reason()).isEqualTo(Reason.SLOW_DISK);
+    assertThat(model.ownsAGroup(node)).isFalse();
+  }
+
+  private Runnable starve(SimNode victim) {
+    return Sickness.STARVED.afflict(victim, model.simulation.network());
+  }
+
+  private BurstModel.Result putFor(int durationMs) {
+    return model.trigger(EVENTS_PER_S, durationMs);
+  }
+
+  private long elections() {
+    return model.nodes.stream().mapToLong(each -> each.report().counters().electionsWon()).sum();
+  }
+
+  private static Fitness fitnessOf(SimNode node) {
+    return node.report().gauges().fitness();
+  }
+}
