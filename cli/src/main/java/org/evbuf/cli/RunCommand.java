@@ -157,7 +157,7 @@ final class RunCommand {
         arity = "1",
         description =
             "Whether another group takes a stopped or unfit group's new events. It needs seven nodes. Default: ${DEFAULT-VALUE}.")
-    boolean standIns = DEFAULTS.standIns();
+    boolean standIns = DEFAULTS.standIns() != RunSettings.StandIns.NEVER;
 
     @Override
     RunRecord change(EvbufClient client) {

@@ -19,7 +19,6 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
  *     The automatic width follows from it
  * @param maxStoppedPercent the busy signal is up while more of the open run's groups are stopped
- * @param standIns whether the run gets {@link Judges}, if the cluster is large enough for them
  */
 public record RunSettings(
     int subdetectors,
@@ -30,12 +29,20 @@ public record RunSettings(
     int quarantineAfter,
     long eventSpacing,
     int maxStoppedPercent,
-    boolean standIns) {
+    StandIns standIns) {
+
+  /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
+  public enum StandIns {
+    NEVER,
+    IF_ENOUGH_NODES,
+    /** Even where a slot's groups share too many nodes to help each other. For warm-ups. */
+    ALWAYS
+  }
 
   /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
 
-  private static final boolean DEFAULT_STAND_INS = false;
+  private static final StandIns DEFAULT_STAND_INS = StandIns.NEVER;
   private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -220,6 +227,10 @@ public record RunSettings(
   }
 
   public RunSettings withStandIns(boolean wanted) {
+    return withStandIns(wanted ? StandIns.IF_ENOUGH_NODES : StandIns.NEVER);
+  }
+
+  public RunSettings withStandIns(StandIns wanted) {
     return new RunSettings(
         subdetectors,
         rangeWidth,

@@ -30,6 +30,9 @@ final class ClientLoad implements Load {
   /** The archiver rests for so many events, and then works for as many. */
   private static final int SPELL_EVENTS = 4096;
 
+  /** The two runs take turns of so many events. */
+  private static final int TURN_EVENTS = 512;
+
   /** A readout's part of a range. These spread over TLS records, and push others out of memory. */
   private static final byte[] LARGE_FRAGMENT = new byte[26_000];
 
@@ -83,17 +86,21 @@ final class ClientLoad implements Load {
         putSlots.release();
       } else {
         byte[] value = i == 2 && event % 3 == 0 ? LARGE_FRAGMENT : Load.fragment(event, i);
-        readouts.get(i).put(RUN, event, i, value, result -> putSlots.release());
+        readouts.get(i).put(runOf(event), event, i, value, result -> putSlots.release());
       }
     }
     if (event % 16 == 0 && event >= 64) {
       long earlier = event - event / 16 % 64;
-      readouts.get(1).put(RUN, earlier, 1, Load.fragment(earlier, 1));
-      reader.get(RUN, earlier, 1);
+      readouts.get(1).put(runOf(earlier), earlier, 1, Load.fragment(earlier, 1));
+      reader.get(runOf(earlier), earlier, 1);
     }
     if (event % 128 == 127) {
-      reader.scan(RUN, event - 32, event).next();
+      reader.scan(runOf(event), event - 32, event).next();
     }
+  }
+
+  private static long runOf(long event) {
+    return event / TURN_EVENTS % 2 == 0 ? JUDGED_RUN : RUN;
   }
 
   private void work(EvbufClient worker, ClaimOptions options) {

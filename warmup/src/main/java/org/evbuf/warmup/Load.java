@@ -10,6 +10,10 @@ import org.evbuf.protocol.RunSettings;
  */
 interface Load extends AutoCloseable {
   long RUN = 1;
+
+  /** A real run may have judges or not, and code compiled for one kind is dropped at the other. */
+  long JUDGED_RUN = 2;
+
   int READOUTS = 12;
   RunSettings SETTINGS = RunSettings.of(READOUTS).withRangeWidth(4).withIncompleteAfterMs(500);
 

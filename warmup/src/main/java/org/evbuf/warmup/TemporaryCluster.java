@@ -15,6 +15,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings.StandIns;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -61,6 +62,7 @@ final class TemporaryCluster implements AutoCloseable {
         Thread.sleep(POLL_MS);
       }
       admin.openRun(Load.RUN, Load.SETTINGS).join();
+      admin.openRun(Load.JUDGED_RUN, Load.SETTINGS.withStandIns(StandIns.ALWAYS)).join();
       return true;
     } catch (CompletionException e) {
       throw new IOException("its temporary cluster didn't form", e);

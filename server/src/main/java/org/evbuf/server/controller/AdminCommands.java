@@ -192,7 +192,10 @@ public final class AdminCommands {
     if (index == map.groupLists().size()) {
       edit.groupLists().add(groupList);
     }
-    Judges judges = settings.standIns() ? judgesOf(groupList) : Judges.NONE;
+    Judges judges =
+        JudgeChoice.areWanted(settings.standIns(), map, groupList)
+            ? judgesOf(groupList)
+            : Judges.NONE;
     return record(new RunRecord(run, withWidth(settings), index, State.OPEN, 1, List.of(), judges));
   }
 

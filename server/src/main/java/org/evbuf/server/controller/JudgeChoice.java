@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Judges;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.raft.Generation;
 
 /**
@@ -43,12 +44,20 @@ final class JudgeChoice {
     }
   }
 
+  static boolean areWanted(RunSettings.StandIns wish, ClusterMap map, int[] groups) {
+    long nodes =
+        Arrays.stream(groups)
+            .boxed()
+            .flatMap(group -> map.groups().get(group).target().stream())
+            .distinct()
+            .count();
+    return wish != RunSettings.StandIns.NEVER
+        && map.shape().replicas() > 1
+        && (wish == RunSettings.StandIns.ALWAYS || nodes >= LEAST_NODES);
+  }
+
   static Judges choose(ClusterMap map, int[] groups) {
     JudgeChoice choice = new JudgeChoice(map, groups);
-    if (map.shape().replicas() == 1
-        || choice.members.stream().flatMap(List::stream).distinct().count() < LEAST_NODES) {
-      return Judges.NONE;
-    }
     return Arrays.stream(choice.mend()).anyMatch(slot -> choice.flawOf(slot) >= SAME_GROUP)
         ? Judges.NONE
         : choice.table.pack();
