@@ -58,9 +58,9 @@ class StandInScenarioTest {
 
     List<Ended> unsaved =
         puts.stream().filter(put -> isOfSlot(put) && put.answer != Answer.SAVED).toList();
-    long ofASecond = 1_100 / gapMs * JudgedSlot.WIDTH / slot.eventsPerRound();
+    long ofASecond = 1_100L / gapMs * JudgedSlot.WIDTH / slot.eventsPerRound();
     assertThat(unsaved).hasSizeLessThanOrEqualTo((int) Math.max(ofASecond, 2 * JudgedSlot.WIDTH));
-    long boundMs = Math.max(1_500, 2 * gapMs * slot.eventsPerRound());
+    long boundMs = Math.max(1_500, 2L * gapMs * slot.eventsPerRound());
     assertThat(puts)
         .filteredOn(put -> put.dueMs > boundMs)
         .anyMatch(this::isAway)
