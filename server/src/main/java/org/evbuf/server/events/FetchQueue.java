@@ -2,6 +2,8 @@ package org.evbuf.server.events;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,6 +23,9 @@ final class FetchQueue {
   /** Events that are due at once, or have been asked for and may not have come. */
   private final Deque<Lack> due = new ArrayDeque<>();
 
+  /** How many of those have been lacking since each time, as they are in no order of age. */
+  private final NavigableMap<Long, Integer> dueSince = new TreeMap<>();
+
   private boolean dueGoFirst;
 
   /** Takes the node's own clock. Log time steps back when a follower becomes the owner. */
@@ -37,7 +42,20 @@ final class FetchQueue {
 
   /** Ahead of the others: of a whole state, the oldest events are about to be deleted. */
   void addDue(Event event) {
-    due.addFirst(new Lack(event, localMs.getAsLong()));
+    due.addFirst(counted(new Lack(event, localMs.getAsLong())));
+  }
+
+  private Lack counted(Lack nowDue) {
+    dueSince.merge(nowDue.sinceMs, 1, Integer::sum);
+    return nowDue;
+  }
+
+  private Lack take(Deque<Lack> from) {
+    Lack first = from.remove();
+    if (from == due) {
+      dueSince.computeIfPresent(first.sinceMs, (sinceMs, count) -> count == 1 ? null : count - 1);
+    }
+    return first;
   }
 
   void clear() {
@@ -45,6 +63,7 @@ final class FetchQueue {
       late.remove().event.awaitsLateCopy = false;
     }
     due.clear();
+    dueSince.clear();
   }
 
   Stream<Event> events() {
@@ -54,14 +73,14 @@ final class FetchQueue {
         .distinct();
   }
 
-  /** Roughly how long the oldest payload has been lacking. */
+  /** How long the oldest payload has been lacking, at most. */
   long ageMs() {
     dropSatisfied();
     long nowMs = localMs.getAsLong();
     return nowMs
         - Math.min(
             late.isEmpty() ? nowMs : late.element().sinceMs,
-            due.isEmpty() ? nowMs : due.element().sinceMs);
+            due.isEmpty() ? nowMs : dueSince.firstKey());
   }
 
   /**
@@ -89,9 +108,9 @@ final class FetchQueue {
   private boolean moveToDue(Deque<Lack> from, Predicate<Event> ask) {
     Event event = from.element().event;
     if (!event.lacksAny()) {
-      from.remove();
+      take(from);
     } else if (ask.test(event)) {
-      due.add(from.remove());
+      due.add(counted(take(from)));
     } else {
       return false;
     }
@@ -103,7 +122,7 @@ final class FetchQueue {
       late.remove().event.awaitsLateCopy = false;
     }
     while (!due.isEmpty() && !due.element().event.lacksAny()) {
-      due.remove();
+      take(due);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
@@ -15,6 +16,7 @@ import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.CopyDemand;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.scheduler.Load;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * Fetches the payloads that replicas lack, by key, from any member that has them. That makes late
  * copies, fills a new replica and mends a damaged payload alike. A payload that is deleted
  * meanwhile is never fetched.
+ *
+ * <p>A node that needs relief neither fetches nor is asked, unless the payload can't wait. See
+ * journal/sparing-unfit-nodes.md.
  */
 public final class PayloadRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadRepair.class);
@@ -35,6 +40,9 @@ public final class PayloadRepair {
 
   /** A farm that is draining a backlog deletes most of it sooner, and needs the room. */
   private static final long DRAINING_LATE_COPY_MS = 30_000;
+
+  /** No copy is put off for longer. That leaves 15 s to fetch it, and for the next checkpoint. */
+  private static final long LONGEST_WAIT_MS = 45_000;
 
   /** On an idle node, so that one fetch's read and journey overlap the others'. */
   private static final int MAX_FETCHES = 4;
@@ -58,6 +66,9 @@ public final class PayloadRepair {
   private enum Need {
     /** A read or a claim waits. */
     AWAITED,
+    /** A copy is damaged, or has been put off for as long as it may be. */
+    OVERDUE,
+    /** A copy is lost, or the members are to change. */
     URGENT,
     LATE
   }
@@ -71,6 +82,9 @@ public final class PayloadRepair {
 
     /** Whether that is for {@link Unpinning}. */
     boolean unpins;
+
+    /** Whether a source was left out of the turn, so that the others' denials prove nothing. */
+    boolean sparedSource;
 
     /** A slot in which the group had no damaged copy, and until when that is believed. */
     int cleanSlot;
@@ -90,7 +104,7 @@ public final class PayloadRepair {
 
     void end(EventMachine events, boolean denied) {
       if (wanted != null) {
-        events.onFetchEnded(wanted, denied);
+        events.onFetchEnded(wanted, denied && !sparedSource);
         wanted = null;
       }
     }
@@ -175,13 +189,34 @@ public final class PayloadRepair {
 
   /** The fetches under way pace themselves: a busy node or source takes longer over each. */
   private int maxFetches(Need need) {
-    if (need == Need.LATE) {
-      return load.hasRoomToSpare() ? 1 : 0;
+    if (!takesPart(peers.selfId(), need)) {
+      return 0;
     }
-    return 1 + (int) Math.round((MAX_FETCHES - 1) * load.room());
+    return need == Need.LATE ? 1 : 1 + (int) Math.round((MAX_FETCHES - 1) * load.room());
   }
 
-  private long lateCopyMs() {
+  /** Whether the node may now be either end of such a fetch. */
+  private boolean takesPart(long node, Need need) {
+    return switch (need) {
+      case AWAITED, OVERDUE -> true;
+      case URGENT -> !isRelieved(node) || hasRoomToSpare(node);
+      case LATE -> !isRelieved(node) && hasRoomToSpare(node);
+    };
+  }
+
+  private boolean hasRoomToSpare(long node) {
+    return node == peers.selfId()
+        ? load.hasRoomToSpare()
+        : Load.roomAt(peers.healthOf(node).load().waitMs()) > Load.ROOM_TO_SPARE;
+  }
+
+  /** How old a late copy must be for this fetch. */
+  private long lateCopyMs(EventReplica replica, long source, Need need) {
+    if (need != Need.URGENT && (isRelieved(peers.selfId()) || isRelieved(source))) {
+      return LONGEST_WAIT_MS;
+    } else if (replica.copyDemand() != CopyDemand.LATE || replica.payloads().repairing()) {
+      return 0;
+    }
     return load.draining() ? DRAINING_LATE_COPY_MS : EventReplica.LATE_COPY_MS;
   }
 
@@ -193,15 +228,25 @@ public final class PayloadRepair {
     return space.fitsCopies(payloads.lackingBytes(), payloads.repairing());
   }
 
-  private static boolean urgent(EventReplica replica) {
-    return replica.mustFetchNow() || replica.payloads().repairing();
+  /** One that is down may be about to fail with its copies, and is asked in its turn. */
+  private boolean isRelieved(long node) {
+    Fitness fitness = peers.fitnessOf(node);
+    return fitness.needsRelief() && !fitness.down();
+  }
+
+  private static boolean isOverdue(Payloads payloads) {
+    return payloads.lackingAgeMs() >= LONGEST_WAIT_MS || payloads.damagedCopies().bytes() > 0;
   }
 
   private static Need needOf(EventReplica replica) {
     if (replica.leads() && replica.events().callersAwaitFetch()) {
       return Need.AWAITED;
+    } else if (isOverdue(replica.payloads())) {
+      return Need.OVERDUE;
     }
-    return urgent(replica) ? Need.URGENT : Need.LATE;
+    return replica.copyDemand() == CopyDemand.URGENT || replica.payloads().repairing()
+        ? Need.URGENT
+        : Need.LATE;
   }
 
   private void fetchMore() {
@@ -219,13 +264,13 @@ public final class PayloadRepair {
           && !fetch.underWay()
           && clockMs.getAsLong() >= fetch.nextMs
           && needOf(replica) == need) {
-        ask(replica, fetch);
+        ask(replica, fetch, need);
         underWay += fetch.underWay() ? 1 : 0;
       }
     }
   }
 
-  private void ask(EventReplica replica, Fetch fetch) {
+  private void ask(EventReplica replica, Fetch fetch, Need need) {
     Membership members = replica.members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
@@ -239,18 +284,19 @@ public final class PayloadRepair {
         || (!voter && !space.fitsLearner(replica.payloads().lackingBytes()))) {
       return;
     }
-    long source = sourceFor(replica, fetch);
-    boolean urgent = urgent(replica);
-    if (source == 0
-        || !(urgent || Load.roomAt(peers.healthOf(source).load().waitMs()) > Load.ROOM_TO_SPARE)) {
+    List<Long> live = sourcesFor(replica);
+    List<Long> sources = live.stream().filter(each -> takesPart(each, need)).toList();
+    if (sources.isEmpty()) {
       return;
     }
+    long source = sources.get(fetch.source % sources.size());
+    fetch.sparedSource = sources.size() < live.size();
     Payloads.Wanted wanted =
         replica
             .events()
             .nextWanted(
                 owner,
-                !fits ? Payloads.NEVER : urgent ? 0 : lateCopyMs(),
+                !fits ? Payloads.NEVER : lateCopyMs(replica, source, need),
                 store.sizes().chunkBytes() * 4);
     fetch.unpins = wanted == null && unpins;
     if (fetch.unpins) {
@@ -282,19 +328,18 @@ public final class PayloadRepair {
   }
 
   /**
-   * Followers come first, as the owner has the readouts and workers to serve. But a follower's
-   * silence may be the very reason for this fetch. Gives 0 if no source is live.
+   * Fit followers come first, as the owner has the readouts and workers to serve. But a follower's
+   * silence may be the very reason for this fetch.
    */
-  private long sourceFor(EventReplica replica, Fetch fetch) {
-    List<Long> sources =
-        (mayNeedLearner(replica) ? replica.members().all() : replica.members().voters())
-            .stream()
-                .filter(this::isSource)
-                .sorted(
-                    Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
-                        .thenComparing(member -> member == replica.leader()))
-                .toList();
-    return sources.isEmpty() ? 0 : sources.get(fetch.source % sources.size());
+  private List<Long> sourcesFor(EventReplica replica) {
+    return (mayNeedLearner(replica) ? replica.members().all() : replica.members().voters())
+        .stream()
+            .filter(this::isSource)
+            .sorted(
+                Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
+                    .thenComparing(this::isRelieved)
+                    .thenComparing(member -> member == replica.leader()))
+            .toList();
   }
 
   /** A learner may have the last good copy after damage, or once most voters are gone. */
@@ -370,6 +415,7 @@ public final class PayloadRepair {
     // A late answer that brings nothing says nothing of the source or the keys that are asked now.
     if (bytes > 0 || fetch.awaits(have.request())) {
       fetch.end(events, have.fragments().rows().count() == 0);
+      fetch.source = bytes > 0 && isRelieved(from) ? 0 : fetch.source;
       goOn(fetch, bytes == 0);
     }
   }

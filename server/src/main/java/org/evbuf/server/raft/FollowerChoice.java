@@ -2,7 +2,6 @@ package org.evbuf.server.raft;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
@@ -33,6 +32,16 @@ final class FollowerChoice {
   /** A little longer than the time between two calls of {@link #wantAllCopies}. */
   private static final int WANTED_TICKS = 12;
 
+  /** A follower stays a spare for as long as those of an earlier resort make a majority. */
+  private enum Resort {
+    FIRST,
+    UNFIT,
+    /** Nobody has seen to its room, and payloads would take the last. */
+    OVERFULL,
+    /** It then counts toward no commit, and takes no needed copy with it when it stops. */
+    TAKEN_OUT
+  }
+
   private final RaftLog<?> log;
   private final FollowerPolicy policy;
 
@@ -56,6 +65,7 @@ final class FollowerChoice {
     this.followers = followers;
     bestFirst =
         Comparator.comparing((Progress each) -> !each.keepsUp() || each.match < firstIndex)
+            .thenComparing(this::resort)
             .thenComparing(each -> !isInMidRange(each))
             .thenComparingInt(
                 each -> expectedMs(each) + PREFERENCE_MS * policy.preferenceFor(each.node));
@@ -92,53 +102,30 @@ final class FollowerChoice {
     }
   }
 
-  /** A copy was lost, or a change of members or of leader is about to rely on every copy. */
+  /** A copy was lost, or a change of members is about to rely on every copy. */
   void wantAllCopies() {
     wantedTicks = WANTED_TICKS;
   }
 
-  /** Whether every member should get, and fetch, its payloads at once. */
-  boolean urgent() {
+  CopyDemand demand() {
     boolean urgent = wantedTicks > 0;
+    boolean anySilent = false;
     for (Progress follower : followers) {
-      urgent |=
-          follower.silentTicks > SUSPECT_TICKS
-              || policy.takenOut(follower.node)
-              || !log.members().voters().contains(follower.node);
+      urgent |= policy.takenOut(follower.node) || !votes(follower);
+      anySilent |= follower.silentTicks > SUSPECT_TICKS;
     }
-    return urgent;
+    return urgent ? CopyDemand.URGENT : anySilent ? CopyDemand.DUE : CopyDemand.LATE;
   }
 
-  /**
-   * If so, a follower that is taken out stays a spare. It then counts toward no commit, and takes
-   * no needed copy with it when it stops.
-   */
-  private boolean restAreAMajority() {
-    return 1 + votersAtHand().count() >= log.members().majority();
-  }
-
-  /** If not, they stay spares: nobody has seen to their room, and payloads would take the last. */
-  private boolean needsOverfull() {
-    long withRoom = votersAtHand().filter(each -> !policy.overfull(each.node)).count();
-    return (ownDiskIsLate ? 0 : 1) + withRoom < log.members().majority();
-  }
-
-  private Stream<Progress> votersAtHand() {
-    return followers.stream()
-        .filter(each -> each.keepsUp() && !policy.takenOut(each.node))
-        .filter(each -> log.members().voters().contains(each.node));
-  }
-
-  void choose() {
+  /** The {@code successor}, if there is one, needs every entry to take over. */
+  void choose(long successor) {
     int wanted =
-        urgent() || policy.choosesAll()
+        demand() == CopyDemand.URGENT || policy.choosesAll()
             ? followers.size()
             : log.members().majority() - (ownDiskIsLate ? 0 : 1);
     followers.sort(bestFirst);
     for (Progress follower : followers) {
-      boolean eligible = !policy.overfull(follower.node) || needsOverfull();
-      boolean chosen =
-          policy.takenOut(follower.node) ? !restAreAMajority() : eligible && wanted > 0;
+      boolean chosen = follower.node == successor || (wanted > 0 && !isSpared(follower));
       wanted -= chosen ? 1 : 0;
       if (chosen && !follower.chosen) {
         CoverageMark.SPARE_CHOSEN.reached();
@@ -146,5 +133,34 @@ final class FollowerChoice {
       }
       follower.chosen = chosen;
     }
+  }
+
+  private boolean isSpared(Progress follower) {
+    Resort own = resort(follower);
+    if (own == Resort.FIRST) {
+      return false;
+    }
+    long earlier =
+        followers.stream()
+            .filter(each -> each.keepsUp() && votes(each) && resort(each).compareTo(own) < 0)
+            .count();
+    boolean leaderCounts = !ownDiskIsLate || own == Resort.TAKEN_OUT;
+    return (leaderCounts ? 1 : 0) + earlier >= log.members().majority();
+  }
+
+  /** A learner that got its entries bare would never be promoted under load. */
+  private Resort resort(Progress follower) {
+    if (policy.takenOut(follower.node)) {
+      return Resort.TAKEN_OUT;
+    } else if (policy.overfull(follower.node)) {
+      return Resort.OVERFULL;
+    }
+    return policy.needsRelief(follower.node) && votes(follower) && !policy.choosesAll()
+        ? Resort.UNFIT
+        : Resort.FIRST;
+  }
+
+  private boolean votes(Progress follower) {
+    return log.members().voters().contains(follower.node);
   }
 }

@@ -8,6 +8,9 @@ public interface FollowerPolicy {
   /** Whether the node's zone is taken out, so that it may be stopped at any moment. */
   boolean takenOut(long node);
 
+  /** Whether the node is short of processor, disk or network for any work. */
+  boolean needsRelief(long node);
+
   /** Whether the node has so little room left that entries are admitted without asking it. */
   boolean overfull(long node);
 

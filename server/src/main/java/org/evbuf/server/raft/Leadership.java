@@ -56,6 +56,10 @@ public final class Leadership<E extends LogEntry> {
 
   private long round;
   private boolean heartbeatDue = true;
+
+  /** All followers get the term's first entry, but not the puts that were held until its commit. */
+  private boolean choiceDue = true;
+
   private long successor;
   private int transferTicksLeft;
   private long recordedIndex;
@@ -210,10 +214,14 @@ public final class Leadership<E extends LogEntry> {
     wantAllCopies();
   }
 
-  /** Has every member get and fetch its payloads at once, for as long as this is repeated. */
+  /** Has every fit member get and fetch its payloads at once, for as long as this is repeated. */
   public void wantAllCopies() {
     choice.wantAllCopies();
-    choice.choose();
+    choice.choose(successor);
+  }
+
+  boolean wantsAllCopies() {
+    return choice.demand() == CopyDemand.URGENT;
   }
 
   public PayloadHolders holders() {
@@ -237,7 +245,7 @@ public final class Leadership<E extends LogEntry> {
     transferTicksLeft =
         TRANSFER_TICKS + extraTicks + (receiver == null ? 0 : receiver.takeOverTicks());
     releasedIndex = log.lastIndex();
-    wantAllCopies();
+    choice.choose(successor);
     transferIfReady();
   }
 
@@ -321,9 +329,7 @@ public final class Leadership<E extends LogEntry> {
       advanceCommit();
     }
     choice.tick(durableIndex, releasedIndex);
-    if (log.commit() >= firstIndex) {
-      choice.choose();
-    }
+    choiceDue = true;
     recordCommit();
     idle.tick(
         successor == 0
@@ -375,6 +381,10 @@ public final class Leadership<E extends LogEntry> {
   }
 
   void flush() {
+    if (choiceDue && !takingOver()) {
+      choiceDue = false;
+      choice.choose(successor);
+    }
     if (heartbeatDue) {
       heartbeat();
     }
@@ -386,14 +396,18 @@ public final class Leadership<E extends LogEntry> {
     round++;
     long heldByAll = followers.heldByAll();
     boolean quiescing = successor == 0 && idle.announcing();
-    boolean urgent = choice.urgent();
+    CopyDemand copies = choice.demand();
     for (Progress follower : followers.all) {
       // A quiesced follower's ticks are too far apart, and a distant one's round trip is timed.
-      boolean awaited = urgent || quiescing || !reads.isEmpty() || follower.roundTripTicks() > 0;
+      boolean awaited =
+          copies != CopyDemand.LATE
+              || quiescing
+              || !reads.isEmpty()
+              || follower.roundTripTicks() > 0;
       host.send(
           follower.node,
           new RaftMessage.Heartbeat(
-              term, round, log.commit(), heldByAll, quiescing, urgent, awaited));
+              term, round, log.commit(), heldByAll, quiescing, copies, awaited));
     }
     releaseReads();
   }
@@ -464,7 +478,7 @@ public final class Leadership<E extends LogEntry> {
     if (follower != null) {
       follower.silentTicks =
           Math.max(follower.silentTicks, QUORUM_TICKS - 2 * Replicator.PROBE_TICKS);
-      choice.choose();
+      choice.choose(successor);
     }
   }
 

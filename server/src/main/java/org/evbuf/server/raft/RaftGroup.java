@@ -53,7 +53,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   private long heldByAll;
   private boolean leaderQuiesced;
-  private boolean leaderWantsFetch;
+  private CopyDemand leadersDemand = CopyDemand.LATE;
 
   public RaftGroup(
       long self,
@@ -125,9 +125,11 @@ public final class RaftGroup<E extends LogEntry> {
     return syncState.blank();
   }
 
-  /** Whether the payloads that this replica lacks are due at once. */
-  public boolean mustFetchNow() {
-    return leadership != null || leader == 0 || leaderWantsFetch;
+  public CopyDemand copyDemand() {
+    if (leadership != null) {
+      return leadership.wantsAllCopies() ? CopyDemand.URGENT : CopyDemand.DUE;
+    }
+    return leader == 0 ? CopyDemand.DUE : leadersDemand;
   }
 
   public boolean installing() {
@@ -235,7 +237,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (message instanceof Heartbeat heartbeat) {
       heldByAll = heartbeat.heldByAll();
       leaderQuiesced = heartbeat.quiesced();
-      leaderWantsFetch = heartbeat.fetchNow();
+      leadersDemand = heartbeat.copies();
       follower.onHeartbeat(heartbeat);
       if (heartbeat.awaited() || blank()) {
         acknowledge();

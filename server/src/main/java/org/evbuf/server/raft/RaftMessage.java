@@ -46,7 +46,6 @@ public sealed interface RaftMessage {
    *
    * @param heldByAll no member needs the entries up to here again
    * @param quiesced the group has long been idle, and the next heartbeats will come more slowly
-   * @param fetchNow a copy may be lost or the members may change, so late copies are due at once
    * @param awaited the follower acknowledges at once, and not with its node's next heartbeats
    */
   @Tag(5)
@@ -56,7 +55,7 @@ public sealed interface RaftMessage {
       long commit,
       long heldByAll,
       boolean quiesced,
-      boolean fetchNow,
+      CopyDemand copies,
       boolean awaited)
       implements RaftMessage {}
 

@@ -10,6 +10,7 @@ import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.Remains;
+import org.evbuf.server.raft.CopyDemand;
 import org.evbuf.server.raft.DamagedShare;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.PayloadStatus;
@@ -60,9 +61,8 @@ public final class EventReplica extends Replica {
     return events().payloads();
   }
 
-  /** Whether the payloads that it lacks are due at once. */
-  public boolean mustFetchNow() {
-    return raft.mustFetchNow();
+  public CopyDemand copyDemand() {
+    return raft.copyDemand();
   }
 
   @Override
@@ -182,7 +182,7 @@ public final class EventReplica extends Replica {
   public boolean awaitsCheckpoint() {
     return super.awaitsCheckpoint()
         || (payloads().fetchedBytes() > savedFetchedBytes
-            && mustFetchNow()
+            && copyDemand() != CopyDemand.LATE
             && payloads().lackingBytes() == 0);
   }
 

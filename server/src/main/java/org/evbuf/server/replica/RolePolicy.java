@@ -63,6 +63,11 @@ final class RolePolicy implements RaftPolicy {
   }
 
   @Override
+  public boolean needsRelief(long node) {
+    return peers.fitnessOf(node).needsRelief();
+  }
+
+  @Override
   public boolean overfull(long peer) {
     return peers.healthOf(peer).overfull();
   }

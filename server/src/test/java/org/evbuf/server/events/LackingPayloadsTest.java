@@ -105,6 +105,19 @@ class LackingPayloadsTest extends GroupFixture {
   }
 
   @Test
+  void aCopyThatGoesAheadHidesNoOlderOnesAge() {
+    long[] nowMs = {0};
+    FetchQueue queue = new FetchQueue(() -> nowMs[0]);
+    putBare(0, 0, "old");
+    putBare(1, 0, "new");
+    queue.addDue(event(0));
+    nowMs[0] = 40_000;
+    queue.addDue(event(1));
+
+    assertThat(queue.ageMs()).isEqualTo(40_000);
+  }
+
+  @Test
   void receivedStateKeepsThePayloadsAtHandAndLacksTheRest() {
     putBare(0, 0, "value");
     put(0, 1, "at hand");

@@ -37,6 +37,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   final Map<Long, List<Long>> sentBare = new HashMap<>();
   final Map<Long, Integer> expectedMs = new HashMap<>();
   final List<Long> takenOut = new ArrayList<>();
+  final List<Long> unfit = new ArrayList<>();
   PayloadStatus payloads = PayloadStatus.COMPLETE;
   private long sequence;
 
@@ -252,6 +253,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   @Override
   public boolean declaredLost(long node) {
     return false;
+  }
+
+  @Override
+  public boolean needsRelief(long node) {
+    return unfit.contains(node);
   }
 
   @Override

@@ -116,6 +116,65 @@ class FollowerChoiceTest {
   }
 
   @Test
+  void anUnfitFollowerIsASpareEvenInARepairUnlessACommitNeedsIt() {
+    lead(1L, 2L, 3L);
+    host.unfit.add(2L);
+    leader.wantAllCopies();
+    long index = propose();
+    assertThat(whoGotWhole(index)).containsExactly(3L);
+
+    host.raft.onPeerLost(3);
+    host.raft.flush();
+    assertThat(whoGotWhole(index)).contains(2L);
+  }
+
+  @Test
+  void followersThatAreAllUnfitAreChosenAsUsual() {
+    lead(1L, 2L, 3L);
+    host.unfit.addAll(followers);
+    pass(1);
+    assertThat(whoGotWhole(propose())).containsExactly(2L);
+  }
+
+  @Test
+  void aHandoverAddsOnlyTheSuccessorAndHurriesNoCopy() {
+    lead(1L, 2L, 3L, 4L, 5L);
+    long index = propose();
+    host.take(Heartbeat.class);
+
+    leader.transferTo(5, 0);
+    host.raft.flush();
+    assertThat(whoGotWhole(index)).containsExactly(2L, 3L, 5L);
+    pass(3);
+    assertThat(host.take(Heartbeat.class)).map(Heartbeat::copies).containsOnly(CopyDemand.LATE);
+  }
+
+  @Test
+  void aNewLeadersFirstPutsGoOnlyToAMajority() {
+    host = new FakeHost(1L, 2L, 3L);
+    followers = List.of(2L, 3L);
+    host.unfit.add(2L);
+    leader = host.win(2, 3);
+    host.sync();
+    host.ack(2, 0, 2);
+
+    assertThat(whoGotWhole(propose())).containsExactly(3L);
+  }
+
+  @Test
+  void aSilentFollowerMakesCopiesDueButNotUrgent() {
+    lead(1L, 2L, 3L, 4L, 5L);
+    followers = List.of(3L, 4L, 5L);
+    pass(25);
+    host.sync();
+    host.take(Heartbeat.class);
+    pass(3);
+
+    assertThat(host.take(Heartbeat.class)).map(Heartbeat::copies).containsOnly(CopyDemand.DUE);
+    assertThat(whoGotWhole(propose())).hasSize(2);
+  }
+
+  @Test
   void aBrokenLinkNeedsNoTimer() {
     lead(1L, 2L, 3L);
     long index = propose();
@@ -143,7 +202,7 @@ class FollowerChoiceTest {
     host.take(Heartbeat.class);
     pass(3);
 
-    assertThat(host.take(Heartbeat.class)).isNotEmpty().allMatch(Heartbeat::fetchNow);
+    assertThat(host.take(Heartbeat.class)).map(Heartbeat::copies).containsOnly(CopyDemand.URGENT);
     assertThat(whoGotWhole(propose())).containsExactly(2L, 3L);
   }
 
@@ -156,7 +215,7 @@ class FollowerChoiceTest {
     host.take(Heartbeat.class);
     pass(3);
 
-    assertThat(host.take(Heartbeat.class)).isNotEmpty().allMatch(Heartbeat::fetchNow);
+    assertThat(host.take(Heartbeat.class)).map(Heartbeat::copies).containsOnly(CopyDemand.URGENT);
   }
 
   @Test

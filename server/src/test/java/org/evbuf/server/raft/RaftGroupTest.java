@@ -53,7 +53,7 @@ class RaftGroupTest {
     host.sync();
     host.take(Ack.class);
     host.follow(2, after(1, 2, 1), 1);
-    raft.step(2, new Heartbeat(1, 1, 1, 0, false, false, true));
+    raft.step(2, new Heartbeat(1, 1, 1, 0, false, CopyDemand.LATE, true));
     assertThat(host.take(Ack.class)).extracting(Ack::index).containsOnly(2L);
     host.sync();
     assertThat(host.take(Ack.class)).extracting(Ack::index).containsExactly(3L);
@@ -62,7 +62,7 @@ class RaftGroupTest {
   @Test
   void anOverwrittenEntrysSyncDoesNotVouchForItsReplacement() {
     host.follow(2, after(1, 1, 0), 1, 1);
-    raft.step(3, new Heartbeat(2, 1, 1, 0, false, false, true));
+    raft.step(3, new Heartbeat(2, 1, 1, 0, false, CopyDemand.LATE, true));
     host.sync();
     host.take(Ack.class);
     host.follow(3, after(2, 1, 0), 2);
@@ -75,7 +75,7 @@ class RaftGroupTest {
   @Test
   void aNewLeadersHeartbeatCommitsNoEntryThatItHasNotMatched() {
     host.follow(2, after(1, 1, 0), 1);
-    raft.step(3, new Heartbeat(2, 1, 2, 0, false, false, true));
+    raft.step(3, new Heartbeat(2, 1, 2, 0, false, CopyDemand.LATE, true));
     assertThat(host.applied).isEmpty();
   }
 
@@ -157,7 +157,7 @@ class RaftGroupTest {
     raft.flush();
     host.ack(2, 2, 2);
     leader.confirmRead(confirmed::add);
-    raft.step(3, new Heartbeat(2, 1, 0, 0, false, false, true));
+    raft.step(3, new Heartbeat(2, 1, 0, 0, false, CopyDemand.LATE, true));
     assertThat(confirmed).containsExactly(true, false);
   }
 
@@ -193,7 +193,7 @@ class RaftGroupTest {
   @Test
   void aReplicaSaysNothingUntilItsNewStateIsDurable() {
     raft.install(new Position(10, 1), raft.log().members());
-    raft.step(2, new Heartbeat(1, 1, 10, 0, false, false, true));
+    raft.step(2, new Heartbeat(1, 1, 10, 0, false, CopyDemand.LATE, true));
     raft.step(3, new VoteRequest(2, false, 10, 1));
     host.sync();
     assertThat(host.take(RaftMessage.class)).isEmpty();

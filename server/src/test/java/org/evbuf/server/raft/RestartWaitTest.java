@@ -61,7 +61,7 @@ class RestartWaitTest {
   @Test
   void itNeitherVotesNorCountsOnTheWordOfAnOwnerThatMayHaveBeenDeposed() {
     answer(2, 1, Trust.FULL, true, new Position(2, 1));
-    host.raft.step(2, new Heartbeat(1, 1, 1, 0, false, false, true));
+    host.raft.step(2, new Heartbeat(1, 1, 1, 0, false, CopyDemand.LATE, true));
     host.sync();
 
     assertThat(host.take(RaftMessage.Ack.class)).isEmpty();

@@ -1,7 +1,6 @@
 package org.evbuf.simulator;
 
 import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
-import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +13,12 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Key;
-import org.evbuf.simulator.check.MajorityRule.LateCopy;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Workload;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Timeline;
-import org.evbuf.simulator.world.Violation;
 
 /**
  * What must happen once the faults have ended, while the trigger goes on. A cluster that catches up
@@ -29,11 +26,6 @@ import org.evbuf.simulator.world.Violation;
  */
 final class ProgressUnderLoad {
   private static final long RUN = 998;
-
-  /** A late copy is urgent after 60 s, and durable with the next checkpoint. */
-  private static final int LATE_COPY_MS = 70_000;
-
-  private static final int POLL_MS = 1_000;
 
   private final Simulation simulation;
   private final Timeline timeline;
@@ -67,7 +59,7 @@ final class ProgressUnderLoad {
       Key key = nextKeyOf(group);
       simulation.insist(() -> readout.put(key, new byte[100]));
     }
-    awaitLateCopies(faultsEndedUs);
+    CopyDeadline.demand(simulation, faultsEndedUs, timeline.nowMs());
     for (long each : workload.runs()) {
       simulation.insist(
           () -> simulation.operator().scan(each, Span.ofEvents(0, -1), Selection.ALL));
@@ -115,21 +107,6 @@ final class ProgressUnderLoad {
       nextEvent++;
     }
     return new Key(RUN, nextEvent++, 0);
-  }
-
-  /** A put that was refused during the faults may be saved only now, and its time starts then. */
-  private void awaitLateCopies(long sentBeforeUs) {
-    long startMs = timeline.nowMs();
-    List<LateCopy> late = simulation.majorityRule().lateCopies(sentBeforeUs);
-    while (!late.isEmpty()) {
-      for (LateCopy copy : late) {
-        if (timeline.nowMs() > Math.max(startMs, copy.savedMs()) + LATE_COPY_MS) {
-          throw new Violation(SAVED_ONCE_ACKNOWLEDGED, "%s is never made", copy);
-        }
-      }
-      timeline.runFor(POLL_MS);
-      late = simulation.majorityRule().lateCopies(sentBeforeUs);
-    }
   }
 
   private boolean tooFewNodes() {

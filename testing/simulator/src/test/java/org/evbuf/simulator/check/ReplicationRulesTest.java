@@ -2,6 +2,7 @@ package org.evbuf.simulator.check;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.evbuf.server.raft.CopyDemand;
 import org.evbuf.server.raft.RaftMessage.Heartbeat;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ReplicationRulesTest {
   private static final VoteRequest STANDS = new VoteRequest(5, false, 1, 0);
   private static final VoteReply GRANTS = new VoteReply(5, false, true);
-  private static final Heartbeat LEADS = new Heartbeat(5, 1, 1, 0, false, false, true);
+  private static final Heartbeat LEADS = new Heartbeat(5, 1, 1, 0, false, CopyDemand.LATE, true);
 
   private final ReplicationRules replicationRules = new ReplicationRules(null, 3);
 
