@@ -21,13 +21,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A slow disk frees its segments more slowly than a mostly empty buffer goes through them. */
+/** A slow disk frees its segments more slowly than a buffer with room to spare goes through them. */
 @Tag("slow")
 class SlowCollectionScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
-  private static final int SEGMENTS = 100;
+  private static final int SEGMENTS = 480;
   private static final int ROUND_EVENTS = 32;
-  private static final int BACKLOG_ROUNDS = 8;
+
+  /** Events must outlive the time for which a slow node puts its copies off. */
+  private static final int BACKLOG_ROUNDS = 120;
+
   private static final int KEEP_ONE_IN = 16;
 
   /** Under the time that makes a node sick. */
@@ -62,7 +65,7 @@ class SlowCollectionScenarioTest {
     slow.disk().delayReadsMs(READ_MS);
     scenario.pass(10_000);
 
-    for (int round = 0; round < 120; round++) {
+    for (int round = 0; round < BACKLOG_ROUNDS + 400; round++) {
       long startMs = scenario.simulation.timeline().nowMs();
       List<Pending<PutResult>> puts =
           Stream.generate(() -> scenario.readout.put(Scenario.key(nextEvent++, 0), FRAGMENT))
