@@ -171,6 +171,12 @@ class PlantedBugTest {
             "events.EventIndex",
             END_OF_CONSTRUCTOR,
             "payloads = new org.evbuf.server.events.Payloads($1, snapshot, clockMs);")),
+    PUTTING_A_COPY_OFF_WHILE_ITS_NODE_IS_STARVED(
+        new Catcher(
+            UnfitCopiesScenarioTest.class,
+            "orWithinAMinuteIfItStaysStarved",
+            "is not made within 60 s"),
+        new Patch("maintenance.PayloadRepair", "isOverdue", "if ($1 != null) return false;")),
     INSTALLING_A_STATE_WITHOUT_THE_OLD_PAYLOADS(
         new Catcher(
             PayloadHandoverScenarioTest.class,

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A slow disk frees its segments more slowly than a buffer with room to spare goes through them. */
+/**
+ * A slow disk frees its segments more slowly than a buffer with room to spare goes through them.
+ */
 @Tag("slow")
 class SlowCollectionScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
