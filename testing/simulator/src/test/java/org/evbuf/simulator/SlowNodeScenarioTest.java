@@ -90,7 +90,8 @@ class SlowNodeScenarioTest {
     assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
 
     recoveries.forEach(Runnable::run);
-    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 80));
+    // Puts then take long enough to saturate it, and no member is too distant to take over.
+    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 55));
     putFor(10_000);
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) == 1);
   }
