@@ -25,7 +25,7 @@ unit, file of settings and ports. The status showed eight of 24 nodes, and a dra
 |---|---|---|
 | Owners, first followers and replicas of a node | 8, 8 and 24 on all | The same |
 | Copies, and the controller's voters, in different zones | Yes | Yes |
-| Most groups for which a node is first once a server is lost: of 3, 4 and 5 servers | 12, 12 and 13 | 12, 11 and 10, the least possible |
+| Most groups for which a node is first in the target once a server is lost: of 3, 4 and 5 servers | 12, 12 and 13 | 12, 11 and 10, the least possible |
 | Replicas given to the first node of a dead server to return | **192**, all of that server's | 24 |
 
 The last was the serious one. With three zones only the lost server's own nodes can repair it, and they never return in the same instant.
@@ -33,7 +33,10 @@ The first back was told to copy eight times its share, which would fill it. Now 
 A fixed cap on a node's replicas was rejected, since a zone that is left with one node must in the end hold every group.
 So nodes that return over 30 s apart, as when new drives are filled at unlike speeds, still take too much at first. The balancer moves it back.
 
-Left as it is: with 8 servers of 8 nodes or 3 of 16, up to three consecutive ranges have their owners on one server.
+Left as it is:
+
+- With 8 servers of 8 nodes or 3 of 16, up to three consecutive ranges have their owners on one server.
+- Elections don't go by the order of a group's target. When one of three idle servers was stopped, the others owned 116 and 76 groups 12 s later, where 96 is even.
 
 ## The loss of eight nodes in a burst
 

@@ -11,6 +11,7 @@ and threw no `OutOfMemoryError`. With its adaptive sizing off it hardly grew the
 | Count the unanswered bytes, and stop at three quarters of the room left after the set-up (`HeapLimit`) | Chosen |
 
 A generator that is short of processor is stopped too (`LagLimit`), but only after 10 s behind the trigger. So a machine that froze once still gives a report.
+SIGTERM in an overload now ends it in 12 s, for which the clients wait for their unanswered puts.
 
 ## What it carries
 

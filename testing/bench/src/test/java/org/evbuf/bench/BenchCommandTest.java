@@ -149,7 +149,7 @@ class BenchCommandTest {
     } finally {
       process.destroyForcibly().waitFor();
     }
-    assertThat(log).content().contains("the load generator is the limit");
+    assertThat(log).content().contains("evbuf bench: the load generator is the limit");
     assertThat(data).isEmptyDirectory();
   }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.evbuf.bench.record.RunLog;
 import org.evbuf.bench.record.Tally;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.LoadLimitException;
 import org.evbuf.bench.workload.LogNormal;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Share;
@@ -117,7 +118,9 @@ final class LoadContext implements AutoCloseable {
   }
 
   void check() {
-    if (bug != null) {
+    if (bug instanceof LoadLimitException limit) {
+      throw limit;
+    } else if (bug != null) {
       throw new BenchException("the load generator failed: " + bug, bug);
     }
   }
