@@ -45,7 +45,7 @@ final class RunCommand {
       return new View(
           record.run(),
           record.state(),
-          record.settings(),
+          record.settings().withStandIns(record.judges().exist()),
           record.leftOut().stream().map(Gap::of).toList());
     }
 

@@ -21,6 +21,9 @@ final class JudgeChoice {
 
   private static final int MOST_PASSES = 400;
 
+  /** Bounds the controller's turn where the zones leave flaws that no swap can mend. */
+  private static final int MOST_TRIES = 20_000;
+
   /** Swaps that gain nothing lead out of dead ends, but each lengthens the record. */
   private static final int PASSES_THAT_MUST_GAIN = 100;
 
@@ -96,7 +99,8 @@ final class JudgeChoice {
   private int[] mend() {
     BitSet flawed = new BitSet();
     flawed.set(0, members.size());
-    for (int pass = 0; pass < MOST_PASSES && !flawed.isEmpty(); pass++) {
+    for (int pass = 0, tries = 0; pass < MOST_PASSES && tries < MOST_TRIES; pass++) {
+      tries += flawed.cardinality();
       for (int slot : flawed.stream().toArray()) {
         if (flawOf(slot) == 0) {
           flawed.clear(slot);

@@ -16,6 +16,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Gap;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
@@ -112,6 +113,25 @@ class ForgottenRunScenarioTest {
     ClusterMap map = scenario.cluster.map();
     assertThat(map.groupListOf(map.run(run).orElseThrow())).hasSize(slots).doesNotHaveDuplicates();
     assertThat(order(admin -> admin.closeRun(run)).answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void itsJudgesAreRestoredWithIt() {
+    Scenario judged = new Scenario(9, SETTINGS.withStandIns(true));
+    Judges judges = judged.cluster.map().run(RUN).orElseThrow().judges();
+    LongStream.range(0, EVENTS).forEach(judged::save);
+    List<SimNode> lost = judged.cluster.holdersOf(ClusterMap.CONTROLLER);
+    List<SimNode> survivors =
+        judged.cluster.nodes().stream().filter(node -> !lost.contains(node)).toList();
+    judged.cluster.upNodes().forEach(SimNode::kill);
+    survivors.forEach(SimNode::start);
+    judged.pass(3_000);
+    judged.cluster.map().groups().forEach(group -> salvageIfStopped(judged, group.id(), survivors));
+    judged.pass(5_000);
+
+    RunRecord restored = judged.cluster.map().run(RUN).orElseThrow();
+    assertThat(restored.revision()).isGreaterThan(RunRecord.RESTORED_REVISION);
+    assertThat(restored.judges()).isEqualTo(judges).matches(Judges::exist);
   }
 
   @Test

@@ -46,7 +46,7 @@ class SecuredClusterTest {
   private static final Map<Role, Set<String>> OWN =
       Map.of(
           Role.READOUT, Set.of("Put", "Compare", "ReportRefusals"),
-          Role.WORKER, Set.of("Watch", "Claim", "ClaimEvent", "Act", "Read"),
+          Role.WORKER, Set.of("Watch", "Claim", "ClaimEvent", "Act", "Read", "FindHolder"),
           Role.OBSERVER,
               Set.of(
                   "Status",
@@ -58,6 +58,7 @@ class SecuredClusterTest {
                   "FindGaps",
                   "ListEvents",
                   "FindClaim",
+                  "FindHolder",
                   "Read"));
 
   @TempDir static Path folder;
