@@ -71,6 +71,7 @@ final class ReportOutput {
     Failovers failovers = report.delays().failovers();
     List<String> lines = new ArrayList<>();
     report.delays().slowPuts().forEach(sentence -> lines.add("SLOW " + sentence));
+    report.delays().putCauses().forEach(count -> lines.add("CAUSE " + count.sentence()));
     failovers.failovers().forEach(failover -> lines.add("FAULT " + failover.sentence()));
     failovers.firstFalseElections().forEach(sentence -> lines.add("FALSE ELECTION " + sentence));
     report.violations().forEach(sentence -> lines.add("VIOLATION " + sentence));

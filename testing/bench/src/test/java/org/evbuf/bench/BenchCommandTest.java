@@ -175,6 +175,9 @@ class BenchCommandTest {
         .containsPattern("sent to 127.0.0.1:\\d+ at \\d+")
         .containsPattern("\\d at the share, [\\d.]+ at 127");
     assertThat(report().get("longest_put_ms_by_share")).hasSize(1);
+    assertThat(report().get("machines"))
+        .hasSize(4)
+        .anyMatch(machine -> machine.get("fitness").toString().contains("SILENT"));
   }
 
   @Test

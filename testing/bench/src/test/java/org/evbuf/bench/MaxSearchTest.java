@@ -30,6 +30,7 @@ class MaxSearchTest {
         null,
         Report.Local.NONE,
         null,
+        List.of(),
         List.of());
   }
 

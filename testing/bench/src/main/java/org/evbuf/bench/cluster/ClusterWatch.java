@@ -43,6 +43,7 @@ public final class ClusterWatch implements AutoCloseable {
 
   private final Admin admin;
   private final DelayWatch delays;
+  private final ConditionWatch conditions = new ConditionWatch();
   private final Thread thread = new Thread(this::surveyUntilInterrupted, "bench-watch");
   private final Deque<Survey> recent = new ArrayDeque<>();
   private final Map<String, NodeReport> lastReports = new HashMap<>();
@@ -116,7 +117,12 @@ public final class ClusterWatch implements AutoCloseable {
     notifyAll();
   }
 
+  private int countedMs(long nanos) {
+    return (int) TimeUnit.NANOSECONDS.toMillis(nanos - countFromNanos);
+  }
+
   private void count(Survey survey) {
+    conditions.add(survey, countedMs(survey.nanos()), countedMs(System.nanoTime()));
     survey
         .reports()
         .forEach(
@@ -146,6 +152,7 @@ public final class ClusterWatch implements AutoCloseable {
   public synchronized void countFrom(RunClock clock) {
     countFromNanos = clock.startNanos();
     delays.countFromNow();
+    conditions.take();
     claimRequests.clear();
     shortages.clear();
     shortSinceNanos = null;
@@ -218,7 +225,7 @@ public final class ClusterWatch implements AutoCloseable {
   public synchronized ClusterFigures settle(
       RunClock clock, List<Workload.Fault> faults, @Nullable List<Hit> hits)
       throws InterruptedException {
-    ClusterFigures.Delays delayed = delays.finish(clock);
+    ClusterFigures.Delays delayed = delays.finish(clock, conditions.take());
     await(
         survey ->
             survey.fullestPermille().orElse(Integer.MAX_VALUE) <= Checker.DRAINED_PERMILLE

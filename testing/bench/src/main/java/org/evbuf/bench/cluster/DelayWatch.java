@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.ClusterFigures;
+import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.Election;
 import org.evbuf.client.Admin;
 import org.evbuf.monitor.TurnTimes;
@@ -118,7 +119,7 @@ final class DelayWatch {
   }
 
   /** Asks once more, and gives what happened since this clock's start. */
-  ClusterFigures.Delays finish(RunClock clock) {
+  ClusterFigures.Delays finish(RunClock clock, Conditions conditions) {
     askAll()
         .orTimeout(LAST_ANSWER_WAIT_S, TimeUnit.SECONDS)
         .exceptionally(someAreSilent -> null)
@@ -141,7 +142,8 @@ final class DelayWatch {
       return new ClusterFigures.Delays(
           elections,
           TurnTimes.of(nodes.values().stream().map(node -> node.countedTurns).toList()),
-          Map.copyOf(addresses));
+          Map.copyOf(addresses),
+          conditions);
     }
   }
 }

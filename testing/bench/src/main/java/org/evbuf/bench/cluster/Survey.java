@@ -64,7 +64,7 @@ record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
   }
 
   /** Of two nodes that both think they own a group, the one with the later term does. */
-  private Map<Integer, NodeReport.Replica> owners() {
+  Map<Integer, NodeReport.Replica> owners() {
     return reports.values().stream()
         .flatMap(report -> report.replicas().stream())
         .filter(NodeReport.Replica::owner)

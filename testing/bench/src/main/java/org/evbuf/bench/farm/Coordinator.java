@@ -162,10 +162,10 @@ public final class Coordinator {
       faults.await();
       records.set(
           0, records.get(0).with(watch.settle(clock, farm.workload().faults(), faults.hits())));
-      History.writeShare(farm.out(), records.get(0));
       step("The run is over.");
       History history =
           new History(records, awaitAll(usage).stream().flatMap(List::stream).toList());
+      history.write(farm.out());
       return new Result(history, List.copyOf(faultNotes), List.copyOf(deaths));
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evbuf.bench.share.BenchListener;
@@ -50,7 +51,10 @@ final class LoadDuty implements Agent.Duty, BenchListener {
     } else if (call instanceof Signal.Start start) {
       share().startAt(start.epochS());
       share().await();
-      return new Signal.Played(Files.readAllBytes(Objects.requireNonNull(job).file()));
+      Path file = Objects.requireNonNull(job).file();
+      Signal played = new Signal.Played(Files.readAllBytes(file));
+      Files.delete(file);
+      return played;
     }
     return new Signal.Failed("a machine of the load can't answer " + call);
   }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +12,6 @@ import org.evbuf.bench.cluster.LocalVictim;
 import org.evbuf.bench.cluster.NodeProcess;
 import org.evbuf.bench.cluster.NodeSetup;
 import org.evbuf.bench.cluster.ProcessCluster;
-import org.evbuf.bench.record.History;
-import org.evbuf.bench.record.UsageLog;
 import org.evbuf.protocol.Role;
 
 /** Runs this machine's node, notes what it uses, and applies to it the faults that it is dealt. */
@@ -71,10 +68,6 @@ final class NodeDuty implements Agent.Duty {
     node.awaitExit(System.nanoTime() + EXIT_WAIT.toNanos());
     ProcessCluster.removeFolder(farm.data());
     try {
-      List<UsageLog> lives = node.usage().toList();
-      for (int life = 0; life < lives.size(); life++) {
-        History.writeUsage(farm.out(), "node" + number + "-" + life, lives.get(life));
-      }
       OutFolder.pack(farm.out().resolve("node" + number + ".log"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

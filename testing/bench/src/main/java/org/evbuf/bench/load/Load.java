@@ -100,12 +100,6 @@ public final class Load implements AutoCloseable {
     context.check();
   }
 
-  /** Call about once a second, since a client keeps only its few slowest puts. */
-  public CompletableFuture<Void> collectLatePuts() {
-    return CompletableFuture.allOf(
-        readouts.stream().map(Readout::collectLatePuts).toArray(CompletableFuture<?>[]::new));
-  }
-
   public boolean sentAll() {
     return readouts.stream().allMatch(Readout::sentAll);
   }
@@ -140,8 +134,6 @@ public final class Load implements AutoCloseable {
   /** Ends the load, and returns what its clients sent and got back. */
   public List<RunHistory> finish() {
     close();
-    collectLatePuts().join();
-
     context.tally.add(
         Count.UNANSWERED_PUTS, readouts.stream().mapToLong(Readout::unanswered).sum());
     return context.runs.stream().map(RunLog::toHistory).toList();

@@ -19,7 +19,6 @@ final class Readout {
   private final EvbufClient client;
   private final RunPlan plan;
   private final ReadoutLog log;
-  private final LatePuts latePuts;
   private final int readout;
   private final int subdetector;
   private int ordinal;
@@ -32,7 +31,6 @@ final class Readout {
     this.readout = readout;
     plan = run.plan();
     log = run.addReadout(readout);
-    latePuts = new LatePuts(client, plan.run());
     subdetector = plan.subdetectorOf(readout);
     lookAhead();
   }
@@ -65,11 +63,6 @@ final class Readout {
     return log.unanswered();
   }
 
-  /** Adds its worst put since the last call to the tally. */
-  CompletableFuture<Void> collectLatePuts() {
-    return latePuts.take().thenAccept(context.tally::addLatePuts);
-  }
-
   private void lookAhead() {
     int index = plan.indexAt(readout, ordinal);
     if (index < plan.events()) {
@@ -100,10 +93,17 @@ final class Readout {
           context.heap.answered(bytes);
           context.tally.firstPutAnswered(
               dueUs, nowUs, bytes, result.answer(), result.fillPermille());
-          if (nowUs - dueUs >= 1000L * SlowPut.LEAST_MS) {
-            latePuts.add(
+          if (nowUs - dueUs >= 1000L * SlowPut.LEAST_MS || !result.saved()) {
+            SlowPut trace = result.trace();
+            context.tally.addLatePut(
                 new LatePut(
-                    context.share.index(), readout, dueUs, sentUs, nowUs, result.answer(), null));
+                    context.share.index(),
+                    readout,
+                    dueUs,
+                    sentUs,
+                    nowUs,
+                    result.answer(),
+                    trace == null ? null : LatePut.Message.of(trace)));
           }
           if (result.saved()) {
             repeatLater(index, Send.RETRY, nowUs, plan.retryAfterUs(index, subdetector));

@@ -23,5 +23,9 @@ public record ClusterFigures(
     Delays delays,
     @Nullable List<Hit> hits) {
   /** What the nodes recalled of the run, with their {@code addresses} by id. */
-  public record Delays(List<Election> elections, TurnTimes turns, Map<Long, String> addresses) {}
+  public record Delays(
+      List<Election> elections,
+      TurnTimes turns,
+      Map<Long, String> addresses,
+      Conditions conditions) {}
 }

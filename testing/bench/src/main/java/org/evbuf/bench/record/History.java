@@ -31,7 +31,7 @@ import org.evbuf.bench.workload.Share;
 public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
   private static final String SHARE_SUFFIX = ".share";
   private static final String USAGE_SUFFIX = ".usage";
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final ObjectMapper SMILE =
       new SmileMapper()
           .enable(SerializationFeature.WRITE_ENUMS_USING_INDEX)
@@ -121,9 +121,17 @@ public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
     return new History(shares, usage);
   }
 
+  /** Together they take less room than the shares' own files. */
   public void write(Path folder) throws IOException {
+    List<List<RunHistory>> runs =
+        IntStream.range(0, leader().runs().size())
+            .mapToObj(this::ofRun)
+            .map(RunHistory::pooled)
+            .toList();
     for (ShareRecord share : shares) {
-      writeShare(folder, share);
+      writeShare(
+          folder,
+          share.withRuns(runs.stream().map(run -> run.get(share.share().index())).toList()));
     }
     for (int process = 0; process < nodeUsage.size(); process++) {
       writeUsage(folder, "process-" + process, nodeUsage.get(process));

@@ -50,10 +50,6 @@ public record LatePut(
     return answeredUs - dueUs;
   }
 
-  public LatePut with(SlowPut recorded) {
-    return new LatePut(share, readout, dueUs, madeUs, answeredUs, answer, Message.of(recorded));
-  }
-
   /** The ten that waited longest, with one standing for all that were late together. */
   public static List<LatePut> worst(Stream<LatePut> puts) {
     List<LatePut> worst = new ArrayList<>();

@@ -70,13 +70,11 @@ public final class RunLog {
   public synchronized RunHistory toHistory() {
     int[] samples = new int[sampleSavedAfterUs.length()];
     Arrays.setAll(samples, sampleSavedAfterUs::get);
-    Map<PlainClaim, IndexSet> sets = new EnumMap<>(PlainClaim.class);
-    plainClaims.forEach((plain, indexes) -> sets.put(plain, IndexSet.of(indexes)));
     return new RunHistory(
         plan.run(),
         readouts.stream().map(ReadoutLog::toRecord).toList(),
         samples,
-        sets,
+        RunHistory.setsOf(plainClaims),
         List.copyOf(claims),
         List.copyOf(readings),
         List.copyOf(strays),

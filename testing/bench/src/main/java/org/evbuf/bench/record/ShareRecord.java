@@ -34,6 +34,11 @@ public record ShareRecord(
     public static final Clock ALONE = new Clock(0, List.of());
   }
 
+  ShareRecord withRuns(List<RunHistory> others) {
+    return new ShareRecord(
+        workload, share, startEpochMs, clock, endUs, others, totals, usage, cluster);
+  }
+
   public ShareRecord with(ClusterFigures figures) {
     return new ShareRecord(
         workload, share, startEpochMs, clock, endUs, runs, totals, usage, figures);

@@ -2,13 +2,11 @@ package org.evbuf.bench.record;
 
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import org.evbuf.bench.record.Totals.Count;
@@ -17,7 +15,7 @@ import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 
-/** Gathers {@link Totals}. Any thread may use it, and no put waits for another. */
+/** Gathers {@link Totals}. Any thread may use it, and no prompt put waits for another. */
 public final class Tally {
 
   /** Up to this many shares, each second's waits are kept to 1%; past it, to 6%, to stay small. */
@@ -32,7 +30,7 @@ public final class Tally {
   private final LongAccumulator firstFullUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstRefusalUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
-  private List<LatePut> latePuts = List.of();
+  private final LatePutLog latePuts = new LatePutLog();
 
   public Tally(Plan plan, int shares) {
     Arrays.stream(Count.values()).forEach(count -> counts.put(count, new LongAdder()));
@@ -76,10 +74,9 @@ public final class Tally {
     finishedBySecond.computeIfAbsent(secondOf(nowUs), unused -> new LongAdder()).increment();
   }
 
-  public synchronized void addLatePuts(List<LatePut> more) {
-    if (!more.isEmpty()) {
-      latePuts = LatePut.worst(Stream.concat(latePuts.stream(), more.stream()));
-    }
+  /** Takes every first put that waited long or wasn't saved. */
+  public void addLatePut(LatePut put) {
+    latePuts.add(put);
   }
 
   /** The longest wait among the puts answered since the last call. */
@@ -98,7 +95,8 @@ public final class Tally {
         putWaits.encodeAll(),
         putWaits.encodeBySecond(),
         longestPutWaitUs.get(),
-        latePuts,
+        latePuts.worst(),
+        latePuts.held(),
         finished,
         firstFullUs.get(),
         firstRefusalUs.get());

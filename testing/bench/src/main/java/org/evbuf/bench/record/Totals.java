@@ -19,6 +19,7 @@ public record Totals(
     List<byte[]> putWaitsBySecond,
     long longestPutWaitUs,
     List<LatePut> latePuts,
+    List<HeldPuts> heldPuts,
     long[] finishedBySecond,
     long firstFullUs,
     long firstRefusalUs) {

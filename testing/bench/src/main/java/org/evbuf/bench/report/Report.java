@@ -35,7 +35,8 @@ public record Report(
     @JsonUnwrapped Delays delays,
     @JsonUnwrapped Local local,
     @Nullable Overload overload,
-    List<Second> timeline) {
+    List<Second> timeline,
+    List<MachineTimeline> machines) {
 
   private static final ObjectWriter JSON =
       new ObjectMapper()
@@ -98,6 +99,7 @@ public record Report(
 
   /** Why puts waited. */
   public record Delays(
+      List<PutCauses.Count> putCauses,
       List<String> slowPuts,
       List<Long> longestPutMsByShare,
       @JsonUnwrapped Failovers failovers,
@@ -139,7 +141,8 @@ public record Report(
         delays,
         newLocal,
         overload,
-        timeline);
+        timeline,
+        machines);
   }
 
   public void write(Path file) throws IOException {

@@ -97,7 +97,8 @@ public final class Reporter {
         delays(timeline),
         Report.Local.NONE,
         Overload.of(findings.runs().get(0), timeline),
-        timeline);
+        timeline,
+        MachineTimeline.of(history, timeline.size()));
   }
 
   private Report.Puts puts() {
@@ -227,6 +228,7 @@ public final class Reporter {
       }
     }
     return new Report.Delays(
+        PutCauses.of(history),
         SlowPuts.of(history),
         totals().map(totals -> totals.longestPutWaitUs() / 1000).toList(),
         Failovers.of(cluster, workload, putSeconds() - 1, second -> !abnormal.get(second)),

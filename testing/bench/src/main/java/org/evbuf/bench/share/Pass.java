@@ -214,7 +214,6 @@ public final class Pass implements AutoCloseable {
     if (clock.nowUs() >= Trigger.micros(nextProgressS)) {
       Sockets.check();
       sampleUsage();
-      var unused = load.collectLatePuts();
       Tally tally = load.tally();
       listener.onProgress(
           new Progress(

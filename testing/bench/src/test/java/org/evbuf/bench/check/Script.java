@@ -9,6 +9,7 @@ import org.evbuf.bench.record.ClaimRecord;
 import org.evbuf.bench.record.ClaimRecord.Ending;
 import org.evbuf.bench.record.ClockCheck;
 import org.evbuf.bench.record.ClusterFigures;
+import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Reading;
 import org.evbuf.bench.record.Reading.Seen;
@@ -243,7 +244,8 @@ final class Script {
             null,
             false,
             0,
-            new ClusterFigures.Delays(List.of(), new TurnTimes(0, 0, 0), Map.of()),
+            new ClusterFigures.Delays(
+                List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN),
             List.of());
     return new History(
         IntStream.range(0, logs.size())

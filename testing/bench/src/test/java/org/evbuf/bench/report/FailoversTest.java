@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.evbuf.bench.record.ClusterFigures;
+import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.Election;
 import org.evbuf.bench.record.Hit;
 import org.evbuf.bench.workload.Workload.Fault.Kind;
@@ -30,7 +31,9 @@ class FailoversTest {
 
   private static Failovers of(
       @Nullable List<Hit> hits, IntPredicate normal, Election... elections) {
-    var delays = new ClusterFigures.Delays(List.of(elections), new TurnTimes(0, 0, 0), Map.of());
+    var delays =
+        new ClusterFigures.Delays(
+            List.of(elections), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
     return Failovers.of(
         new ClusterFigures(0, null, null, null, false, 0, delays, hits),
         WorkloadReader.parse(WORKLOAD),

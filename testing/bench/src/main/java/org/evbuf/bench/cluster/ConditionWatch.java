@@ -1,0 +1,71 @@
+package org.evbuf.bench.cluster;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.evbuf.bench.record.Conditions;
+import org.evbuf.bench.record.Conditions.Change;
+import org.evbuf.protocol.Fitness;
+import org.evbuf.protocol.NodeReport;
+
+/** Notes the changes from one survey to the next. */
+final class ConditionWatch {
+  private static final Fitness SILENT = new Fitness(Fitness.Reason.SILENT, 0);
+
+  /** A weight that has changed by less is not noted. */
+  private static final int WEIGHT_STEP = 10;
+
+  private final Map<String, List<Change<Fitness>>> fitness = new TreeMap<>();
+  private final Map<Integer, List<Change<List<String>>>> voters = new TreeMap<>();
+  private final Set<String> silent = new HashSet<>();
+
+  /** A node that was silent may have answered only at the survey's end. */
+  void add(Survey survey, int atMs, int endMs) {
+    // If most nodes seem silent, it is likelier that this machine stood still.
+    if (2 * survey.reports().size()
+        < survey.map().nodes().size() - survey.map().shape().replicas()) {
+      return;
+    }
+    Map<Long, String> addresses = new HashMap<>();
+    survey.map().nodes().forEach(node -> addresses.put(node.id(), node.address()));
+    for (String address : addresses.values()) {
+      NodeReport report = survey.reports().get(address);
+      Fitness now = report == null ? SILENT : report.gauges().fitness();
+      boolean back = report != null && silent.remove(address);
+      if (report == null) {
+        silent.add(address);
+      }
+      note(fitness, address, new Change<>(back ? endMs : atMs, now), ConditionWatch::alike);
+    }
+    for (NodeReport.Replica owner : survey.owners().values()) {
+      List<String> now =
+          owner.members().voters().stream().map(id -> addresses.getOrDefault(id, "")).toList();
+      note(voters, owner.group(), new Change<>(atMs, now), List::equals);
+    }
+  }
+
+  private static boolean alike(Fitness one, Fitness other) {
+    return one.reason() == other.reason() && Math.abs(one.weight() - other.weight()) < WEIGHT_STEP;
+  }
+
+  private static <K, T> void note(
+      Map<K, List<Change<T>>> all, K key, Change<T> seen, BiPredicate<T, T> same) {
+    List<Change<T>> changes = all.computeIfAbsent(key, unused -> new ArrayList<>());
+    if (changes.isEmpty() || !same.test(changes.get(changes.size() - 1).value(), seen.value())) {
+      changes.add(seen);
+    }
+  }
+
+  /** It begins anew. */
+  Conditions take() {
+    Conditions taken = new Conditions(new TreeMap<>(fitness), new TreeMap<>(voters));
+    fitness.clear();
+    voters.clear();
+    return taken;
+  }
+}
