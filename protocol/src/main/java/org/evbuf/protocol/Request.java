@@ -1,5 +1,6 @@
 package org.evbuf.protocol;
 
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.wire.Tag;
@@ -196,6 +197,11 @@ public sealed interface Request {
 
     public Put(int group, long run, Fragments fragments) {
       this(group, run, fragments, Age.NEW, List.of());
+    }
+
+    /** With the same values in another buffer. */
+    public Put withValues(ByteBuf values) {
+      return new Put(group, run, new Fragments(fragments.table(), values), age, senders);
     }
   }
 

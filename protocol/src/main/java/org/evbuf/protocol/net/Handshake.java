@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * that.
  *
  * <p>A node that dials for a client sends HelloFor, and gets WelcomeFor. That repeats the client's
- * role under TLS, so nobody on the path can have changed it.
+ * role under TLS, so nobody on the path can have changed it. On a link for payloads a node sends
+ * BulkHello, which only chooses the thread that serves it.
  */
 final class Handshake {
   static final int MAX_FRAME_BYTES = 256;
@@ -58,6 +59,11 @@ final class Handshake {
 
     /** Whether the node has room for a link whose role is now certain. */
     boolean admit(Role role);
+
+    /** Goes on with an admitted link that will carry payloads, perhaps on another thread. */
+    default void settle(Runnable rest) {
+      rest.run();
+    }
 
     /** The node's cluster, or 0. */
     long clusterId();
@@ -91,6 +97,9 @@ final class Handshake {
   @Tag(8)
   record WelcomeFor(Role client) implements Message {}
 
+  @Tag(9)
+  record BulkHello(Hello hello) implements Message {}
+
   record Introduction(Role role, boolean secured, long setId) {
     static final Codec<Introduction> CODEC = Codec.of(Introduction.class);
   }
@@ -105,6 +114,7 @@ final class Handshake {
   private @Nullable LinkKeys keys;
 
   private boolean dialler;
+  private boolean bulk;
   private Role role;
 
   /** The role of the client for which a node dials, if it does. */
@@ -122,6 +132,11 @@ final class Handshake {
     this.client = client;
   }
 
+  /** Says that the link will carry a node's payloads. Call before {@link #greet}. */
+  void announceBulk() {
+    bulk = true;
+  }
+
   /** Starts as the dialler. */
   void greet() {
     dialler = true;
@@ -130,7 +145,8 @@ final class Handshake {
     Introduction introduction =
         new Introduction(role, own.secured(), keys == null ? 0 : keys.setId());
     Hello hello = new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction));
-    effects.send(client == null ? hello : new HelloFor(client, hello));
+    effects.send(
+        client != null ? new HelloFor(client, hello) : bulk ? new BulkHello(hello) : hello);
   }
 
   /** The dialler's, which is proved only once the link is open. */
@@ -173,6 +189,9 @@ final class Handshake {
     } else if (Hello.class.equals(expected) && message instanceof HelloFor deputy) {
       client = deputy.client;
       onHello(deputy.hello);
+    } else if (Hello.class.equals(expected) && message instanceof BulkHello peer) {
+      bulk = true;
+      onHello(peer.hello);
     } else if (expected == null || !expected.isInstance(message)) {
       throw new MalformedException("a " + message.getClass().getSimpleName() + " out of turn");
     } else if (message instanceof Hello hello) {
@@ -243,8 +262,17 @@ final class Handshake {
 
   private void welcome() {
     if (effects.admit(role())) {
-      effects.send(welcomeMessage());
-      open();
+      expected = null;
+      Runnable rest =
+          () -> {
+            effects.send(welcomeMessage());
+            open();
+          };
+      if (bulk || role() != Role.NODE) {
+        effects.settle(rest);
+      } else {
+        rest.run();
+      }
     } else {
       effects.send(new Crowded());
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);

@@ -22,11 +22,14 @@ final class Outbox {
 
   private static final int FIRST_FIELDS_BYTES = 512;
 
+  /** Small enough to stay in the processor's cache, and a whole number of TLS records. */
+  private static final int GATHER_BYTES = 240 << 10;
+
   /** Bytes that go out once the fields up to {@code offset} have. */
   private record Part(int offset, ByteBuf bytes) {}
 
   private final ByteBufAllocator allocator;
-  private final IntConsumer onHeld;
+  private IntConsumer onHeld;
   private final Consumer<String> onFailure;
   private final Splicer splicer = this::splice;
   private final Deque<Part> parts = new ArrayDeque<>(0);
@@ -41,8 +44,18 @@ final class Outbox {
     this.onFailure = onFailure;
   }
 
+  /** From now on tells this too, beginning with what it holds. It must not have been flushed. */
+  void alsoTell(IntConsumer other) {
+    onHeld = onHeld.andThen(other);
+    other.accept(unflushedHeldBytes());
+  }
+
+  private int unflushedHeldBytes() {
+    return partBytes + (fields == null ? 0 : fields.capacity());
+  }
+
   <T> void add(Codec<T> codec, T message) {
-    int heldBefore = partBytes + (fields == null ? 0 : fields.capacity());
+    int heldBefore = unflushedHeldBytes();
     ByteBuf out = fields == null ? allocator.directBuffer(FIRST_FIELDS_BYTES) : fields;
     fields = out;
     int start = out.writerIndex();
@@ -90,19 +103,41 @@ final class Outbox {
     flushedBytes += rest.readableBytes() + partBytes;
     fields = null;
     partBytes = 0;
-    for (Part part = parts.poll(); part != null; part = parts.poll()) {
-      int between = part.offset - rest.readerIndex();
-      int bytes = part.bytes.readableBytes();
-      write(channel, rest.readRetainedSlice(between));
-      write(channel, part.bytes, between + bytes, bytes);
+    try {
+      while (!parts.isEmpty()) {
+        int between = parts.element().offset - rest.readerIndex();
+        write(channel, rest.readRetainedSlice(between), between, 0);
+        writePart(channel, parts.remove().bytes);
+      }
+      write(channel, rest.retain(), rest.readableBytes(), rest.capacity());
+      channel.flush();
+    } finally {
+      parts.forEach(unsent -> unsent.bytes.release());
+      parts.clear();
+      rest.release();
     }
-    write(channel, rest, rest.readableBytes(), rest.capacity());
-    channel.flush();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The next write reports any failure.
-  private static void write(Channel channel, ByteBuf buffer) {
-    channel.write(buffer);
+  /**
+   * A scattered part is gathered a piece at a time. While the socket takes each at once, the next
+   * gets the same memory. All of it is gathered now, so that a slow reader pins none of its source.
+   */
+  private void writePart(Channel channel, ByteBuf part) {
+    if (part.nioBufferCount() == 1) {
+      write(channel, part, part.readableBytes(), part.readableBytes());
+      return;
+    }
+    try {
+      while (part.isReadable()) {
+        int bytes = Math.min(part.readableBytes(), GATHER_BYTES);
+        write(channel, allocator.directBuffer(bytes, bytes).writeBytes(part, bytes), bytes, bytes);
+        if (part.isReadable()) {
+          channel.flush();
+        }
+      }
+    } finally {
+      part.release();
+    }
   }
 
   private void write(Channel channel, ByteBuf buffer, int queuedBytes, int heldBytes) {

@@ -14,7 +14,7 @@ final class Quota {
     this.bound = bound;
   }
 
-  boolean take(InetAddress address) {
+  synchronized boolean take(InetAddress address) {
     if (total >= bound.total() || byAddress.getOrDefault(address, 0) >= bound.perAddress()) {
       return false;
     }
@@ -23,7 +23,7 @@ final class Quota {
     return true;
   }
 
-  void giveBack(InetAddress address) {
+  synchronized void giveBack(InetAddress address) {
     total--;
     byAddress.computeIfPresent(address, (unused, count) -> count == 1 ? null : count - 1);
   }

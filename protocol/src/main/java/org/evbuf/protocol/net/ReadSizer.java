@@ -3,7 +3,6 @@ package org.evbuf.protocol.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.util.concurrent.FastThreadLocal;
 
 /** Chooses where a link's next read goes, and how much it reads before other links get a turn. */
 final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
@@ -20,25 +19,8 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     TLS_RECORDS
   }
 
-  /** One for all links of a loop, so that it stays in the processor's cache. */
-  private static final class SharedBuffer extends FastThreadLocal<ByteBuf> {
-    @Override
-    protected ByteBuf initialValue() {
-      return Transport.ALLOCATOR.directBuffer(READ_BYTES, READ_BYTES);
-    }
-
-    @Override
-    protected void onRemoval(ByteBuf buffer) {
-      buffer.release();
-    }
-
-    ByteBuf lend(int bytes) {
-      return get().retainedSlice(0, bytes).clear();
-    }
-  }
-
-  private static final SharedBuffer FOR_FRAMES = new SharedBuffer();
-  private static final SharedBuffer FOR_RECORDS = new SharedBuffer();
+  private static final ReadBuffers.OfLoop FOR_FRAMES = new ReadBuffers.OfLoop();
+  private static final ReadBuffers.OfLoop FOR_RECORDS = new ReadBuffers.OfLoop();
 
   private final Inbox inbox;
   private Content content = Content.FRAMES;
@@ -48,6 +30,11 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   ReadSizer(Inbox inbox) {
     super(READS_PER_TURN);
     this.inbox = inbox;
+  }
+
+  /** See {@link ReadBuffers#keep}. */
+  static ByteBuf keep(ByteBuf frame) {
+    return FOR_FRAMES.get().keep(frame);
   }
 
   void expect(Content content) {
@@ -73,7 +60,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
       case FRAMES -> forFrames(SHORT_READ_BYTES, bytes);
       // Netty's handler may keep the buffer.
       case TLS_HANDSHAKE -> allocator.directBuffer(SHORT_READ_BYTES);
-      case TLS_RECORDS -> FOR_RECORDS.lend(bytes);
+      case TLS_RECORDS -> FOR_RECORDS.get().lend(bytes);
     };
   }
 
@@ -84,7 +71,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private ByteBuf forFrames(int minBytes, int sharedBytes) {
     ByteBuf rest = inbox.lend(minBytes, MAX_DIRECT_READ_BYTES);
-    return rest != null ? rest : FOR_FRAMES.lend(sharedBytes);
+    return rest != null ? rest : FOR_FRAMES.get().lend(sharedBytes);
   }
 
   @Override

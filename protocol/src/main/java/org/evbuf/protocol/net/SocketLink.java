@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.evbuf.protocol.Limits;
@@ -35,8 +36,10 @@ final class SocketLink implements Link {
     CLOSED
   }
 
-  private final Transport transport;
-  private final Listener listener;
+  /** These two change once, if the link moves to an {@link IoThread}. */
+  private volatile Transport transport;
+
+  private Listener listener;
   private final String address;
 
   /** Null if we dialled. */
@@ -63,7 +66,9 @@ final class SocketLink implements Link {
   private boolean waitingForRoom;
   private boolean paused;
   private boolean fromClient;
-  private long heldBytes;
+  private boolean heldBack;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private long relayedBytes;
   private long receivedBytes;
 
   /** When the unfinished frame began, or its progress was last reported. */
@@ -85,7 +90,62 @@ final class SocketLink implements Link {
   /** Makes a link that has just been dialled a client's, also for the bounds on memory. */
   void actFor(Role client) {
     handshake.actFor(client);
-    fromClient = state != State.CLOSED;
+    if (state != State.CLOSED) {
+      countMemoryAsClients();
+    }
+  }
+
+  private void countMemoryAsClients() {
+    fromClient = true;
+    transport.clientMemory.add(this);
+  }
+
+  /** Tells the other end of a link that has just been dialled that it will carry payloads. */
+  void announceBulk() {
+    handshake.announceBulk();
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
+  /**
+   * Gives the socket to an I/O thread, and the listener a {@link RelayedLink} in its place. The
+   * other end is waiting for its welcome, so no frame is under way.
+   */
+  private void moveToIoThread(Runnable then) {
+    channel()
+        .deregister()
+        .addListener(
+            left -> {
+              if (state == State.OPENING && channel().isActive()) {
+                moveTo(IoThreads.leastUsed(transport.ioThreads, role()), then);
+              } else {
+                end("closed by the other end");
+              }
+            });
+  }
+
+  private void moveTo(IoThread thread, Runnable then) {
+    RelayedLink.FarEnd farEnd =
+        new RelayedLink(thread, listener, role(), forwarded(), address).farEnd;
+    farEnd.attach(this);
+    listener = farEnd;
+    input = null;
+    reported = false;
+    handshakeDeadline.cancel(false);
+    transport.forget(this);
+    transport = thread.transport;
+    transport.post(
+        () -> {
+          // On its own loop, a channel is registered at once.
+          if (transport.loop.register(channel()).isSuccess() && transport.adopt(this)) {
+            DeferredReads.defer(channel(), this::onInput);
+            then.run();
+          } else {
+            end("its thread could not take it");
+          }
+        });
   }
 
   /** Takes over a channel that is about to connect, or has just been accepted. */
@@ -117,6 +177,10 @@ final class SocketLink implements Link {
 
   @Override
   public boolean read() {
+    if (!transport.loop.inEventLoop()) {
+      // It has moved since it reported input.
+      return false;
+    }
     reported = false;
     if (input == null || state == State.CLOSED) {
       return false;
@@ -150,9 +214,13 @@ final class SocketLink implements Link {
   public void flush() {
     flushWanted = true;
     if (state == State.OPEN) {
-      outbox.flushTo(channel());
-      while (!relayed.isEmpty()) {
-        relayed.remove().flushTo(channel());
+      try {
+        outbox.flushTo(channel());
+        while (!relayed.isEmpty()) {
+          relayed.remove().flushTo(channel());
+        }
+      } catch (OutOfMemoryError e) {
+        endAfter(e);
       }
     }
   }
@@ -163,13 +231,18 @@ final class SocketLink implements Link {
       frames.discard();
     } else {
       relayed.add(frames);
+      frames.alsoTell(
+          bytes -> {
+            relayedBytes += bytes;
+            hold(bytes);
+          });
       flush();
     }
   }
 
   @Override
   public long queuedBytes() {
-    return outbox.queuedBytes();
+    return outbox.queuedBytes() + relayedBytes;
   }
 
   @Override
@@ -181,6 +254,16 @@ final class SocketLink implements Link {
   public void pause(boolean paused) {
     this.paused = paused;
     updateReading();
+  }
+
+  /** As {@link #pause}, for a full queue. It holds for peers too. */
+  void holdBack(boolean heldBack) {
+    this.heldBack = heldBack;
+    updateReading();
+  }
+
+  boolean isHeldBack() {
+    return heldBack;
   }
 
   @Override
@@ -217,7 +300,7 @@ final class SocketLink implements Link {
   }
 
   long heldBytes() {
-    return heldBytes;
+    return heldBytes.get();
   }
 
   /** The unfinished frame may now have all the memory that it needs. */
@@ -235,7 +318,7 @@ final class SocketLink implements Link {
    * No JVM flag ends a process that is out of direct memory, and an event loop only logs the error,
    * with its task half done. A link's end frees its buffers, and is a fault that all users handle.
    */
-  private void endAfter(OutOfMemoryError error) {
+  void endAfter(OutOfMemoryError error) {
     end(error.toString());
     LOG.error("Closed the {} for lack of memory", this, error);
   }
@@ -263,7 +346,7 @@ final class SocketLink implements Link {
     transport.forget(this);
     if (fromClient) {
       fromClient = false;
-      transport.holdForClients(-heldBytes);
+      transport.clientMemory.remove(this);
     }
     inbox.discard();
     outbox.discard();
@@ -294,10 +377,10 @@ final class SocketLink implements Link {
     if (bytes == 0) {
       return;
     }
-    heldBytes += bytes;
+    heldBytes.addAndGet(bytes);
     if (fromClient) {
-      transport.holdForClients(bytes);
-      if (heldBytes > transport.bounds.linkBytes()) {
+      transport.clientMemory.hold(bytes);
+      if (heldBytes() > transport.bounds.linkBytes()) {
         cutOff("it left too many replies unread");
       }
       updateReading();
@@ -315,9 +398,10 @@ final class SocketLink implements Link {
   }
 
   private void updateReading() {
-    if (fromClient && state == State.OPEN) {
-      boolean repliesPileUp = outbox.queuedBytes() > transport.bounds.pauseBytes();
-      channel().config().setAutoRead(!paused && !waitingForRoom && !repliesPileUp);
+    if (state == State.OPEN) {
+      boolean repliesPileUp = queuedBytes() > transport.bounds.pauseBytes();
+      boolean clientWaits = fromClient && (paused || waitingForRoom || repliesPileUp);
+      channel().config().setAutoRead(!heldBack && !clientWaits);
     }
   }
 
@@ -385,6 +469,15 @@ final class SocketLink implements Link {
     }
 
     @Override
+    public void settle(Runnable rest) {
+      if (transport.ioThreads.isEmpty()) {
+        rest.run();
+      } else {
+        moveToIoThread(rest);
+      }
+    }
+
+    @Override
     public long clusterId() {
       return transport.clusterId.getAsLong();
     }
@@ -395,7 +488,9 @@ final class SocketLink implements Link {
         return;
       }
 
-      fromClient |= caller != null && proved != Role.NODE;
+      if (caller != null && proved != Role.NODE) {
+        countMemoryAsClients();
+      }
       if (channel().pipeline().get(SslHandler.class) != null) {
         TlsRecords.takeOver(channel().pipeline(), readSizer::forFrames);
         readSizer.expect(ReadSizer.Content.TLS_RECORDS);

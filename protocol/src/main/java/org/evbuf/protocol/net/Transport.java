@@ -13,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -22,8 +23,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +34,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 
 /**
@@ -68,14 +68,15 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   final Bounds bounds;
   final HandshakePlaces<SocketLink> strangers;
   final Quota clients;
+  final ClientMemory clientMemory;
   final UnfinishedFrames unfinishedFrames;
   volatile LongSupplier clusterId = () -> 0;
+  volatile List<IoThread> ioThreads = List.of();
   volatile Resolver resolver = Addresses::resolveAll;
 
   private final Set<SocketLink> links = new HashSet<>();
   private final List<Channel> ports = new CopyOnWriteArrayList<>();
   private final Future<?> sweeps;
-  private long clientBytes;
   private int cutOffsSinceSweep;
   private int sweepsWithOtherSet;
   private boolean closed;
@@ -86,15 +87,39 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   }
 
   Transport(EventLoop loop, Credentials credentials, Bounds bounds) {
+    this(
+        loop,
+        credentials,
+        bounds,
+        new Quota(bounds.clients()),
+        new ClientMemory(bounds.totalBytes()),
+        bounds.unfinishedBytes());
+  }
+
+  private Transport(
+      EventLoop loop,
+      Credentials credentials,
+      Bounds bounds,
+      Quota clients,
+      ClientMemory clientMemory,
+      int unfinishedBytes) {
     this.loop = loop;
     this.credentials = credentials;
     this.bounds = bounds;
     strangers = new HandshakePlaces<>(bounds.strangers());
-    clients = new Quota(bounds.clients());
-    unfinishedFrames = new UnfinishedFrames(bounds.unfinishedBytes());
+    this.clients = clients;
+    this.clientMemory = clientMemory;
+    unfinishedFrames = new UnfinishedFrames(unfinishedBytes);
     sweeps =
         loop.scheduleWithFixedDelay(
             this::sweep, bounds.sweepMs(), bounds.sweepMs(), TimeUnit.MILLISECONDS);
+  }
+
+  /** One of so many transports on other loops, which keep to this one's bounds together. */
+  Transport sibling(EventLoop other, int siblings) {
+    int oneFrameBytes = Math.min(bounds.unfinishedBytes(), Limits.MAX_FRAME_BYTES);
+    int shareBytes = Math.max(oneFrameBytes, bounds.unfinishedBytes() / siblings);
+    return new Transport(other, credentials, bounds, clients, clientMemory, shareBytes);
   }
 
   /** Event loops on daemon threads, which the caller shuts down. */
@@ -138,7 +163,18 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
     return link;
   }
 
-  SocketLink dialSocket(String address, Link.Listener listener) {
+  @Override
+  public Link dialBulk(String address, Link.Listener listener) {
+    return dialBulkSocket(address, listener);
+  }
+
+  SocketLink dialBulkSocket(String address, Link.Listener listener) {
+    SocketLink link = dialSocket(address, listener);
+    link.announceBulk();
+    return link;
+  }
+
+  private SocketLink dialSocket(String address, Link.Listener listener) {
     SocketLink link = new SocketLink(this, listener, address, null);
     links.add(link);
     try {
@@ -165,6 +201,15 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
 
   /** For a step of another thread, which may come after the transport and its loop have ended. */
   void post(Runnable step) {
+    post(loop, step);
+  }
+
+  /** Likewise, but the step waits until something else wakes the loop. */
+  void postLazily(Runnable step) {
+    post(((SingleThreadEventLoop) loop)::lazyExecute, step);
+  }
+
+  private static void post(Executor loop, Runnable step) {
     try {
       loop.execute(step);
     } catch (RejectedExecutionException e) {
@@ -259,13 +304,10 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
     links.remove(link);
   }
 
-  void holdForClients(long bytes) {
-    clientBytes += bytes;
-    while (bytes > 0 && clientBytes > bounds.totalBytes()) {
-      Collections.max(
-              links, Comparator.comparingLong(link -> link.fromClient() ? link.heldBytes() : -1))
-          .cutOff("memory for clients ran out, and it held the most");
-    }
+  /** Takes over a link from a sibling. Returns false if it is closed. */
+  boolean adopt(SocketLink link) {
+    links.add(link);
+    return !closed;
   }
 
   /** Logs the first of each sweep and counts the rest, so that nobody can flood the log. */

@@ -68,6 +68,8 @@ final class UnfinishedFrames {
 
   void sweep() {
     sweep++;
+    granted.replaceAll(
+        (link, grant) -> link.isHeldBack() ? new Grant(grant.bytes, grant.sweep + 1) : grant);
     List<SocketLink> late = new ArrayList<>();
     granted.forEach(
         (link, grant) -> {

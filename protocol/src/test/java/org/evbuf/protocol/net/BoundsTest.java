@@ -31,8 +31,11 @@ class BoundsTest {
 
   private void startNode(Bounds bounds) throws IOException {
     node = closeLater(new Endpoint(Credentials.none(Role.NODE), bounds).echoing());
+    prepare(node);
     address = node.listen();
   }
+
+  void prepare(Endpoint node) {}
 
   private static Bounds connections(int handshakeMs, Bounds.Count strangers, Bounds.Count clients) {
     return new Bounds(handshakeMs, strangers, clients, LONG_MS, 16 * MIB, MIB, 64 * MIB, 64 * MIB);
@@ -54,7 +57,7 @@ class BoundsTest {
     return resource;
   }
 
-  private Endpoint endpoint(Role role) {
+  Endpoint endpoint(Role role) {
     return closeLater(new Endpoint(Credentials.none(role)));
   }
 

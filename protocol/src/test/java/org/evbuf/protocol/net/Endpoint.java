@@ -29,7 +29,7 @@ final class Endpoint implements Link.Listener, AutoCloseable {
   final Transport transport;
   volatile BiConsumer<Link, byte[]> onFrame = (link, bytes) -> frames.add(new Frame(link, bytes));
 
-  volatile Consumer<Link> onReadable = Link::read;
+  volatile Consumer<Link> onReadable = Endpoint::readAll;
 
   private final EventLoopGroup loops;
 
@@ -54,6 +54,12 @@ final class Endpoint implements Link.Listener, AutoCloseable {
   Endpoint echoing() {
     onFrame = Endpoint::sendNow;
     return this;
+  }
+
+  private static void readAll(Link link) {
+    for (boolean more = true; more; ) {
+      more = link.read();
+    }
   }
 
   static void sendNow(Link link, byte[] bytes) {

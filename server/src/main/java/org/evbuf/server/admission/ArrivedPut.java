@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowPut;
 import org.evbuf.server.raft.Syncs;
 import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.store.CheckedBytes;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Ticks;
 
@@ -133,15 +133,7 @@ final class ArrivedPut {
   /** Copies the values, which otherwise last only while their frame is handled. */
   void retain(Store store) {
     ByteBuf values = request.fragments().values();
-    int length = values.readableBytes();
-    ByteBuf copy = store.buffer(length).writeBytes(values, values.readerIndex(), length);
-    request =
-        new Request.Put(
-            request.group(),
-            request.run(),
-            new Fragments(request.fragments().table(), copy),
-            request.age(),
-            request.senders());
+    request = request.withValues(CheckedBytes.copy(values, store.buffer(values.readableBytes())));
   }
 
   void release() {

@@ -24,6 +24,7 @@ import org.evbuf.server.replica.GroupCommit;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.store.CheckedBytes;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Refusals;
@@ -276,6 +277,7 @@ public final class PutHandler {
         at += rows.length(row++)) {
       String problem = keyProblem(config, rows, row);
       if (problem.isEmpty()
+          && !(fragments.values() instanceof CheckedBytes.Values)
           && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
         problem = "the value doesn't match its checksum";
       }

@@ -42,6 +42,7 @@ public final class NodeCore implements Link.Listener {
 
   private final String address;
   private final Scheduler scheduler;
+  private final FrameChecker checker = new FrameChecker();
   private NodeState state;
 
   /**
@@ -98,9 +99,9 @@ public final class NodeCore implements Link.Listener {
   @Override
   public void onFrame(Link link, ByteBuf frame) {
     if (link.role() == Role.NODE) {
-      onPacket(link, Packet.CODEC.decode(frame));
+      onPacket(link, checker.packetIn(frame));
     } else {
-      onCall(link, Call.CODEC.decode(frame));
+      onCall(link, checker.callIn(frame));
     }
   }
 
@@ -159,6 +160,11 @@ public final class NodeCore implements Link.Listener {
     scheduler.readPayloads();
     state = state.flush();
     scheduler.endTurn();
+  }
+
+  /** Where other threads watch clients' links: input after this time may be unreported so far. */
+  public void onReportedThrough(long timeMs) {
+    scheduler.onReportedThrough(timeMs);
   }
 
   /** The processor time that the loop took for a turn and the inputs before it. */

@@ -23,15 +23,17 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.net.IoThreads;
 import org.evbuf.protocol.net.Link;
-import org.evbuf.protocol.net.Relay;
 import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.core.FrameChecker;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.peer.Markers;
 import org.evbuf.server.store.OverfilledDiskException;
@@ -53,18 +55,17 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  /** A second loop, which writes entries to followers, pays only where a core is free for it. */
-  private static final int LOOPS = Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 1;
+  private static final int IO_THREADS = JvmFlags.ioThreads();
 
   private static final int LOOP_EXIT_S = 30;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final NodeOptions options;
-  private final EventLoopGroup loops = Transport.newNativeLoops(LOOPS, "evbuf-node");
+  private final EventLoopGroup loops = Transport.newNativeLoops(1 + IO_THREADS, "evbuf-node");
   private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
   private final Transport transport;
-  private final Transport bulkTransport;
+  private final IoThreads ioThreads;
   private final FileDisk disk;
   private final LongSupplier clockMs = steadyClock();
   private final AtomicBoolean stopping = new AtomicBoolean();
@@ -86,7 +87,9 @@ public final class Node implements AutoCloseable {
   private Node(NodeOptions options, DataFile file) {
     this.options = options;
     transport = new Transport(loop, options.credentials());
-    bulkTransport = new Transport(loops.next(), options.credentials());
+    ioThreads =
+        new IoThreads(
+            transport, Stream.generate(loops::next).limit(IO_THREADS).toList(), FrameChecker::new);
     disk = new FileDisk(file, callback -> loop.execute(() -> input(callback)), this::stop);
   }
 
@@ -138,8 +141,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void recover(Wiring wiring, BooleanSupplier warming) throws IOException {
-    Link.Dialer bulk = LOOPS == 1 ? bulkTransport : new Relay(loop, bulkTransport);
-    Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(bulk));
+    Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(ioThreads));
     Link.Deputy deputy =
         (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
     long madeBytes = DataFolder.madeBytes(options.dataFolder(), disk.sizeBytes());
@@ -269,7 +271,9 @@ public final class Node implements AutoCloseable {
 
   private void turn() {
     pacer.onTurn(System.nanoTime());
+    core().onReportedThrough(ioThreads.reportedThroughMs());
     runOrStop(() -> core().turn());
+    ioThreads.endTurn(clockMs.getAsLong());
     turnIsDue = false;
     long cpuNs = THREADS.getCurrentThreadCpuTime();
     core().recordTurn(TimeUnit.NANOSECONDS.toMillis(cpuNs - turnEndCpuNs));
@@ -347,7 +351,7 @@ public final class Node implements AutoCloseable {
         }
       }
       transport.close();
-      bulkTransport.close();
+      ioThreads.close();
       // Not by the future that this returns, which is completed on a new thread.
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       loops.awaitTermination(LOOP_EXIT_S, TimeUnit.SECONDS);

@@ -209,7 +209,7 @@ public final class ClaimHandler {
                         Fragments.NONE,
                         offer(wanted)));
     if (granted.fragments().bytes() == 0 || ReadHandler.hasRoom(store, session)) {
-      granted.fragments().read(store.reader(), answer);
+      granted.fragments().read(store.reader()::gatherForLink, answer);
     } else {
       answer.accept(null);
     }

@@ -63,6 +63,7 @@ public final class Scheduler {
   private long turnStartMs;
   private long sliceStartMs;
   private long lastTurnEndMs;
+  private long othersReportedThroughMs = Long.MAX_VALUE;
   private long nextTick;
 
   public Scheduler(LongSupplier clockMs, ByteLimits limits) {
@@ -100,7 +101,7 @@ public final class Scheduler {
   private void enqueue(Input input) {
     if (!input.waits) {
       input.waits = true;
-      input.readThroughMs = lastTurnEndMs;
+      input.readThroughMs = reportedThroughMs();
       input.sinceMs = clockMs.getAsLong();
       input.reportedMs = input.sinceMs;
       queueOf(input.priority).add(input);
@@ -177,6 +178,15 @@ public final class Scheduler {
     return clockMs.getAsLong() - sliceStartMs < SLICE_MS;
   }
 
+  /** Where other threads watch clients' links: input after this time may be unreported so far. */
+  public void onReportedThrough(long timeMs) {
+    othersReportedThroughMs = timeMs;
+  }
+
+  private long reportedThroughMs() {
+    return Math.min(lastTurnEndMs, othersReportedThroughMs);
+  }
+
   public void endTurn() {
     lastTurnEndMs = clockMs.getAsLong();
   }
@@ -193,7 +203,7 @@ public final class Scheduler {
 
   private long readThroughMs(Priority priority) {
     Input first = queueOf(priority).peek();
-    return first == null ? lastTurnEndMs : first.readThroughMs;
+    return first == null ? reportedThroughMs() : first.readThroughMs;
   }
 
   /** For how long the first link with puts or entries has been waiting to be read. */

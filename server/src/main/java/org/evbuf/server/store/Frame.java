@@ -39,7 +39,8 @@ public record Frame(ByteBuf buffer, int start) {
     long valuesOffset = HEADER_BYTES + buffer.getUnsignedInt(index + 4);
     boolean intact =
         valuesOffset <= end - index
-            && buffer.getInt(index) == Checksums.of(buffer, index + 4, (int) valuesOffset - 4);
+            && (buffer instanceof CheckedBytes.Frames
+                || buffer.getInt(index) == Checksums.of(buffer, index + 4, (int) valuesOffset - 4));
     return intact ? new Frame(buffer, index) : null;
   }
 
@@ -67,7 +68,7 @@ public record Frame(ByteBuf buffer, int start) {
     int valueBytes = values.readableBytes();
     out.writeBytes(values, values.readerIndex(), valueBytes);
     out.setInt(start + 4, valuesStart - start - HEADER_BYTES).setInt(start + 8, valueBytes);
-    out.setInt(start + 12, Checksums.of(out, valuesStart, valueBytes));
+    out.setInt(start + 12, CheckedBytes.crcOf(values));
     out.setInt(start, Checksums.of(out, start + 4, valuesStart - start - 4));
     return new Frame(out, start);
   }
@@ -89,7 +90,8 @@ public record Frame(ByteBuf buffer, int start) {
   }
 
   public boolean valuesIntact() {
-    return buffer.getInt(start + 12) == Checksums.of(buffer, start + valuesOffset(), valueBytes());
+    return buffer instanceof CheckedBytes.Frames
+        || buffer.getInt(start + 12) == Checksums.of(buffer, start + valuesOffset(), valueBytes());
   }
 
   public int crc() {

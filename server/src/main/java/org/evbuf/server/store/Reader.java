@@ -1,6 +1,7 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class Reader implements Gatherer {
 
   /** After this much silence another block is read, to tell a dead sector from a dead disk. */
   private static final int PROBE_AFTER_MS = 250;
+
+  /** A smaller piece costs less to copy than to point to. */
+  private static final int MIN_VIEW_BYTES = 512;
 
   /** Takes the gathered bytes, which last only for the call unless they are retained. */
   public interface Sink {
@@ -137,6 +142,45 @@ public final class Reader implements Gatherer {
   @Override
   public void gather(LongArrayList positions, IntArrayList lengths, Sink sink) {
     gather(positions, lengths, Purpose.USE, sink);
+  }
+
+  /**
+   * Likewise, but pieces in memory are not copied. Their segments' memory is pinned while the bytes
+   * are retained, which a link does only until it is flushed.
+   */
+  public void gatherForLink(LongArrayList positions, IntArrayList lengths, Sink sink) {
+    ByteBuf[] views = viewsOf(positions, lengths);
+    if (views == null) {
+      gather(positions, lengths, sink);
+      return;
+    }
+    for (ByteBuf view : views) {
+      view.retain();
+    }
+    ByteBuf all = Unpooled.wrappedBuffer(views.length, views);
+    sink.accept(all.asReadOnly(), false);
+    all.release();
+  }
+
+  private ByteBuf @Nullable [] viewsOf(LongArrayList positions, IntArrayList lengths) {
+    if (lengths.intStream().sum() <= (long) MIN_VIEW_BYTES * lengths.size()) {
+      return null;
+    }
+    ByteBuf[] views = new ByteBuf[positions.size()];
+    int pieces = 0;
+    for (int i = 0; i < views.length; i++) {
+      if (lengths.getInt(i) > 0) {
+        int offset = Segments.offsetOf(positions.getLong(i));
+        Segment.Memory memory =
+            segments.get(Segments.slotOf(positions.getLong(i))).memoryAt(offset);
+        if (memory == null) {
+          return null;
+        }
+        views[pieces++] = memory.bytes().slice(offset, lengths.getInt(i));
+      }
+    }
+    // A link would hold a single piece until its client had read it.
+    return pieces > 1 ? Arrays.copyOf(views, pieces) : null;
   }
 
   /** Reads from the disk even what is in memory or cached, as far as its blocks are written. */

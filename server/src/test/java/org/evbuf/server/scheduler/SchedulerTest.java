@@ -156,6 +156,20 @@ class SchedulerTest {
   }
 
   @Test
+  void whatAnotherThreadHasYetToReportCountsAsUnread() {
+    nowMs = 1000;
+    turn();
+    scheduler.onReportedThrough(300);
+    assertThat(scheduler.unreadMs()).isEqualTo(700);
+
+    scheduler.onReadable(new FakeLink("renewal", Role.WORKER));
+    scheduler.onReportedThrough(1000);
+    assertThat(scheduler.unreadMs()).isEqualTo(700);
+    turn();
+    assertThat(scheduler.unreadMs()).as("the time of the read").isOne();
+  }
+
+  @Test
   void aPauseOfThisNodeCountsAsOnlyAFewTicks() {
     turn();
     nowMs += 60_000;

@@ -57,6 +57,23 @@ class ReaderTest {
   }
 
   @Test
+  void aGatherForALinkPinsMemoryOnlyWhileItIsRetained() {
+    random.nextBytes(image);
+    Segment.Memory memory = segments.attachMemory(segments.get(0));
+    memory.bytes().setBytes(0, image, (int) segments.fileOffset(0), SIZES.segmentBytes());
+    List<ByteBuf> got = new ArrayList<>();
+    LongArrayList positions = LongArrayList.of(9000, -1, 100);
+    IntArrayList lengths = IntArrayList.of(2000, 0, 3000);
+    reader.gatherForLink(positions, lengths, (bytes, fromDisk) -> got.add(bytes.retain()));
+    reader.gather(positions, lengths, (bytes, fromDisk) -> got.add(bytes.retain()));
+
+    assertThat(got.get(0)).isEqualTo(got.get(1));
+    assertThat(memory.retainedByLink()).isTrue();
+    got.get(0).release();
+    assertThat(memory.retainedByLink()).isFalse();
+  }
+
+  @Test
   void aSlowRereadIsNoStallOfTheDisk() {
     reader.reread(LongArrayList.of(0), IntArrayList.of(100), (bytes, fromDisk) -> {});
     reader.tick();
