@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -11,6 +12,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Queue;
+import org.evbuf.server.store.Recovery;
 import org.junit.jupiter.api.Test;
 
 /** A group that holds events of two slots, whose ordinals are the same. */
@@ -62,6 +64,15 @@ class GuestsTest extends GroupFixture {
     assertThat(put(own + 6, 0)).isEqualTo(Answer.RUN_CLOSED);
     assertThat(put(guest + 1, 0)).isEqualTo(Answer.RUN_CLOSED);
     assertThat(put(guest + 6, 0)).isEqualTo(Answer.TOO_LATE);
+  }
+
+  @Test
+  void aDumpListsFinishedGuestsUnderTheirOwnNumbers() {
+    finish(guest + 3);
+    List<Long> listed = new ArrayList<>();
+    new StoredEvents(machine, new Recovery(disk, store.sizes()))
+        .listFinished((run, first, last, certain) -> listed.addAll(List.of(first, last)));
+    assertThat(listed).containsExactly(guest + 3, guest + 3);
   }
 
   @Test
