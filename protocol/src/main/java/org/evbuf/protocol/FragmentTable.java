@@ -10,17 +10,30 @@ import org.evbuf.protocol.wire.MalformedException;
 public final class FragmentTable {
   public static final int ROW_BYTES = 22;
 
+  private static final int SUBDETECTOR_AT = 8;
+  private static final int LENGTH_AT = 10;
+  private static final int HASH_AT = 14;
+
   private static final VarHandle CHAR = bigEndian(char[].class);
   private static final VarHandle INT = bigEndian(int[].class);
   private static final VarHandle LONG = bigEndian(long[].class);
 
   private final byte[] rows;
+  private final int offset;
+  private final int count;
 
   public FragmentTable(byte[] table) {
-    if (table.length % ROW_BYTES != 0) {
+    this(table, 0, table.length);
+  }
+
+  /** A table that lies within a larger array. */
+  public FragmentTable(byte[] bytes, int offset, int length) {
+    if (length % ROW_BYTES != 0) {
       throw new MalformedException("a fragment table ends inside a row");
     }
-    rows = table;
+    rows = bytes;
+    this.offset = offset;
+    count = length / ROW_BYTES;
   }
 
   private static VarHandle bigEndian(Class<?> arrayType) {
@@ -28,27 +41,39 @@ public final class FragmentTable {
   }
 
   public static void addRow(ByteBuf table, long event, int subdetector, int length, long hash) {
-    table.writeLong(event).writeShort(subdetector).writeInt(length).writeLong(hash);
+    byte[] row = new byte[ROW_BYTES];
+    setRow(row, 0, event, subdetector, length, hash);
+    table.writeBytes(row);
+  }
+
+  /** Quicker than {@link #addRow}, where the number of rows is known. */
+  public static void setRow(
+      byte[] table, int row, long event, int subdetector, int length, long hash) {
+    int at = ROW_BYTES * row;
+    LONG.set(table, at, event);
+    CHAR.set(table, at + SUBDETECTOR_AT, (char) subdetector);
+    INT.set(table, at + LENGTH_AT, length);
+    LONG.set(table, at + HASH_AT, hash);
   }
 
   public int count() {
-    return rows.length / ROW_BYTES;
+    return count;
   }
 
   public long event(int row) {
-    return (long) LONG.get(rows, row * ROW_BYTES);
+    return (long) LONG.get(rows, offset + row * ROW_BYTES);
   }
 
   public int subdetector(int row) {
-    return (char) CHAR.get(rows, row * ROW_BYTES + 8);
+    return (char) CHAR.get(rows, offset + row * ROW_BYTES + SUBDETECTOR_AT);
   }
 
   public int length(int row) {
-    return (int) INT.get(rows, row * ROW_BYTES + 10);
+    return (int) INT.get(rows, offset + row * ROW_BYTES + LENGTH_AT);
   }
 
   public long hash(int row) {
-    return (long) LONG.get(rows, row * ROW_BYTES + 14);
+    return (long) LONG.get(rows, offset + row * ROW_BYTES + HASH_AT);
   }
 
   public long valueBytes() {

@@ -8,6 +8,9 @@ import java.lang.reflect.RecordComponent;
 
 /** A record as its components in order. Decoding runs the record's own checks. */
 final class RecordLayout implements Layout {
+  /** Most components are numbers. They go without a call of their layout, and mostly unboxed. */
+  private final Class<?>[] types;
+
   private final Field[] fields;
   private final Layout[] layouts;
   private final Constructor<?> constructor;
@@ -16,7 +19,7 @@ final class RecordLayout implements Layout {
     RecordComponent[] components = type.getRecordComponents();
     fields = new Field[components.length];
     layouts = new Layout[components.length];
-    Class<?>[] types = new Class<?>[components.length];
+    types = new Class<?>[components.length];
     try {
       for (int i = 0; i < components.length; i++) {
         fields[i] = type.getDeclaredField(components[i].getName());
@@ -35,15 +38,31 @@ final class RecordLayout implements Layout {
   public int size(Object value) {
     int size = 0;
     for (int i = 0; i < fields.length; i++) {
-      size += layouts[i].size(component(value, i));
+      if (types[i] == long.class) {
+        size += Long.BYTES;
+      } else if (types[i] == int.class) {
+        size += Integer.BYTES;
+      } else {
+        size += layouts[i].size(component(value, i));
+      }
     }
     return size;
   }
 
   @Override
   public void write(ByteBuf out, Object value, Splicer splicer) {
-    for (int i = 0; i < fields.length; i++) {
-      layouts[i].write(out, component(value, i), splicer);
+    try {
+      for (int i = 0; i < fields.length; i++) {
+        if (types[i] == long.class) {
+          out.writeLong(fields[i].getLong(value));
+        } else if (types[i] == int.class) {
+          out.writeInt(fields[i].getInt(value));
+        } else {
+          layouts[i].write(out, fields[i].get(value), splicer);
+        }
+      }
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read a " + constructor.getName(), e);
     }
   }
 
@@ -51,7 +70,13 @@ final class RecordLayout implements Layout {
   public Object read(ByteBuf in) {
     Object[] components = new Object[layouts.length];
     for (int i = 0; i < layouts.length; i++) {
-      components[i] = layouts[i].read(in);
+      if (types[i] == long.class) {
+        components[i] = in.readLong();
+      } else if (types[i] == int.class) {
+        components[i] = in.readInt();
+      } else {
+        components[i] = layouts[i].read(in);
+      }
     }
     try {
       return constructor.newInstance(components);

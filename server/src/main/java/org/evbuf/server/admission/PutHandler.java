@@ -14,6 +14,7 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlotFinder;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
@@ -231,16 +232,17 @@ public final class PutHandler {
     if (config == null) {
       return null;
     }
-    return keyProblem(config, rows, row).isEmpty()
+    return keyProblem(config, rows.subdetector(row), config.placement().slotOf(rows.event(row)))
+            .isEmpty()
         ? state.settledAnswer(run, rows, row)
         : Answer.INVALID;
   }
 
-  private static String keyProblem(RunConfig config, FragmentTable rows, int row) {
-    if (rows.subdetector(row) >= config.settings().subdetectors()) {
-      return "run " + config.run() + " has no subdetector " + rows.subdetector(row);
+  private static String keyProblem(RunConfig config, int subdetector, int slot) {
+    if (subdetector >= config.settings().subdetectors()) {
+      return "run " + config.run() + " has no subdetector " + subdetector;
     }
-    return config.mayHold(rows.event(row)) ? "" : "the event belongs to another group";
+    return config.mayHoldSlot(slot) ? "" : "the event belongs to another group";
   }
 
   /**
@@ -271,11 +273,12 @@ public final class PutHandler {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
     RowHolders holders = RowHolders.of(queue.owner, config.run(), rows);
+    SlotFinder slots = new SlotFinder(config.placement());
     String firstProblem = "";
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
         at += rows.length(row++)) {
-      String problem = keyProblem(config, rows, row);
+      String problem = keyProblem(config, rows.subdetector(row), slots.slotOf(rows.event(row)));
       if (problem.isEmpty()
           && !(fragments.values() instanceof CheckedBytes.Values)
           && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {

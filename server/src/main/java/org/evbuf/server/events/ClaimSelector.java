@@ -201,10 +201,16 @@ public final class ClaimSelector {
 
   /** Describes a claim. Call it just as the claim has been applied. */
   public Granted granted(Command.Claim claim, Selection selection) {
-    FragmentSet fragments = new FragmentSet(index.payloads);
-    List<Grant> grants = new ArrayList<>();
+    List<Event> events = new ArrayList<>(claim.events().size());
+    int rows = 0;
     for (Command.Key key : Claims.stillOffered(index, claim)) {
       Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
+      events.add(event);
+      rows += rowsOf(event, selection);
+    }
+    FragmentSet fragments = new FragmentSet(index.payloads, rows);
+    List<Grant> grants = new ArrayList<>(events.size());
+    for (Event event : events) {
       int before = fragments.count();
       // An event that lacks a payload would keep the others' fragments out of the reply.
       boolean inline =
@@ -242,6 +248,9 @@ public final class ClaimSelector {
   }
 
   private static long bytesOf(Event event, Selection selection) {
+    if (selection.all()) {
+      return event.payloadBytes();
+    }
     long bytes = 0;
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       bytes +=
@@ -279,8 +288,10 @@ public final class ClaimSelector {
       readAheadOrders[request.queue().ordinal()] = event.order;
       for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
         if (event.stores(subdetector) && request.with().includes(subdetector)) {
-          positions.add(event.position(subdetector));
-          lengths.add(event.length(subdetector));
+          if (!index.payloads.inMemory(event.position(subdetector))) {
+            positions.add(event.position(subdetector));
+            lengths.add(event.length(subdetector));
+          }
           bytes += event.length(subdetector);
         }
       }

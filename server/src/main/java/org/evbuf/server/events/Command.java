@@ -1,7 +1,10 @@
 package org.evbuf.server.events;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
@@ -33,7 +36,17 @@ public sealed interface Command {
 
   /** The values follow the command in the log. */
   @Tag(2)
-  record Put(long run, byte[] table) implements Command {}
+  record Put(long run, ByteBuf table) implements Command {
+    public Put(long run, byte[] table) {
+      this(run, Unpooled.wrappedBuffer(table));
+    }
+
+    /** They are read in place, in the array that the command was decoded from. */
+    public FragmentTable rows() {
+      return new FragmentTable(
+          table.array(), table.arrayOffset() + table.readerIndex(), table.readableBytes());
+    }
+  }
 
   @Tag(3)
   record Claim(Queue queue, int leaseMs, long worker, List<Key> events, String name)

@@ -40,8 +40,7 @@ final class Discards {
     if (run == null) {
       return;
     }
-    for (Event event :
-        List.copyOf(run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).values())) {
+    for (Event event : run.events.held(span.firstEvent(), span.lastEvent()).stream().toList()) {
       if (event.stage == Stage.READY) {
         discard(index, event);
       }
@@ -58,7 +57,7 @@ final class Discards {
     }
     long first = run.nextToDiscard;
     commands.add(new Command.DiscardSpan(run.number, first, run.endOfStep(first, -1, stepEvents)));
-    return Math.min(stepEvents, run.held.size());
+    return Math.min(stepEvents, run.events.heldCount());
   }
 
   private static void discard(EventIndex index, Event event) {

@@ -81,7 +81,7 @@ final class EventIndex {
   }
 
   void forEachHeld(Consumer<Event> action) {
-    active.inUse().forEach(run -> run.held.values().forEach(action));
+    active.inUse().forEach(run -> run.events.held().forEach(action));
   }
 
   EventQueue waitingIn(Queue queue) {
@@ -104,8 +104,7 @@ final class EventIndex {
       active.onChange();
     }
     Event event = new Event(run, number);
-    run.events.put(number, event);
-    run.held.put(number, event);
+    run.events.add(event);
     Share share = run.shareOf(number);
     share.onBegun(number);
     if (share.equals(run.own)) {
@@ -175,14 +174,14 @@ final class EventIndex {
     payloads.release(event);
     advance(event, Stage.GONE);
     event.dropPositions();
-    event.run.held.remove(event.number);
+    event.run.events.onGone(event);
   }
 
   void forget(Event event) {
     Run run = event.run;
     run.shareOf(event.number).onForgotten(event.number);
     snapshot.remove(event);
-    run.events.remove(event.number);
+    run.events.remove(event);
     EventList.unlink(event);
     if (run.events.isEmpty()) {
       active.onChange();
@@ -214,8 +213,7 @@ final class EventIndex {
     return Stream.concat(
         Stream.of(run),
         Stream.concat(
-            run.shares().stream().flatMap(share -> share.finished.items()),
-            run.events.values().stream()));
+            run.shares().stream().flatMap(share -> share.finished.items()), run.events.all()));
   }
 
   Item readItem(ByteBuf in) {
@@ -259,7 +257,7 @@ final class EventIndex {
     ItemKind kind = ItemKind.ALL[in.readByte()];
     Run run = runs.active(in.readLong());
     long number = in.getLong(in.readerIndex());
-    return run == null || run.events.containsKey(number) || run.forgot(number)
+    return run == null || run.events.contains(number) || run.forgot(number)
         ? null
         : readEvent(kind, run, in);
   }
@@ -267,7 +265,7 @@ final class EventIndex {
   private Event readEvent(ItemKind kind, Run run, ByteBuf in) {
     Event event = Event.read(kind, run, in);
     unlinked.add(event);
-    run.events.put(event.number, event);
+    run.events.add(event);
     return event;
   }
 
@@ -301,7 +299,7 @@ final class EventIndex {
         listOf(event).addLast(event);
       }
       if (event.stage != Stage.GONE) {
-        event.run.held.put(event.number, event);
+
         event.run.decisionBytes += event.decisionBytes();
       }
     }

@@ -171,7 +171,11 @@ public final class EventMachine implements StateMachine {
     if (!Stamped.isStamped(encoded)) {
       return apply(Command.CODEC.decode(encoded), valuesPosition, Claims.Rules.UNSTAMPED);
     }
-    Stamped entry = Stamped.CODEC.decode(encoded);
+    return apply(Stamped.CODEC.decode(encoded), valuesPosition);
+  }
+
+  /** For an entry that has been decoded already. */
+  public Reply apply(Stamped entry, long valuesPosition) {
     index.passTime(entry.timeMs());
     return apply(entry.command(), valuesPosition, Claims.Rules.CURRENT);
   }
@@ -179,7 +183,7 @@ public final class EventMachine implements StateMachine {
   private Reply apply(Command command, long valuesPosition, Claims.Rules rules) {
     if (command instanceof Command.Put put) {
 
-      return put(runOf(put.run()), new FragmentTable(put.table()), valuesPosition);
+      return put(runOf(put.run()), put.rows(), valuesPosition);
     } else if (command instanceof Command.Act act) {
       return act(act.actions(), action -> Decision.NO_RESULT, rules);
     } else if (command instanceof Command.ActWithResults act) {
@@ -339,8 +343,7 @@ public final class EventMachine implements StateMachine {
     Run run = index.runs.get(span.run());
     long marked = 0;
     if (run != null) {
-      for (Event event :
-          run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).values()) {
+      for (Event event : run.events.held(span.firstEvent(), span.lastEvent())) {
         if (event.stage == Stage.FILLING) {
           makeReady(event, reason);
           marked++;
@@ -388,7 +391,7 @@ public final class EventMachine implements StateMachine {
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);
       digest += run.own.finished.events() + 31 * run.guests.finished.events();
-      digest += run.events.values().stream().mapToLong(Event::digest).sum();
+      digest += run.events.all().mapToLong(Event::digest).sum();
     }
     return digest;
   }

@@ -46,9 +46,9 @@ public record Footprint(
     long goneSaved = (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size;
     long otherBytes = run.finishedBytes() + run.decisionBytes + run.config().variableBytes();
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
+        ofEvent(run.subdetectors()) * run.events.heldCount() + otherBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        ofSavedEvent(run.subdetectors()) * run.held.size() + goneSaved + otherBytes,
+        ofSavedEvent(run.subdetectors()) * run.events.heldCount() + goneSaved + otherBytes,
         goneSaved);
   }
 

@@ -20,16 +20,24 @@ import org.jspecify.annotations.Nullable;
 /** Fragments chosen at one instant, to be read from memory or disk. */
 public final class FragmentSet {
   private final Payloads payloads;
-  private final List<Event> events = new ArrayList<>();
-  private final IntArrayList subdetectors = new IntArrayList();
-  private final LongArrayList positions = new LongArrayList();
-  private final IntArrayList lengths = new IntArrayList();
+  private final List<Event> events;
+  private final IntArrayList subdetectors;
+  private final LongArrayList positions;
+  private final IntArrayList lengths;
   private long bytes;
   private boolean lacking;
   private boolean more;
 
   FragmentSet(Payloads payloads) {
+    this(payloads, 0);
+  }
+
+  FragmentSet(Payloads payloads, int expectedCount) {
     this.payloads = payloads;
+    events = new ArrayList<>(expectedCount);
+    subdetectors = new IntArrayList(expectedCount);
+    positions = new LongArrayList(expectedCount);
+    lengths = new IntArrayList(expectedCount);
   }
 
   public int count() {
@@ -156,12 +164,12 @@ public final class FragmentSet {
 
   private byte[] table() {
     byte[] table = new byte[count() * FragmentTable.ROW_BYTES];
-    ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
+
     for (int i = 0; i < count(); i++) {
       Event event = events.get(i);
       int subdetector = subdetectors.getInt(i);
-      FragmentTable.addRow(
-          rows, event.number, subdetector, lengths.getInt(i), event.hash(subdetector));
+      FragmentTable.setRow(
+          table, i, event.number, subdetector, lengths.getInt(i), event.hash(subdetector));
     }
     return table;
   }

@@ -280,7 +280,7 @@ public final class Offers {
   }
 
   private boolean begun(long event) {
-    return run.events.containsKey(event);
+    return run.events.contains(event);
   }
 
   private boolean isUnbuilt(long event) {

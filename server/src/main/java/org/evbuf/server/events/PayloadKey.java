@@ -35,7 +35,7 @@ public record PayloadKey(long run, long event, int subdetector, int length, long
   /** What a log entry puts, in the order of its values. */
   public static List<PayloadKey> ofEntry(byte[] command) {
     return command.length > 0 && Stamped.commandOf(command) instanceof Command.Put put
-        ? ofRows(put.run(), new FragmentTable(put.table()))
+        ? ofRows(put.run(), put.rows())
         : List.of();
   }
 

@@ -310,6 +310,10 @@ public final class Payloads {
     return released;
   }
 
+  boolean inMemory(long position) {
+    return segments.inMemory(position);
+  }
+
   /** Whether the payload is still where a read found it. */
   boolean isAt(Event event, int subdetector, long position) {
     return !released && event.stores(subdetector) && event.position(subdetector) == position;

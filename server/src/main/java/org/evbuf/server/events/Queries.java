@@ -158,7 +158,7 @@ public final class Queries {
     int maxBytes = Math.min(read.maxBytes(), Limits.MAX_BATCH_BYTES);
     int eventsLeft = run.fewerIfWide(MAX_PAGE_EVENTS);
     boolean empty = true;
-    for (Event event : run.held.subMap(read.firstEvent(), true, read.lastEvent(), true).values()) {
+    for (Event event : run.events.held(read.firstEvent(), read.lastEvent())) {
       if (eventsLeft-- == 0) {
         return new Page(page, true, empty ? event.number : 0);
       }
@@ -265,7 +265,7 @@ public final class Queries {
         .distinct()
         .sorted()
         .flatMap(number -> Stream.ofNullable(index.runs.get(number)))
-        .map(run -> run.config().loggedBy(group, run.held.size()))
+        .map(run -> run.config().loggedBy(group, run.events.heldCount()))
         .filter(
             logged ->
                 switch (logged.in(map)) {
@@ -280,7 +280,7 @@ public final class Queries {
   public long heldEvents() {
     long events = 0;
     for (Run run : index.active.inUse()) {
-      events += run.held.size();
+      events += run.events.heldCount();
     }
     return events;
   }

@@ -93,7 +93,7 @@ public final class Remains {
   }
 
   private Stream<Event> held() {
-    return machine.index.active.inUse().stream().flatMap(run -> run.held.values().stream());
+    return machine.index.active.inUse().stream().flatMap(run -> run.events.held().stream());
   }
 
   /** With the damaged ones, which may yet read right, and the empty ones. */

@@ -1,13 +1,10 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
@@ -127,10 +124,7 @@ final class Run extends Item {
   final long number;
 
   /** Held events, and those still in their retry window. */
-  final Long2ObjectOpenHashMap<Event> events = new Long2ObjectOpenHashMap<>();
-
-  /** Held events, in key order. */
-  final NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
+  final EventTable events = new EventTable();
 
   final Share own;
   final Share guests;
@@ -314,9 +308,9 @@ final class Run extends Item {
   /** The last event of the span's first part that holds no more than this many. */
   long endOfStep(long firstEvent, long lastEvent, int maxEvents) {
     int seen = 0;
-    for (long event : held.subMap(firstEvent, true, lastEvent, true).keySet()) {
+    for (Event event : events.held(firstEvent, lastEvent)) {
       if (++seen > maxEvents) {
-        return event - 1;
+        return event.number - 1;
       }
     }
     return lastEvent;

@@ -129,7 +129,10 @@ public record RunConfig(
 
   /** Whether the group is the event's home or its stand-in. */
   public boolean mayHold(long event) {
-    int its = placement().slotOf(event);
+    return mayHoldSlot(placement().slotOf(event));
+  }
+
+  public boolean mayHoldSlot(int its) {
     return its == slot || its == duties().guestSlot();
   }
 

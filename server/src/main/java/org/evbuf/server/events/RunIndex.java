@@ -28,13 +28,16 @@ final class RunIndex {
   /** A late readout asks for the same one with each fragment. */
   private @Nullable Run lastRetired;
 
+  /** Each row of a message asks for the same one. */
+  private @Nullable Run lastActive;
+
   RunIndex(IncrementalSnapshot snapshot) {
     this.snapshot = snapshot;
   }
 
   /** A retired run is a copy, since nothing changes it. */
   @Nullable Run get(long number) {
-    Run run = unpacked.get(number);
+    Run run = active(number);
     if (run != null) {
       return run;
     } else if (lastRetired == null || lastRetired.number != number) {
@@ -55,7 +58,10 @@ final class RunIndex {
 
   /** The run, unless it is unknown or retired. */
   @Nullable Run active(long number) {
-    return unpacked.get(number);
+    if (lastActive == null || lastActive.number != number) {
+      lastActive = unpacked.get(number);
+    }
+    return lastActive;
   }
 
   /** Far quicker than {@link #get}. */
@@ -84,6 +90,7 @@ final class RunIndex {
     run.shares().forEach(share -> share.finished.clear());
     snapshot.remove(run);
     unpacked.remove(run.number);
+    lastActive = null;
     if (!isRetired(run.number)) {
       addRetired(run);
     }

@@ -69,14 +69,13 @@ final class Share {
   }
 
   Run.Trace traceOf(long event) {
-    if (!run.retired) {
+    if (Long.compareUnsigned(event, lowest) < 0 || Long.compareUnsigned(highest, event) < 0) {
+      return Run.Trace.NONE;
+    } else if (!run.retired) {
       long ordinal = run.config().placement().ordinalInSlot(event);
       return finished.contains(ordinal)
           ? Run.Trace.FINISHED
           : finished.merged(ordinal) ? Run.Trace.UNCERTAIN : Run.Trace.NONE;
-    } else if (Long.compareUnsigned(event, lowest) < 0
-        || Long.compareUnsigned(highest, event) < 0) {
-      return Run.Trace.NONE;
     }
     return gapless() || event == lowest || event == highest
         ? Run.Trace.FINISHED

@@ -1,9 +1,7 @@
 package org.evbuf.server.events;
 
 import java.math.BigInteger;
-import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Placement;
@@ -40,13 +38,13 @@ final class SpanCounter {
   }
 
   private SpanLedger count() {
-    NavigableMap<Long, Event> held = run.held.subMap(firstEvent, true, lastEvent, true);
+    EventTable.Held held = run.events.held(firstEvent, lastEvent);
     Ledger counts;
     if (share.begun == run.begun() && includes(share.lowest) && includes(share.highest)) {
       counts = run.ledger();
       finished = run.ended();
     } else {
-      counts = ledgerOf(held.values());
+      counts = ledgerOf(held);
       for (Event event = run.gone.first; event != null; event = event.next) {
         finished += includes(event.number) && share.has(event.number) ? 1 : 0;
       }
@@ -61,7 +59,7 @@ final class SpanCounter {
         counts.quarantined(),
         finished,
         uncertain,
-        Optional.ofNullable(held.ceilingKey(firstEvent)),
+        held.stream().findFirst().map(event -> event.number),
         Optional.of(includes(share.highest) ? share.highest : lastEvent));
   }
 
@@ -70,7 +68,7 @@ final class SpanCounter {
         && Long.compareUnsigned(event, lastEvent) <= 0;
   }
 
-  private Ledger ledgerOf(Collection<Event> events) {
+  private Ledger ledgerOf(EventTable.Held events) {
     StageCounts counts = new StageCounts();
     events.stream().filter(event -> share.has(event.number)).forEach(event -> counts.add(event, 1));
     return counts.ledger(0, 0, 0, 0, 0, 0);

@@ -1,10 +1,10 @@
 package org.evbuf.server.events;
 
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -118,9 +118,9 @@ final class SpanMerger {
     long[] firsts = items.stream().map(ordinalsOf).mapToLong(Ordinals::first).toArray();
     Placement placement = share.run.config().placement();
     BitSet live = new BitSet();
-    for (LongIterator events = share.run.events.keySet().iterator();
+    for (Iterator<Event> events = share.run.events.all().iterator();
         firsts.length > 0 && events.hasNext(); ) {
-      long event = events.nextLong();
+      long event = events.next().number;
       long ordinal = placement.ordinalInSlot(event);
       int found = Arrays.binarySearch(firsts, ordinal);
       int at = found >= 0 ? found : -2 - found;

@@ -24,7 +24,7 @@ public record Stamped(Marker marker, long timeMs, Command command) {
     return new Stamped(Marker.STAMPED, timeMs, command);
   }
 
-  static boolean isStamped(byte[] entry) {
+  public static boolean isStamped(byte[] entry) {
     return entry[0] == 0;
   }
 

@@ -28,7 +28,7 @@ public final class StoredEvents {
     index = machine.index;
     index.payloads.damagedCopies().trustAll();
     for (Run run : index.runs.from(0)) {
-      run.held.values().forEach(event -> held.put(event.key(), new Held(event)));
+      run.events.held().forEach(event -> held.put(event.key(), new Held(event)));
     }
   }
 

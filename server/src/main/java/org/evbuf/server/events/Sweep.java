@@ -35,7 +35,7 @@ public final class Sweep {
         event = 0;
         subdetector = 0;
       }
-      for (Event held : each.held.tailMap(event, true).values()) {
+      for (Event held : each.events.held(event, -1)) {
         subdetector = held.number == event ? subdetector : 0;
         event = held.number;
         if (++visited > maxEvents) {

@@ -113,7 +113,7 @@ public final class Timers {
     for (int visited = 0; visited < runs.size() && steps < MAX_STEPS; visited++) {
       nextRun = (nextRun + 1) % runs.size();
       Run run = runs.get(nextRun);
-      if (!run.held.isEmpty()) {
+      if (run.events.heldCount() > 0) {
         int step = run.fewerIfWide(stepEvents);
         int events = Discards.addDue(run, step, commands);
         if (!awaitsMap(run)) {

@@ -1,8 +1,5 @@
 package org.evbuf.server.replica;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.raft.RaftLog;
@@ -16,7 +13,7 @@ public final class IndexCredit {
   /** A client sends a put again well within so many calls of {@link #age}. */
   private static final int SETTLING_PERIODS = 10;
 
-  private final Set<Command.Key> events = new HashSet<>();
+  private final EventKeys events = new EventKeys();
   private long bytes;
   private long earlierBytes;
   private long earlierIndex;
@@ -24,13 +21,13 @@ public final class IndexCredit {
 
   /** Counts the event as begun if the credit allows. One event at a time is always allowed. */
   public boolean admit(RunConfig config, long event, long creditBytes) {
-    Command.Key key = new Command.Key(config.run(), event);
+
     if (bytes + earlierBytes > Math.max(0, creditBytes)) {
-      boolean begun = events.contains(key);
+      boolean begun = events.contains(config.run(), event);
       periodsToSettle = begun ? periodsToSettle : SETTLING_PERIODS;
       return begun;
     }
-    if (events.add(key)) {
+    if (events.add(config.run(), event)) {
       bytes += Footprint.ofEvent(config.settings().subdetectors());
     }
     return true;

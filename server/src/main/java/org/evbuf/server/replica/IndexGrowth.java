@@ -1,11 +1,8 @@
 package org.evbuf.server.replica;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,22 +17,30 @@ import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.events.Stamped;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group's unapplied entries will add to its checkpoint: the events that they begin, and the
  * results that they keep. An entry can't be refused once it is in the log, so it pays on its way
  * in. Results that fit the group's reserve have been paid for.
+ *
+ * <p>It has to decode each entry, and keeps the result until the entry is applied.
  */
 final class IndexGrowth {
   /** One entry's part: that of its events, or that of its results if it begins none. */
-  private record Share(byte[] command, long bytes, long run, LongList events) {}
+  private record Share(long bytes, long run, LongList events) {
+    static final Share NONE = new Share(0, 0, LongList.of());
+  }
+
+  /** An entry of format 1 or 2 is not kept decoded. */
+  private record Counted(byte[] encoded, @Nullable Stamped decoded, Share share) {}
 
   private final Queries state;
   private final LongSupplier resultRoomBytes;
-  private final Deque<Share> shares = new ArrayDeque<>();
+  private final Deque<Counted> entries = new ArrayDeque<>();
 
-  /** By run, so that an event counts once however many entries have a fragment of it. */
-  private final Long2ObjectOpenHashMap<LongSet> beginning = new Long2ObjectOpenHashMap<>();
+  /** So that an event counts once however many entries have a fragment of it. */
+  private final EventKeys beginning = new EventKeys();
 
   /** The subdetectors of runs that the state doesn't know yet. */
   private final Long2IntOpenHashMap widths = new Long2IntOpenHashMap();
@@ -55,28 +60,37 @@ final class IndexGrowth {
 
   /** Counts the command that comes next in the log, and returns what it adds. */
   long add(byte[] encoded) {
+    if (encoded.length == 0) {
+      return 0;
+    }
+    Stamped decoded = Stamped.isStamped(encoded) ? Stamped.CODEC.decode(encoded) : null;
+    Share share = shareOf(decoded == null ? Stamped.commandOf(encoded) : decoded.command());
+    entries.add(new Counted(encoded, decoded, share));
     long before = bytes();
-    Command command = encoded.length == 0 ? null : Stamped.commandOf(encoded);
+    addBytes(share, 1);
+    return bytes() - before;
+  }
+
+  private Share shareOf(Command command) {
     if (command instanceof Command.Put put) {
-      addPut(encoded, put.run(), new FragmentTable(put.table()));
+      return shareOfPut(put.run(), put.rows());
     } else if (command instanceof Command.Act act) {
-      addActions(encoded, act.actions(), action -> Decision.NO_RESULT);
+      return shareOfActions(act.actions(), action -> Decision.NO_RESULT);
     } else if (command instanceof Command.ActWithResults act) {
-      addActions(encoded, act.actions(), act.results()::get);
+      return shareOfActions(act.actions(), act.results()::get);
     } else if (command instanceof Command.Configure configure) {
       RunConfig config = configure.config();
       widths.keySet().removeIf((long run) -> state.config(run) != null);
       widths.put(config.run(), config.settings().subdetectors());
     }
-    return bytes() - before;
+    return Share.NONE;
   }
 
-  private void addPut(byte[] encoded, long run, FragmentTable rows) {
+  private Share shareOfPut(long run, FragmentTable rows) {
     LongList events = new LongArrayList();
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (!state.begun(run, event)
-          && beginning.computeIfAbsent(run, any -> new LongOpenHashSet()).add(event)) {
+      if (!state.begun(run, event) && beginning.add(run, event)) {
         events.add(event);
       }
     }
@@ -85,22 +99,15 @@ final class IndexGrowth {
         config == null
             ? widths.getOrDefault(run, Limits.MAX_SUBDETECTORS)
             : config.settings().subdetectors();
-    count(new Share(encoded, events.size() * Footprint.ofSavedEvent(width), run, events));
+    return new Share(events.size() * Footprint.ofSavedEvent(width), run, events);
   }
 
-  private void addActions(byte[] encoded, List<Action> actions, IntFunction<byte[]> resultOf) {
+  private static Share shareOfActions(List<Action> actions, IntFunction<byte[]> resultOf) {
     long extraBytes = 0;
     for (int i = 0; i < actions.size(); i++) {
       extraBytes += Decision.extraBytes(actions.get(i).stream(), resultOf.apply(i));
     }
-    count(new Share(encoded, extraBytes, 0, LongList.of()));
-  }
-
-  private void count(Share share) {
-    if (share.bytes > 0) {
-      shares.add(share);
-      addBytes(share, 1);
-    }
+    return new Share(extraBytes, 0, LongList.of());
   }
 
   private void addBytes(Share share, int sign) {
@@ -111,19 +118,17 @@ final class IndexGrowth {
     }
   }
 
-  /** The oldest command that was counted is being applied. */
-  void onApplied(byte[] encoded) {
-    if (shares.isEmpty() || shares.element().command != encoded) {
-      return;
+  /** The oldest command that was counted is being applied. Returns it decoded, if it can. */
+  @Nullable Stamped onApplied(byte[] encoded) {
+    if (entries.isEmpty() || entries.element().encoded != encoded) {
+      return null;
     }
-    Share share = shares.remove();
+    Counted entry = entries.remove();
+    Share share = entry.share;
     addBytes(share, -1);
-    if (!share.events.isEmpty()) {
-      LongSet events = beginning.get(share.run);
-      share.events.forEach((long event) -> events.remove(event));
-      if (events.isEmpty()) {
-        beginning.remove(share.run);
-      }
+    for (int i = 0; i < share.events.size(); i++) {
+      beginning.remove(share.run, share.events.getLong(i));
     }
+    return entry.decoded;
   }
 }

@@ -9,6 +9,7 @@ import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Remains;
+import org.evbuf.server.events.Stamped;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Segments;
@@ -138,20 +139,23 @@ public final class ReplicaState<M extends StateMachine> {
   }
 
   void apply(StoredEntry entry) {
-    if (growth != null) {
-      growth.onApplied(entry.command);
-    }
     try {
-      end(
-          entry,
-          entry.command.length == 0
-              ? IN_DOUBT
-              : machine.apply(entry.command, entry.valuesPosition()));
+      end(entry, outcomeOfApplying(entry));
     } catch (MalformedException e) {
       // Left as it is, this would only close the link that told of the commit, and skip the entry.
       throw new IllegalStateException(
           "a committed entry of group " + group + " can't be applied: " + e.getMessage(), e);
     }
+  }
+
+  private Reply outcomeOfApplying(StoredEntry entry) {
+    Stamped decoded = growth == null ? null : growth.onApplied(entry.command);
+    if (decoded != null && machine instanceof EventMachine events) {
+      return events.apply(decoded, entry.valuesPosition());
+    }
+    return entry.command.length == 0
+        ? IN_DOUBT
+        : machine.apply(entry.command, entry.valuesPosition());
   }
 
   void abandon(StoredEntry entry) {

@@ -2,6 +2,7 @@ package org.evbuf.client.core.put;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingPut {
   /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
   static final int OVERHEAD_BYTES = 128;
+
+  /** A smaller value costs less to copy than to wrap. */
+  private static final int WRAPPED_BYTES = 512;
 
   private static final String OVERLOADED =
       "Not stored: puts come faster than the cluster saves them. Slow the trigger.";
@@ -76,11 +80,29 @@ final class PendingPut {
   /** The rows of a fragment table. */
   static byte[] table(List<PendingPut> puts) {
     byte[] table = new byte[puts.size() * FragmentTable.ROW_BYTES];
-    ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
-    for (PendingPut put : puts) {
-      FragmentTable.addRow(rows, put.event, put.subdetector, put.length, put.hash);
+    for (int row = 0; row < puts.size(); row++) {
+      PendingPut put = puts.get(row);
+      FragmentTable.setRow(table, row, put.event, put.subdetector, put.length, put.hash);
     }
     return table;
+  }
+
+  /** The values of the rows of {@link #table}, end to end. */
+  static ByteBuf values(List<PendingPut> puts) {
+    byte[][] values = new byte[puts.size()][];
+    int bytes = 0;
+    for (int row = 0; row < values.length; row++) {
+      values[row] = Objects.requireNonNull(puts.get(row).value);
+      bytes += values[row].length;
+    }
+    if (bytes >= values.length * WRAPPED_BYTES) {
+      return Unpooled.wrappedBuffer(values);
+    }
+    ByteBuffer joined = ByteBuffer.allocate(bytes);
+    for (byte[] value : values) {
+      joined.put(value);
+    }
+    return Unpooled.wrappedBuffer(joined.array());
   }
 
   /** Who made the rows of {@link #table}. */

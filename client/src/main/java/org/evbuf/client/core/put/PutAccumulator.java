@@ -22,6 +22,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RefusalCounts;
+import org.evbuf.protocol.SlotFinder;
 import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ public final class PutAccumulator implements Relay {
    * The open batch that got the latest put, and so is likely to get the next events of that range.
    */
   private @Nullable PutBatch newest;
+
+  private long newestKey;
+  private @Nullable SlotFinder slots;
 
   private long awaitingRunBytes;
 
@@ -294,6 +298,7 @@ public final class PutAccumulator implements Relay {
   private void collect() {
     long waitingBytes = inboxBytes.get();
     long takenBytes = 0;
+    RunPlacement placement = null;
     while (takenBytes < waitingBytes) {
       PendingPut put = inbox.poll();
       if (put == null) {
@@ -307,7 +312,9 @@ public final class PutAccumulator implements Relay {
         takenBytes = 0;
       }
       collected++;
-      RunPlacement placement = runs.known(put.run);
+      if (placement == null || placement.run().run() != put.run) {
+        placement = runs.known(put.run);
+      }
       if (placement == null) {
         awaitRun(put);
       } else {
@@ -349,11 +356,14 @@ public final class PutAccumulator implements Relay {
       put.refuse(Answer.INVALID, message.formatted(put.run, subdetectors - 1, put.subdetector));
       return;
     }
-    int slot = placement.placement().slotOf(put.event);
+    if (slots == null || !slots.isOf(placement.placement())) {
+      slots = new SlotFinder(placement.placement());
+    }
+    int slot = slots.slotOf(put.event);
     int group = router.holders.likelyGroup(placement, slot, put.event);
     int kind = (group == placement.groups()[slot] ? 0 : 2) + (put.offered ? 1 : 0);
-    Long key = (put.run * Limits.MAX_GROUPS + slot) * 4 + kind;
-    PutBatch batch = open.get(key);
+    long key = (put.run * Limits.MAX_GROUPS + slot) * 4 + kind;
+    PutBatch batch = newest != null && key == newestKey ? newest : open.get(key);
     if (batch != null
         && (!batch.fits(put)
             || Math.abs(put.deadlineMs - batch.deadlineMs) > MAX_HOLD_MS + MAX_LINGER_MS)) {
@@ -370,6 +380,7 @@ public final class PutAccumulator implements Relay {
     }
     batch.add(put);
     newest = batch;
+    newestKey = key;
   }
 
   /**

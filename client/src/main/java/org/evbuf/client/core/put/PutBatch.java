@@ -1,8 +1,6 @@
 package org.evbuf.client.core.put;
 
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -241,12 +239,10 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   @Override
   public Request request() {
 
-    byte[][] values = new byte[items.size()][];
-    Arrays.setAll(values, i -> items.get(i).value);
     return new Request.Put(
         route.group(),
         route.run(),
-        new Fragments(PendingPut.table(items), Unpooled.wrappedBuffer(values)),
+        new Fragments(PendingPut.table(items), PendingPut.values(items)),
         sender.context.ageOf(deadlineMs),
         PendingPut.senders(items));
   }

@@ -32,7 +32,7 @@ public record PayloadPlace(long run, long event, int subdetector, long position,
   public static void eachIn(byte[] encoded, long valuesPosition, Consumer<PayloadPlace> action) {
     Command command = Stamped.commandOf(encoded);
     if (command instanceof Command.Put put) {
-      FragmentTable rows = new FragmentTable(put.table());
+      FragmentTable rows = put.rows();
       long position = valuesPosition;
       for (int row = 0; row < rows.count(); position += rows.length(row++)) {
         action.accept(

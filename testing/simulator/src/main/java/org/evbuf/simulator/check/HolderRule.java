@@ -88,7 +88,7 @@ public final class HolderRule implements Network.Tap {
       }
     } else if (command instanceof Command.Put put) {
       Placement placement = judgedRuns.get(put.run());
-      FragmentTable rows = new FragmentTable(put.table());
+      FragmentTable rows = put.rows();
       for (int row = 0; placement != null && row < rows.count(); row++) {
         Range range = new Range(put.run(), placement.rangeOf(rows.event(row)));
         int first = holders.computeIfAbsent(range, any -> group);
