@@ -1,8 +1,6 @@
 package org.evbuf.cli;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +39,7 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
     }
     return new Hardware(
         Runtime.getRuntime().availableProcessors(),
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        JvmFlags.machineMemoryBytes(),
         drives,
         leastBytes);
   }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A run's filling events that lack only subdetectors which were left out. Most readouts of such a
@@ -27,7 +28,11 @@ final class LeftOutWait {
 
   /** For new leave-outs. The events that were waiting already keep their times. */
   void findAll(Run run, long nowMs) {
-    sinceMs.keySet().removeIf((long number) -> !run.leftOut().complete(run.events.get(number)));
+    sinceMs
+        .keySet()
+        .removeIf(
+            (long number) ->
+                !run.leftOut().complete(Objects.requireNonNull(run.events.get(number))));
     for (Event event = run.filling.first; event != null; event = event.next) {
       if (!includes(event)) {
         startIfComplete(event, nowMs);

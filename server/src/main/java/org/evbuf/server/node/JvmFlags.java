@@ -1,6 +1,8 @@
 package org.evbuf.server.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +39,9 @@ public final class JvmFlags {
    */
   private static final long FULL_RATE_HEAP_MIB = 512;
 
+  /** Small fragments come four times as fast, and their index is a fifth of their size. */
+  private static final long SMALL_FRAGMENTS_HEAP_MIB = 4 * FULL_RATE_HEAP_MIB;
+
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
@@ -65,11 +70,22 @@ public final class JvmFlags {
     return Math.max(0, Math.min(MAX_IO_THREADS, cores - CORES_WITHOUT_IO_THREADS));
   }
 
-  /** The most heap that a node of this capacity takes. */
+  /** More than {@link #heapMib(long)} where the node's share of the memory has it to spare. */
+  static long heapMib(long capacityBytes, long memoryBytes) {
+    long spareMib = (Math.min(capacityBytes, memoryBytes) / 4) >> 20;
+    return Math.max(heapMib(capacityBytes), Math.min(SMALL_FRAGMENTS_HEAP_MIB, spareMib));
+  }
+
+  /** The heap that a node of this capacity needs for fragments of 2 KB. */
   public static long heapMib(long capacityBytes) {
     long capacityMib = capacityBytes >> 20;
     long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
     return Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
+  }
+
+  /** Or the container's. */
+  public static long machineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** For each of so many nodes that share this machine. */
@@ -84,7 +100,7 @@ public final class JvmFlags {
     List<String> flags =
         List.of(
             "-Xms64m",
-            "-Xmx" + heapMib(capacityBytes) + "m",
+            "-Xmx" + heapMib(capacityBytes, machineMemoryBytes() / nodes) + "m",
             // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
             // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
             "-XX:MaxDirectMemorySize=1t",

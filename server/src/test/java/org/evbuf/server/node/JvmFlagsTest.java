@@ -3,8 +3,17 @@ package org.evbuf.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JvmFlagsTest {
+  @ParameterizedTest
+  @CsvSource({"2, 32, 512", "8, 32, 2048", "8, 4, 1024", "8, 1, 512", "480, 32, 10432"})
+  void theHeapHasRoomForSmallFragmentsIfMemoryIsSpare(
+      long capacityGib, long memoryGib, long heapMib) {
+    assertThat(JvmFlags.heapMib(capacityGib << 30, memoryGib << 30)).isEqualTo(heapMib);
+  }
+
   @Test
   void aNodeWithOneCoreKeepsTheOptimisingCompilerOnlyForTls() {
     int nodes = Runtime.getRuntime().availableProcessors();
