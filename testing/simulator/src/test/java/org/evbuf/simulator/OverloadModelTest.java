@@ -39,6 +39,24 @@ class OverloadModelTest {
     assertThat(results).allMatch(OverloadModelTest::isNearlyTheFullRate);
   }
 
+  /** The farm takes 1,000 events a second, once it has let the buffer fill. */
+  @Test
+  void aFullBufferRefusesTheSameEventsToReadoutsThatLag() {
+    OverloadModel.Result result =
+        OverloadModel.run(
+            1,
+            new OverloadModel.Case(1_300, 30_000, 0.02, 2, false),
+            model -> {
+              model.lagMs = 500;
+              model.filterMs = 10_000;
+              model.timeline.afterMs(8_000, () -> model.filterMs = 2_000);
+            });
+
+    assertThat(result.unsavedPuts()).isPositive();
+    assertThat(result.inWholePercent()).isGreaterThan(98);
+    assertThat(result.wholePerS()).isGreaterThan(900);
+  }
+
   private static boolean isNearlyTheFullRate(OverloadModel.Result result) {
     return result.inWholePercent() > 85
         && result.wholePerS() > 1_700
