@@ -199,13 +199,14 @@ public final class Admission {
     putDelay.tick();
     credit.tick();
     load.tick();
-    workers.tick(
-        owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL));
+    boolean anyGroupFull =
+        owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL);
+    workers.tick(anyGroupFull);
     long nowMs = clockMs.getAsLong();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
-    window.tick(overload.overloaded() && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
+    window.tick((overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
       PutQueue.Bucket next = queue.next();

@@ -21,6 +21,9 @@ final class Lease implements Claim {
   /** When the claim was sent: the owner's timer can't have started sooner. */
   final long claimedMs;
 
+  /** When a worker loop got it. */
+  long heldSinceMs;
+
   /** When the claim, or its last accepted renewal, was sent. */
   long runsFromMs;
 

@@ -175,7 +175,7 @@ final class SlotScheduler {
     claimPatienceMs =
         (int)
             Math.min(
-                MAX_PATIENCE_MS, (context.nowMs() - lease.claimedMs) / Limits.HANDLER_PER_PATIENCE);
+                MAX_PATIENCE_MS, (context.nowMs() - lease.heldSinceMs) / Limits.HANDLER_PER_PATIENCE);
     undecided--;
     timer.fireSoon();
     Action.Kind kind = verdict.kind();
@@ -212,6 +212,7 @@ final class SlotScheduler {
   }
 
   private void hold(Lease lease) {
+    lease.heldSinceMs = context.nowMs();
     held.add(lease);
     undecided++;
     handlers.prepare(lease);
