@@ -206,7 +206,8 @@ public final class Admission {
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
-    window.tick((overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
+    window.tick(
+        (overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
       PutQueue.Bucket next = queue.next();

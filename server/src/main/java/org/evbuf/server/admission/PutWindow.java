@@ -3,13 +3,16 @@ package org.evbuf.server.admission;
 import org.evbuf.server.support.ByteLimits;
 
 /**
- * The put bytes that may be uncommitted. Claims commit behind them, so an overloaded node seeks the
- * widest window beside which its workers keep up. No fixed one fits every machine and farm. See
+ * The put bytes that may be uncommitted. Claims commit behind them, so a busy or full node seeks
+ * the widest window beside which its workers keep up. No fixed one fits every machine and farm. See
  * journal/overload-levels-off.md.
  */
 final class PutWindow {
   /** It halves or doubles in about half a second, which is several commits. */
   private static final double STEP_PER_TICK = 1.03;
+
+  /** With less, a node idles between commits. */
+  private static final double NARROWEST = 1.0 / 8;
 
   private final ByteLimits limits;
   private double bytes;
@@ -19,11 +22,10 @@ final class PutWindow {
     bytes = limits.putWindow();
   }
 
-  /** It always holds two rounds, so that one is gathered while the other commits. */
   void tick(boolean tooWide) {
     bytes =
         tooWide
-            ? Math.max(2.0 * limits.round(), bytes / STEP_PER_TICK)
+            ? Math.max(NARROWEST * limits.putWindow(), bytes / STEP_PER_TICK)
             : Math.min(limits.putWindow(), bytes * STEP_PER_TICK);
   }
 

@@ -31,6 +31,9 @@ import org.evbuf.simulator.world.Timeline;
  */
 final class OverloadModel {
 
+  /** Events a second. At 2,800 the puts' wait keeps growing. */
+  static final int CAPACITY = 2_600;
+
   private static final int READOUTS = 8;
   private static final int EVENT_BYTES = 80_000 / SHRINK;
   private static final int WORKERS = 8;
@@ -52,13 +55,21 @@ final class OverloadModel {
   static final Map<String, Case> CASES =
       new TreeMap<>(
           Map.of(
-              "capacity", new Case(2_200, 20_000, 0.05, 2, false),
-              "burst", new Case(4_800, 1_500, 0.05, 2, false),
-              "slight", new Case(3_200, 20_000, 0.05, 2, false),
-              "twice", new Case(4_800, 20_000, 0.05, 2, false),
-              "fourfold", new Case(9_600, 20_000, 0.05, 2, false),
-              "obedient", new Case(4_800, 20_000, 0.05, 2, true),
-              "slow-disk", new Case(4_800, 20_000, 0.05, 40, false)));
+              "capacity",
+              new Case(CAPACITY, 20_000, 0.05, 2, false),
+              "burst",
+              new Case(4_800, 1_500, 0.05, 2, false),
+              "slight",
+              new Case(CAPACITY * 13 / 10, 20_000, 0.05, 2, false),
+              "twice",
+              new Case(2 * CAPACITY, 20_000, 0.05, 2, false),
+              new Case(2 * CAPACITY, 20_000, 0.05, 2, false, 32),
+              "fourfold",
+              new Case(4 * CAPACITY, 20_000, 0.05, 2, false),
+              "obedient",
+              new Case(4_800, 20_000, 0.05, 2, true),
+              "slow-disk",
+              new Case(4_800, 20_000, 0.05, 40, false)));
 
   /**
    * @param wholePerS events saved whole, for each second until the last of the overload's was

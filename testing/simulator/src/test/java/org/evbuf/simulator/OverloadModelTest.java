@@ -2,41 +2,31 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts and simulated times, which don't depend on the machine. */
 @Tag("slow")
 class OverloadModelTest {
-  /** An overload is chaotic, and any change to the nodes deals the seeds anew. */
-  private static List<OverloadModel.Result> results;
+  /** The limits leave some room, since any change to the nodes deals the seeds anew. */
+  @ParameterizedTest
+  @CsvSource({"twice, 6, 82", "slight, 2, 88"})
+  void everySeedFinishesWholeEventsAtNearlyTheCapacity(String load, int seeds, int percent) {
+    long leastPerS = (long) OverloadModel.CAPACITY * percent / 100;
 
-  @BeforeAll
-  static void runAtTwiceTheCapacity() {
-    results =
-        LongStream.rangeClosed(1, 6)
-            .parallel()
-            .mapToObj(seed -> OverloadModel.run(seed, OverloadModel.CASES.get("twice")))
-            .toList();
-  }
-
-  @Test
-  void wholeEventsCanBeSavedAndFinishedAtNearlyTheFullRate() {
-    assertThat(results)
-        .allMatch(result -> result.unsavedPuts() > 0 && result.wholePerS() > 1_200)
-        .anyMatch(OverloadModelTest::isNearlyTheFullRate);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "About every second overload costs more than the puts that are shed",
-      withExceptions = AssertionError.class)
-  void theyAlwaysAre() {
-    assertThat(results).allMatch(OverloadModelTest::isNearlyTheFullRate);
+    assertThat(
+            LongStream.rangeClosed(1, seeds)
+                .parallel()
+                .mapToObj(seed -> OverloadModel.run(seed, OverloadModel.CASES.get(load))))
+        .allMatch(
+            result ->
+                result.unsavedPuts() > 0
+                    && result.inWholePercent() > 90
+                    && result.wholePerS() > leastPerS
+                    && result.finishedPerS() > leastPerS);
   }
 
   /** The farm takes 1,000 events a second, once it has let the buffer fill. */
@@ -55,11 +45,5 @@ class OverloadModelTest {
     assertThat(result.unsavedPuts()).isPositive();
     assertThat(result.inWholePercent()).isGreaterThan(98);
     assertThat(result.wholePerS()).isGreaterThan(900);
-  }
-
-  private static boolean isNearlyTheFullRate(OverloadModel.Result result) {
-    return result.inWholePercent() > 85
-        && result.wholePerS() > 1_700
-        && result.finishedPerS() > 1_600;
   }
 }

@@ -175,7 +175,8 @@ final class SlotScheduler {
     claimPatienceMs =
         (int)
             Math.min(
-                MAX_PATIENCE_MS, (context.nowMs() - lease.heldSinceMs) / Limits.HANDLER_PER_PATIENCE);
+                MAX_PATIENCE_MS,
+                (context.nowMs() - lease.heldSinceMs) / Limits.HANDLER_PER_PATIENCE);
     undecided--;
     timer.fireSoon();
     Action.Kind kind = verdict.kind();
