@@ -119,7 +119,8 @@ public record Report(
   public record Trial(double scale, double eventsPerS, boolean lossless, List<String> shortfalls) {}
 
   /** Puts count in the second in which they were due; the backlog is that at the second's end. */
-  public record Second(int second, long triggered, long finished, Spread putMs, long backlog) {}
+  public record Second(
+      int second, long triggered, long finished, long unsaved, Spread putMs, long backlog) {}
 
   public Report with(Local newLocal) {
     return new Report(

@@ -3,6 +3,7 @@ package org.evbuf.bench.report;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -212,21 +213,8 @@ public final class Reporter {
     ClusterFigures cluster = Objects.requireNonNull(history.leader().cluster());
     BitSet abnormal = new BitSet();
     timeline.stream()
-        .filter(each -> each.putMs().p99() >= NORMAL_P99_MS)
+        .filter(each -> each.putMs().p99() >= NORMAL_P99_MS || each.unsaved() > 0)
         .forEach(each -> abnormal.set(each.second()));
-    for (JoinedRun run : findings.runs()) {
-      for (ReadoutRecord readout : run.readouts()) {
-        readout
-            .unsaved()
-            .values()
-            .forEach(
-                events ->
-                    events.forEach(
-                        index ->
-                            abnormal.set(
-                                (int) (run.plan().dueUs(readout.readout(), index) / 1_000_000))));
-      }
-    }
     return new Report.Delays(
         PutCauses.of(history),
         SlowPuts.of(history),
@@ -236,10 +224,28 @@ public final class Reporter {
   }
 
   private List<Report.Second> timeline() {
-    return IntStream.rangeClosed(0, (int) (drainedUs / 1_000_000)).mapToObj(this::second).toList();
+    Map<Integer, Long> unsaved = new HashMap<>();
+    for (JoinedRun run : findings.runs()) {
+      for (ReadoutRecord readout : run.readouts()) {
+        readout
+            .unsaved()
+            .values()
+            .forEach(
+                events ->
+                    events.forEach(
+                        index ->
+                            unsaved.merge(
+                                (int) (run.plan().dueUs(readout.readout(), index) / 1_000_000),
+                                1L,
+                                Long::sum)));
+      }
+    }
+    return IntStream.rangeClosed(0, (int) (drainedUs / 1_000_000))
+        .mapToObj(second -> second(second, unsaved.getOrDefault(second, 0L)))
+        .toList();
   }
 
-  private Report.Second second(int second) {
+  private Report.Second second(int second, long unsaved) {
     long endUs = Trigger.micros(second + 1);
     long finished =
         totals()
@@ -250,6 +256,7 @@ public final class Reporter {
         second,
         plan.triggeredBefore(endUs) - plan.triggeredBefore(Trigger.micros(second)),
         finished,
+        unsaved,
         Report.Spread.of(Waits.sum(putWaits(second))),
         flow.backlogAt(endUs));
   }
