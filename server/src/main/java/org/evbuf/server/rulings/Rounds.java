@@ -7,6 +7,12 @@ package org.evbuf.server.rulings;
 public record Rounds(long first, long last) {
   static final Rounds ALL = new Rounds(0, Long.MAX_VALUE - 1);
 
+  public Rounds {
+    if (first < 0 || last < first || last == Long.MAX_VALUE) {
+      throw new IllegalArgumentException("rounds " + first + " to " + last + " are no span");
+    }
+  }
+
   /** Those within a distance of the round. */
   static Rounds around(long round, long distance) {
     return new Rounds(Math.max(0, round - distance), round + Math.min(distance, ALL.last - round));

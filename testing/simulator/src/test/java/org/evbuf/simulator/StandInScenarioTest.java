@@ -14,6 +14,7 @@ import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.SimNode;
@@ -107,19 +108,35 @@ class StandInScenarioTest {
     }
     assertThat((double) atHome / round).as("the home's share").isBetween(0.4, 0.6);
 
-    // A slot whose stand-in is the full home, and whose referee is gone.
-    simulation.insist(() -> simulation.operator().openRun(RUN + 1, JudgedSlot.SETTINGS));
+    long lastRun = openRunsUntilTheHomeHasNoRoom();
+    // This slot's stand-in is the full group, and its referee is not heard.
     int guestsHome = slot.duties().guestsHome();
     long event = 0;
-    while (scenario.cluster.homeOf(RUN + 1, event) != guestsHome) {
+    while (scenario.cluster.homeOf(lastRun, event) != guestsHome) {
       event++;
     }
     Host asker = slot.ownerOf(guestsHome).host();
     Host referee = slot.ownerOf(slot.duties().guestsReferee()).host();
     simulation.network().cut((from, to) -> from == referee && to == asker);
-    Key key = new Key(RUN + 1, event, 0);
+    Key key = new Key(lastRun, event, 0);
     assertThat(simulation.await(scenario.readout.put(key, new byte[8])).answer())
         .isIn(Answer.SAVED, Answer.FULL);
+    assertThat(homeHasLogged(lastRun)).isFalse();
+  }
+
+  private long openRunsUntilTheHomeHasNoRoom() {
+    long last = RUN;
+    while (homeHasLogged(last)) {
+      long run = ++last;
+      simulation.insist(() -> simulation.operator().openRun(run, JudgedSlot.SETTINGS));
+      scenario.pass(100);
+    }
+    return last;
+  }
+
+  private boolean homeHasLogged(long run) {
+    return slot.ownerOf(slot.home).replicas().stream()
+        .anyMatch(each -> each.group == slot.home && ((EventReplica) each).queries().active(run));
   }
 
   @Test

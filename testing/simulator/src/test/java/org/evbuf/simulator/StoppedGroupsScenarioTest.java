@@ -84,11 +84,12 @@ class StoppedGroupsScenarioTest {
   @Test
   void belowItsShareTheDetectorGoesOnAndTheSummaryCountsTheRefusals() {
     start(30, 1, SETTINGS);
+    scenario.save(0);
     List<SimNode> lost = scenario.cluster.holdersOf(scenario.groupOf(0)).subList(0, 2);
     List<CompletableFuture<BusySignal>> rises = waitsFor(true);
     lost.forEach(SimNode::kill);
     scenario.pass(5_000);
-    assertThat(scenario.put(0, 0, new byte[1])).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(scenario.put(0, 1, new byte[1])).isEqualTo(Answer.NO_MAJORITY);
     scenario.pass(5_000);
 
     assertThat(rises).noneMatch(CompletableFuture::isDone);
