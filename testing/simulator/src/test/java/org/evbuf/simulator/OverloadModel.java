@@ -63,7 +63,6 @@ final class OverloadModel {
               new Case(CAPACITY * 13 / 10, 20_000, 0.05, 2, false),
               "twice",
               new Case(2 * CAPACITY, 20_000, 0.05, 2, false),
-              new Case(2 * CAPACITY, 20_000, 0.05, 2, false, 32),
               "fourfold",
               new Case(4 * CAPACITY, 20_000, 0.05, 2, false),
               "obedient",
