@@ -6,10 +6,11 @@ Status: open
 
 **How it showed.** A minute at 9,000 or 10,000 events/s had a third of its puts refused. `main --scale 5.5` left 17% unsaved in one run of three, when the disk slowed.
 
-**Cause.** Not traced. The first looks like plain overload, and is no worse than in 0.5.0.
+**Cause.** With quick disks: lending among saturated nodes, and claims that commit behind a full window. [Both are mended in the model](../overload-levels-off.md).
+With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a node save 400 events a second, narrowed or not.
 
-**What is left.** Only work on speed could end it, and none was tried for this release.
+**What is left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and 90% over a minute has not been shown there.
 
 **Tests.** `StallScenarioTest.threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow`, marked as expected to fail. With syncs of up to 300 ms, the model saves 600 of 2,000 events a second.
 With quick syncs it saves all, and with up to 150 ms too. The model's disk has slow syncs where the real one lost bandwidth, so the cause may differ.
-No test shows the collapse with quick disks: offered 2,400 events/s for 30 s, the model still saves 1,950.
+`OverloadModelTest` covers quick disks.

@@ -1,6 +1,6 @@
 # The overload model's test passed by its seed
 
-Status: open
+Status: fixed
 
 **Found by** the test itself, which failed after changes that have nothing to do with overload.
 
@@ -17,5 +17,6 @@ The means differ by about one standard error, so nine seeds neither show a loss 
 
 **Wrong guess.** That counting bare entries by their real size had narrowed the followers' window. That commit alone gives 1,991, 1,641 and 1,640 on the first three seeds.
 
-**Change.** The test runs six seeds. One must meet the same limits, as the one seed did, and all must now stay above a floor that 0.6.0 also keeps. The checker of changed tests judged that weaker than the old test, which fails today. So `theyAlwaysAre` demands the limits of every seed, and is expected to fail.
-The cause is probably that of [bug 3](03-collapse-near-capacity.md).
+**Fix.** Saturated nodes lent each other groups, and new puts crowded out those under way. [Both have ended](../overload-levels-off.md), and six seeds finish 2,310 to 2,418 events a second.
+
+**Test.** `OverloadModelTest.everySeedFinishesWholeEventsAtNearlyTheCapacity` demands 2,132 of each seed, under a higher load than before.

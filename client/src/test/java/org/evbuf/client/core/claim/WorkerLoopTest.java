@@ -88,6 +88,22 @@ class WorkerLoopTest implements WorkerLoop.Listener {
   }
 
   @Test
+  void aClaimsPatienceFollowsTheHandlersTimeAndNotTheCommits() {
+    cluster.node(1).commitMs = 64;
+    start(options, 100);
+    while (running.isEmpty()) {
+      cluster.loop.pass(1);
+    }
+    cluster.loop.pass(32);
+    finish(32);
+    cluster.loop.pass(20);
+
+    assertThat(cluster.received(Request.Claim.class))
+        .extracting(Request.Claim::patienceMs)
+        .endsWith(2);
+  }
+
+  @Test
   void aFewFreeSlotsAreRefilledAfterALinger() {
     start(options, 100);
     finish(1);
