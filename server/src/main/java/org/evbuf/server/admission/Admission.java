@@ -70,7 +70,7 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
-  private long windowBytes;
+  private long windowBytes, traced, lastCommit, ahead;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -195,11 +195,15 @@ public final class Admission {
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
-    windowBytes = overload.overloaded() ? overloadedWindowBytes(nowMs) : limits.putWindow();
+    workers.over = overload.overloaded(); workers.busy = overload.busy();
+    workers.behind = owners.stream().anyMatch(o -> o.selector.oldestSinceMs(Queue.READY) < nowMs - Load.FULL_MS);
+    windowBytes = (org.evbuf.server.support.Trial.on("early") ? overload.busy() : overload.overloaded()) && !org.evbuf.server.support.Trial.on("wide") ? (org.evbuf.server.support.Trial.on("lead") ? workers.window() : overloadedWindowBytes(nowMs)) : limits.putWindow();
+    if (org.evbuf.server.support.Trial.on("trace") && nowMs / 1000 != traced) { traced = nowMs / 1000;
+      System.out.printf("%d %s g%d wait %d %s win %d log %d q %d ready %d %s%n", traced % 100, address, owners.size(), load.putWaitMs(), overload.overloaded() ? "O" : overload.busy() ? "b" : "-", windowBytes / limits.unitBytes(), queues.stream().mapToLong(PutQueue::bytesInLog).sum() / limits.unitBytes(), waitingBytes / limits.unitBytes(), owners.stream().mapToInt(o -> o.selector.waiting(Queue.READY, java.util.Optional.empty())).sum(), stats.claimedEvents + " " + stats.putBytes / 5000 + " commit " + lastCommit + " own " + store.takesOwnWrites() + " ahead " + ahead + (owners.isEmpty() ? "" : " cr " + owners.get(0).health().creditBytes() / limits.unitBytes()+ " ix " + owners.get(0).health().indexCreditBytes())); }
     for (PutQueue queue : queues) {
       queue.forgetShedBefore(nowMs);
       PutQueue.Bucket next = queue.next();
-      if (next != null && !queue.stuck(nowMs)) {
+      if (next != null && !queue.stuck(nowMs)) { if (runsAhead(next.first())) ahead++;
         countWait(queue, next.first());
       }
       for (ArrivedPut put :
@@ -302,7 +306,7 @@ public final class Admission {
    * finish. The margin lets the wait fall again, though the puts held here count toward it.
    */
   private boolean runsAhead(ArrivedPut put) {
-    return overload.busy()
+    return !org.evbuf.server.support.Trial.on("noahead") && overload.busy()
         && !put.buckets.get(0).begun()
         && put.ageMs(clockMs.getAsLong()) < load.putWaitMs() - Load.FULL_MS;
   }
@@ -339,7 +343,7 @@ public final class Admission {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
         putDelay.onPut(put.sinceSentMs(clockMs.getAsLong()), put.queuedInClientMs());
-        overload.onCommitted(clockMs.getAsLong() - put.admittedMs);
+        overload.onCommitted(lastCommit = clockMs.getAsLong() - put.admittedMs);
         workers.onPut(put.appendedBytes);
       }
     }
@@ -368,7 +372,7 @@ public final class Admission {
       return reply;
     }
     // With a standing credit, light readouts would run many ranges ahead of heavy ones.
-    int standingBytes = waitingBytes > 0 || overload.overloaded() ? 0 : limits.standingCredit();
+    int standingBytes = !org.evbuf.server.support.Trial.on("standing") && (waitingBytes > 0 || overload.overloaded()) ? 0 : limits.standingCredit();
     return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow()));
   }
 

@@ -100,6 +100,7 @@ public final class WorkerQueue {
     // Workers that are served only out of their share still want more than there is room for.
     lastWaitedMs = fitsRoom() ? lastWaitedMs : lastDeliveryMs;
     deliveries.add(delivery);
+    lead = Math.max(0, lead - payloadBytes);
     deliveryBytes += payloadBytes;
     return reply -> {
       end(delivery);
@@ -112,7 +113,10 @@ public final class WorkerQueue {
     delivery.bytes = 0;
   }
 
+  long lead; boolean behind, busy, over;
+  long window() { return org.evbuf.server.support.Trial.on("f8") ? 8L * limits.unitBytes() : (long) (limits.putWindow() * Math.pow(0.125, lead / (4.0 * limits.putWindow()))); }
   void onPut(int bytes) {
+    lead = Math.min(4L * limits.putWindow(), lead + (long) ((behind ? SHARE_OF_PUTS : 1 / SHARE_OF_PUTS) * bytes));
     owedBytes += (long) (SHARE_OF_PUTS * bytes);
   }
 
@@ -141,11 +145,12 @@ public final class WorkerQueue {
     long nowMs = clockMs.getAsLong();
     lastWaitedMs = waiting.isEmpty() ? lastWaitedMs : nowMs;
     if (nowMs - lastWaitedMs > PATIENCE_MS) {
-      owedBytes = 0;
+      owedBytes = 0; lead = 0;
       owedSinceMs = nowMs;
     }
     int yieldMs = load.waitMs() > Load.FULL_MS ? SATURATED_YIELD_MS : YIELD_MS;
-    yields = nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    yields = !org.evbuf.server.support.Trial.on("noyield") && !(over && org.evbuf.server.support.Trial.on("yover")) && !(busy && org.evbuf.server.support.Trial.on("ybusy")) && nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    if (!yields && org.evbuf.server.support.Trial.on("cap")) { owedBytes = Math.min(owedBytes, 2L * limits.workerWindow()); owedSinceMs = nowMs - 10_000; }
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);
@@ -159,7 +164,7 @@ public final class WorkerQueue {
   }
 
   private boolean open() {
-    return fitsRoom() || ((full || (!yields && owed())) && deliveryBytes < limits.workerWindow());
+    return fitsRoom() || ((full || (!yields && owed())) && deliveryBytes < limits.workerWindow() * (org.evbuf.server.support.Trial.on("ww") ? 2 : 1));
   }
 
   private boolean owed() {

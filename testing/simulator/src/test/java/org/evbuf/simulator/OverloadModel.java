@@ -37,7 +37,7 @@ final class OverloadModel {
   private static final int SLOTS = 256;
   private static final int STEP_MS = 2;
   private static final int CALM_EVENTS_PER_S = 1_500;
-  private static final int CALM_MS = 6_000;
+  private static final int CALM_MS = 3_000;
 
   /** A put that takes longer is not normal service. */
   private static final int NORMAL_MS = 1_000;
@@ -180,7 +180,7 @@ final class OverloadModel {
           .newClient(Role.WORKER)
           .unchecked()
           .workAsync(
-              WorkOptions.of(Queue.READY, SLOTS),
+              WorkOptions.of(Queue.READY, org.evbuf.server.support.Trial.on("few") ? 64 : SLOTS),
               claim -> {
                 finished++;
                 return CompletableFuture.completedFuture(Verdict.DELETE);
