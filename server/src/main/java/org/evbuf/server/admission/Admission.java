@@ -373,7 +373,7 @@ public final class Admission {
     }
     // With a standing credit, light readouts would run many ranges ahead of heavy ones.
     int standingBytes = !org.evbuf.server.support.Trial.on("standing") && (waitingBytes > 0 || overload.overloaded()) ? 0 : limits.standingCredit();
-    return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow()));
+    return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow() * (org.evbuf.server.support.Trial.on("cr2") ? 2 : 1)));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

@@ -148,7 +148,7 @@ public final class Scheduler {
    */
   public void readPayloads() {
     read(Priority.ENTRIES);
-    for (int i = 0; i < (org.evbuf.server.support.Trial.on("door") ? 3 : org.evbuf.server.support.Trial.on("door1") ? 1 : 0); i++) {
+    for (int i = 0; i < (org.evbuf.server.support.Trial.on("door9") ? 9 : org.evbuf.server.support.Trial.on("door") ? 3 : org.evbuf.server.support.Trial.on("door1") ? 1 : 0); i++) {
       sliceStartMs = clockMs.getAsLong();
       read(Priority.ENTRIES);
     }
