@@ -185,7 +185,7 @@ public final class Admission {
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
-      queue.shedUnsent(request, clockMs.getAsLong());
+      queue.shedUnsent(request);
     }
     queue.unruled.seek(request.run(), new FragmentTable(request.table()), clockMs.getAsLong());
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
@@ -210,7 +210,7 @@ public final class Admission {
     queues.removeIf(this::dismissIfNotServing);
     windowBytes = overload.overloaded() ? overloadedWindowBytes(nowMs) : limits.putWindow();
     for (PutQueue queue : queues) {
-      queue.forgetShedBefore(nowMs);
+      queue.refused.tick();
       PutQueue.Bucket next = queue.next();
       if (next != null && !queue.stuck(nowMs)) {
         countWait(queue, next.first());
@@ -307,7 +307,7 @@ public final class Admission {
       return false;
     }
     NodeHealth health = queue.owner.health();
-    PutRoom room = puts.roomFor(queue.owner, health, put.request);
+    PutRoom room = puts.roomFor(queue, health, put.request);
     if (room != null && room.mustAsk()) {
       boolean patient =
           health.intake() == NodeHealth.Intake.ALL
@@ -428,7 +428,7 @@ public final class Admission {
         return queue;
       }
     }
-    PutQueue queue = new PutQueue(owner, clockMs.getAsLong());
+    PutQueue queue = new PutQueue(owner, clockMs);
     queues.add(queue);
     return queue;
   }

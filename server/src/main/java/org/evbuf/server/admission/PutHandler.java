@@ -97,7 +97,7 @@ public final class PutHandler {
       return NO_ENTRY;
     }
     byte[] codes = new byte[rows.count()];
-    PutRoom room = roomFor(owner, health, config, put);
+    PutRoom room = roomFor(queue, health, config, put);
     String problem = decide(queue, config, health, room, put.fragments(), ifNew, codes);
     NodeHealth writers = room.writers();
     if (writers.shortage().isPresent()) {
@@ -106,7 +106,7 @@ public final class PutHandler {
     }
     Fragments admitted = admitted(put.fragments(), codes);
     // Below 1,000 a refusal would pass for an overload.
-    int fillPermille = room.mustAsk() && ifNew == IfNew.STORE ? 1000 : health.fillPermille();
+    int fillPermille = room.lacksAny() && ifNew == IfNew.STORE ? 1000 : health.fillPermille();
     Reply.Answers answers = new Reply.Answers(codes, fillPermille, problem);
     int admittedBytes = admitted.values().readableBytes();
     int entryBytes = admitted.table().length + admittedBytes;
@@ -292,7 +292,7 @@ public final class PutHandler {
         codes[row] = admit(queue, config, health, event, ifNew);
       } else if (answer == null) {
         codes[row] = refuseAsFull();
-        queue.owner.grants.onRefused(config.run(), event, rows.subdetector(row), rows.length(row));
+        room.onRefused(row);
       } else {
         boolean mends = answer == Answer.SAVED && state.mends(config.run(), rows, row);
         codes[row] = mends && ifNew == IfNew.STORE && room.has(row) ? STORE : answer.code();
@@ -303,23 +303,23 @@ public final class PutHandler {
   }
 
   /** Null if the group has yet to learn of the run. */
-  @Nullable PutRoom roomFor(OwnerState owner, NodeHealth health, Request.Put put) {
-    RunConfig config = owner.config(put.run());
-    return config == null ? null : roomFor(owner, health, config, put);
+  @Nullable PutRoom roomFor(PutQueue queue, NodeHealth health, Request.Put put) {
+    RunConfig config = queue.owner.config(put.run());
+    return config == null ? null : roomFor(queue, health, config, put);
   }
 
-  private PutRoom roomFor(OwnerState owner, NodeHealth health, RunConfig config, Request.Put put) {
+  private PutRoom roomFor(PutQueue queue, NodeHealth health, RunConfig config, Request.Put put) {
     FragmentTable rows = put.fragments().rows();
     RowHolders holders = RowHolders.of(owner, put.run(), rows);
     IntPredicate toStore =
         row -> {
-          Queries state = owner.queries();
+          Queries state = queue.owner.queries();
           Answer settled = settledAnswer(state, put.run(), rows, row);
           return holders.isHere(row)
               && (settled == null
                   || (settled == Answer.SAVED && state.mends(put.run(), rows, row)));
         };
-    return new PutRoom(owner, health, space, config, put.fragments(), toStore);
+    return new PutRoom(queue, health, space, config, put.fragments(), toStore);
   }
 
   /** The code of a fragment that would be stored, and that there is room for. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Request;
@@ -18,29 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One group's puts on its owner: those that wait, oldest bucket first, those in the log, and the
- * buckets that have been shed. A bucket is 64 consecutive event numbers, whatever the run's own
- * range width.
- *
- * <p>Shedding a bucket refuses only its events that have not begun. A bucket with a put here is
- * never shed, so the applied state tells which those are.
+* events that it has refused.
  */
 final class PutQueue {
-  private static final int BUCKET_BITS = 6;
-
   /** A group that commits nothing for this long is stuck. */
   private static final int STUCK_MS = 500;
-
-  /** A bucket stays shed until its readouts' deadlines have passed, allowing for some to lag. */
-  private static final int SHED_MARGIN_MS = 1000;
-
-  private static final int MAX_SHED_MS = 5000;
-  private static final int MAX_SHED_BUCKETS = 8192;
-
-  private record Key(long run, long bucket) {
-    static Key of(long run, long event) {
-      return new Key(run, event >>> BUCKET_BITS);
-    }
-  }
 
   /** A bucket that has puts waiting or in the log. */
   static final class Bucket {
@@ -49,7 +32,7 @@ final class PutQueue {
         Comparator.comparingLong((Bucket bucket) -> bucket.madeMs)
             .thenComparingLong(bucket -> bucket.serial);
 
-    private final Key key;
+    private final BucketKey key;
 
     private final long madeMs;
     private final long serial;
@@ -57,7 +40,10 @@ final class PutQueue {
     private int puts;
     private boolean begun;
 
-    private Bucket(Key key, boolean begun, long madeMs, long serial) {
+    /** A bit for each event. The group's state shows them only once they are applied. */
+    private long appendedEvents;
+
+    private Bucket(BucketKey key, boolean begun, long madeMs, long serial) {
       this.key = key;
       this.begun = begun;
       this.madeMs = madeMs;
@@ -76,19 +62,20 @@ final class PutQueue {
 
   final OwnerState owner;
   final UnruledPuts unruled;
+  final RefusedEvents refused;
 
   /** When this owner got its first put. */
   final long sinceMs;
 
-  private final Map<Key, Bucket> buckets = new HashMap<>();
+  private final Map<BucketKey, Bucket> buckets = new HashMap<>();
   private final NavigableSet<Bucket> waiting = new TreeSet<>(Bucket.ORDER);
-  private final Map<Key, Long> shedUntilMs = new HashMap<>();
   private long serial;
   private long bytesInLog;
   private long progressMs;
 
-  PutQueue(OwnerState owner, long sinceMs) {
-    this.sinceMs = sinceMs;
+  PutQueue(OwnerState owner, LongSupplier clockMs) {
+    sinceMs = clockMs.getAsLong();
+    refused = new RefusedEvents(clockMs);
     this.owner = owner;
     unruled = new UnruledPuts(owner);
   }
@@ -100,15 +87,19 @@ final class PutQueue {
     FragmentTable rows = put.request.fragments().rows();
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (row == 0 || (event ^ rows.event(row - 1)) >>> BUCKET_BITS != 0) {
+      if (startsBucket(rows, row)) {
         Bucket bucket =
             buckets.computeIfAbsent(
-                Key.of(run, event),
+                BucketKey.of(run, event),
                 key -> new Bucket(key, owner.queries().begun(run, event), madeMs, serial++));
         bucket.puts++;
         put.buckets.add(bucket);
       }
     }
+  }
+
+  private static boolean startsBucket(FragmentTable rows, int row) {
+    return row == 0 || !BucketKey.shareOne(rows.event(row - 1), rows.event(row));
   }
 
   void forget(ArrivedPut put) {
@@ -172,35 +163,41 @@ final class PutQueue {
     return bytesInLog > 0 && nowMs - progressMs >= STUCK_MS;
   }
 
-  /** Sheds the buckets of which no payload is here, so that none need be sent. */
-  void shedUnsent(Request.Compare late, long nowMs) {
-    FragmentTable rows = new FragmentTable(late.table());
+  /** Whether a fragment of the event is saved or in the log. */
+  boolean begun(long run, long event) {
+    Bucket bucket = buckets.get(BucketKey.of(run, event));
+    return (bucket != null && (bucket.appendedEvents >>> BucketKey.offsetOf(event) & 1) != 0)
+        || owner.queries().begun(run, event);
+  }
+
+  /** These fragments of a registered put have entered the log. */
+  void onStored(long run, FragmentTable rows) {
+    Bucket bucket = null;
     for (int row = 0; row < rows.count(); row++) {
-      Key key = Key.of(late.run(), rows.event(row));
-      if (!shedUntilMs.containsKey(key)
-          && !buckets.containsKey(key)
-          && !owner.queries().begun(late.run(), rows.event(row))) {
-        shed(key, late.age().leftMs(), nowMs);
+      bucket = startsBucket(rows, row) ? buckets.get(BucketKey.of(run, rows.event(row))) : bucket;
+      if (bucket != null) {
+        bucket.appendedEvents |= 1L << BucketKey.offsetOf(rows.event(row));
       }
     }
   }
 
-  private void shed(Key key, long leftMs, long nowMs) {
-    if (shedUntilMs.size() < MAX_SHED_BUCKETS) {
-      CoverageMark.RANGE_SHED.reached();
-      shedUntilMs.putIfAbsent(key, nowMs + Math.min(leftMs + SHED_MARGIN_MS, MAX_SHED_MS));
+  /** Sheds the buckets of which no payload is here, so that none need be sent. */
+  void shedUnsent(Request.Compare late) {
+    FragmentTable rows = new FragmentTable(late.table());
+    for (int row = 0; row < rows.count(); row++) {
+      long event = rows.event(row);
+      BucketKey key = BucketKey.of(late.run(), event);
+      if (!refused.isShed(late.run(), event)
+          && !buckets.containsKey(key)
+          && !begun(late.run(), event)) {
+        CoverageMark.RANGE_SHED.reached();
+        refused.shed(key);
+      }
     }
   }
 
   /** Whether a new fragment of this event is refused. */
   boolean isShed(long run, long event) {
-    return !shedUntilMs.isEmpty()
-        && shedUntilMs.containsKey(Key.of(run, event))
-        && !owner.queries().begun(run, event)
-        && !owner.grants.isGranted(run, event);
-  }
-
-  void forgetShedBefore(long nowMs) {
-    shedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    return refused.isShed(run, event) && !begun(run, event) && !owner.grants.isGranted(run, event);
   }
 }

@@ -21,6 +21,7 @@ import org.evbuf.server.store.Space;
  * only granted fragments, and the last ones of an event that has begun. The others are ordinary.
  */
 final class PutRoom {
+  private final PutQueue queue;
   private final OwnerState owner;
   private final long run;
   private final FragmentTable rows;
@@ -40,16 +41,18 @@ final class PutRoom {
 
   private final boolean ordinaryFits;
   private boolean begins;
+  private boolean leavesAnyOut;
 
   /** {@code toStore} tests a row. */
   PutRoom(
-      OwnerState owner,
+      PutQueue queue,
       NodeHealth health,
       Space space,
       RunConfig config,
       Fragments fragments,
       IntPredicate toStore) {
-    this.owner = owner;
+    this.queue = queue;
+    owner = queue.owner;
     this.health = health;
     this.space = space;
     run = config.run();
@@ -59,6 +62,7 @@ final class PutRoom {
     ample =
         health.intake() == Intake.ALL
             && !owner.grants.hasOffers(run)
+ && queue.refused.isEmpty()
             && owner.ordinaryRoom.covers(whole, health);
     if (ample) {
       ordinaryRoom = whole;
@@ -103,20 +107,28 @@ final class PutRoom {
               .mapToLong(row -> space.takenByEntryBytes(rows.length(row)))
               .sum());
     }
-    boolean begun = owner.queries().begun(run, event);
+    boolean begun = queue.begun(run, event);
     boolean completes = begun && health.intake() != Intake.NONE && completes(event, eventRows);
     for (int row : eventRows) {
       if (isGranted.test(row)) {
         granted.set(row);
       } else if (completes) {
         last.set(row);
-      } else if (health.intake() == Intake.ALL
-          || (begun && health.intake() == Intake.BEGUN_EVENTS)
-          || owner.grants.isFirst(run, event)) {
+      } else if (takes(row, begun) || owner.grants.isFirst(run, event)) {
         ordinary.set(row);
         begins |= !begun;
+      } else {
+        leavesAnyOut = true;
       }
     }
+  }
+
+  private boolean takes(int row, boolean begun) {
+    return switch (health.intake()) {
+      case ALL -> begun || !queue.refused.lacksAnother(run, rows.event(row), rows.subdetector(row));
+      case BEGUN_EVENTS -> begun;
+      case COMPLETING, NONE -> false;
+    };
   }
 
   private boolean completes(long event, IntList eventRows) {
@@ -147,6 +159,20 @@ final class PutRoom {
     return !ordinaryFits;
   }
 
+  /** Whether any fragment finds no room. */
+  boolean lacksAny() {
+    return leavesAnyOut || mustAsk();
+  }
+
+  /** The fragment was refused for lack of room. */
+  void onRefused(int row) {
+    long event = rows.event(row);
+    owner.grants.onRefused(run, event, rows.subdetector(row), rows.length(row));
+    if (!queue.begun(run, event)) {
+      queue.refused.onNoRoom(run, event, rows.subdetector(row));
+    }
+  }
+
   /** False if a replica has just said no. */
   boolean ask() {
     return owner.ordinaryRoom.ask(ordinaryRoom);
@@ -154,6 +180,7 @@ final class PutRoom {
 
   /** These of its fragments have entered the log. */
   void onAppended(FragmentTable stored) {
+    queue.onStored(run, stored);
     if (ordinaryFits && !ordinaryRoom.isNone()) {
       owner.ordinaryRoom.onAppended(ordinaryRoom);
     }

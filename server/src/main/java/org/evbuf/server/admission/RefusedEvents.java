@@ -1,0 +1,90 @@
+package org.evbuf.server.admission;
+
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * The events that one group has lately refused before they began, so that all their readouts get
+ * the same answer. Otherwise a readout that comes a moment later, when there is room again, would
+ * begin an event that can never be whole. See journal/overload-levels-off.md.
+ */
+final class RefusedEvents {
+  /** A put's default deadline. A readout that lags by more may begin such an event after all. */
+  static final int REMEMBERED_MS = 5_000;
+
+  private static final int MAX_BUCKETS = 8192;
+
+  // An event's state is one of these, or the subdetector that first found no room.
+  private static final int NOT_REFUSED = -1;
+  private static final int SHED = -2;
+  private static final int SENT_AGAIN = -3;
+
+  private record Bucket(int[] states, long untilMs) {}
+
+  private final LongSupplier clockMs;
+
+  /** In the order in which they lapse. */
+  private final Map<BucketKey, Bucket> buckets = new LinkedHashMap<>();
+
+  RefusedEvents(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
+
+  void shed(BucketKey key) {
+    remember(key, allIn(SHED));
+  }
+
+  boolean isShed(long run, long event) {
+    return stateOf(run, event) == SHED;
+  }
+
+  /** A readout that sends its fragment again has kept it, so the event may yet be whole. */
+  void onNoRoom(long run, long event, int subdetector) {
+    int state = stateOf(run, event);
+    if (state == NOT_REFUSED || state == subdetector) {
+      BucketKey key = BucketKey.of(run, event);
+      Bucket known = buckets.get(key);
+      int[] states = known == null ? allIn(NOT_REFUSED) : known.states;
+      states[BucketKey.offsetOf(event)] = state == subdetector ? SENT_AGAIN : subdetector;
+      remember(key, states);
+    }
+  }
+
+  /** Whether another subdetector's fragment found no room, and has not come again. */
+  boolean lacksAnother(long run, long event, int subdetector) {
+    int state = stateOf(run, event);
+    return state >= 0 && state != subdetector;
+  }
+
+  boolean isEmpty() {
+    return buckets.isEmpty();
+  }
+
+  void tick() {
+    Iterator<Bucket> oldestFirst = buckets.values().iterator();
+    while (oldestFirst.hasNext() && oldestFirst.next().untilMs <= clockMs.getAsLong()) {
+      oldestFirst.remove();
+    }
+  }
+
+  private int stateOf(long run, long event) {
+    Bucket bucket = isEmpty() ? null : buckets.get(BucketKey.of(run, event));
+    return bucket == null ? NOT_REFUSED : bucket.states[BucketKey.offsetOf(event)];
+  }
+
+  private void remember(BucketKey key, int[] states) {
+    buckets.remove(key);
+    if (buckets.size() < MAX_BUCKETS) {
+      buckets.put(key, new Bucket(states, clockMs.getAsLong() + REMEMBERED_MS));
+    }
+  }
+
+  private static int[] allIn(int state) {
+    int[] states = new int[BucketKey.EVENTS];
+    Arrays.fill(states, state);
+    return states;
+  }
+}
