@@ -86,6 +86,13 @@ final class OverloadModel {
 
   final Simulation simulation;
   final Timeline timeline;
+
+  /** What the workers' filter takes, in the mean. */
+  int filterMs;
+
+  /** How much later than the lightest readout the heaviest puts each event. */
+  int lagMs;
+
   private final Case load;
   private final List<EvbufClient> readouts = new ArrayList<>();
   private final List<byte[]> fragments;
@@ -181,10 +188,7 @@ final class OverloadModel {
           .unchecked()
           .workAsync(
               WorkOptions.of(Queue.READY, SLOTS),
-              claim -> {
-                finished++;
-                return CompletableFuture.completedFuture(Verdict.DELETE);
-              });
+              claim -> filter());
     }
     followBusySignal(simulation.newClient(Role.READOUT).unchecked());
   }
@@ -210,21 +214,43 @@ final class OverloadModel {
         Event event = new Event();
         event.madeMs = timeline.nowMs();
         for (int i = 0; i < READOUTS; i++) {
-          Program readout = readoutHosts().get(i).program();
-          long madeMs = readout.clockMs();
-          readouts
-              .get(i)
-              .put(
-                  RUN,
-                  events.size(),
-                  i,
-                  fragments.get(i),
-                  result -> onResult(event, result, readout.clockMs() - madeMs));
+          int subdetector = i;
+          int number = events.size();
+          if (lagMs == 0) {
+            put(number, event, subdetector);
+          } else {
+            timeline.afterMs(lagMs * (READOUTS - 1 - i) / (READOUTS - 1), () -> put(number, event, subdetector));
+          }
         }
         events.add(event);
       }
       timeline.runFor(STEP_MS);
     }
+  }
+
+  private void put(int number, Event event, int subdetector) {
+    Program readout = readoutHosts().get(subdetector).program();
+    long madeMs = readout.clockMs();
+    readouts
+        .get(subdetector)
+        .put(
+            RUN,
+            number,
+            subdetector,
+            fragments.get(subdetector),
+            result -> onResult(event, result, readout.clockMs() - madeMs));
+  }
+
+  private CompletableFuture<Verdict> filter() {
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    finished++;
+    if (filterMs == 0) {
+      verdict.complete(Verdict.DELETE);
+    } else {
+      timeline.afterMs(
+          simulation.random().between(filterMs / 2, filterMs * 3 / 2), () -> verdict.complete(Verdict.DELETE));
+    }
+    return verdict;
   }
 
   private void onResult(Event event, PutResult result, long tookMs) {
