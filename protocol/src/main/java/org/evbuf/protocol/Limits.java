@@ -24,6 +24,9 @@ public final class Limits {
   /** The put bytes that a link may have unanswered before its node has given it credit. */
   public static final int STANDING_CREDIT_BYTES = 256 << 10;
 
+  /** A worker loop's claim may wait for this part of its last handler's time, to share a round. */
+  public static final int HANDLER_PER_PATIENCE = 16;
+
   /** The most events in one claim, and the most actions in one message. */
   public static final int MAX_BATCH_EVENTS = 256;
 

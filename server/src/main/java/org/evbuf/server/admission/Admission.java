@@ -49,9 +49,6 @@ public final class Admission {
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
-  /** Workers that leave a ready event for this long are behind: it will soon have left memory. */
-  private static final int WORKERS_BEHIND_MS = 500;
-
   public final WorkerQueue workers;
   public final OverloadDetector overload = new OverloadDetector();
   private final ByteLimits limits;
@@ -64,6 +61,7 @@ public final class Admission {
   private final Function<Replica, @Nullable OwnerState> ownerOf;
   private final PutHandler puts;
   private final IntFunction<Reply> notServing;
+  private final PutWindow window;
   private final PutCredit credit = new PutCredit();
   private final List<PutQueue> queues = new ArrayList<>();
 
@@ -71,7 +69,6 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
-  private long windowBytes;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -96,7 +93,7 @@ public final class Admission {
     this.load = load;
     this.ownerOf = ownerOf;
     workers = new WorkerQueue(limits, load, clockMs);
-    windowBytes = limits.putWindow();
+    window = new PutWindow(limits);
   }
 
   /**
@@ -208,7 +205,7 @@ public final class Admission {
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
-    windowBytes = overload.overloaded() ? overloadedWindowBytes(nowMs) : limits.putWindow();
+    window.tick(overload.overloaded() && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
       PutQueue.Bucket next = queue.next();
@@ -224,18 +221,9 @@ public final class Admission {
     }
   }
 
-  /**
-   * Claims commit behind the puts, so the window narrows as the workers fall behind. Otherwise
-   * their backlog would be read from a disk that the puts already keep busy, and only grow.
-   */
-  private long overloadedWindowBytes(long nowMs) {
-    long readySinceMs = nowMs;
-    for (PutQueue queue : queues) {
-      readySinceMs = Math.min(readySinceMs, queue.owner.selector.oldestSinceMs(Queue.READY));
-    }
-    long behindMs = Math.min(nowMs - readySinceMs, WORKERS_BEHIND_MS);
-    long widestBytes = limits.overloadedPutWindow();
-    return widestBytes - (widestBytes - limits.narrowestPutWindow()) * behindMs / WORKERS_BEHIND_MS;
+  private boolean hasReadyBacklog(long nowMs) {
+    return queues.stream()
+        .anyMatch(queue -> queue.owner.selector.oldestSinceMs(Queue.READY) < nowMs - Load.FULL_MS);
   }
 
   public void forget(ClientSession session) {
@@ -295,7 +283,7 @@ public final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    return bytesInLog < windowBytes && store.takesOwnWrites();
+    return window.hasRoomBeside(bytesInLog) && store.takesOwnWrites();
   }
 
   /**
@@ -393,9 +381,7 @@ public final class Admission {
     if (!(reply instanceof Reply.Answers answers)) {
       return reply;
     }
-    // With a standing credit, light readouts would run many ranges ahead of heavy ones.
-    int standingBytes = waitingBytes > 0 || overload.overloaded() ? 0 : limits.standingCredit();
-    return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow()));
+    return answers.withCredit(credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

@@ -310,7 +310,7 @@ public final class PutHandler {
 
   private PutRoom roomFor(PutQueue queue, NodeHealth health, RunConfig config, Request.Put put) {
     FragmentTable rows = put.fragments().rows();
-    RowHolders holders = RowHolders.of(owner, put.run(), rows);
+    RowHolders holders = RowHolders.of(queue.owner, put.run(), rows);
     IntPredicate toStore =
         row -> {
           Queries state = queue.owner.queries();

@@ -4,9 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -32,7 +30,7 @@ final class PutQueue {
         Comparator.comparingLong((Bucket bucket) -> bucket.madeMs)
             .thenComparingLong(bucket -> bucket.serial);
 
-    private final BucketKey key;
+    private final long anyEvent;
 
     private final long madeMs;
     private final long serial;
@@ -43,8 +41,8 @@ final class PutQueue {
     /** A bit for each event. The group's state shows them only once they are applied. */
     private long appendedEvents;
 
-    private Bucket(BucketKey key, boolean begun, long madeMs, long serial) {
-      this.key = key;
+    private Bucket(long anyEvent, boolean begun, long madeMs, long serial) {
+      this.anyEvent = anyEvent;
       this.begun = begun;
       this.madeMs = madeMs;
       this.serial = serial;
@@ -67,7 +65,7 @@ final class PutQueue {
   /** When this owner got its first put. */
   final long sinceMs;
 
-  private final Map<BucketKey, Bucket> buckets = new HashMap<>();
+  private final BucketMap<Bucket> buckets = new BucketMap<>();
   private final NavigableSet<Bucket> waiting = new TreeSet<>(Bucket.ORDER);
   private long serial;
   private long bytesInLog;
@@ -87,25 +85,22 @@ final class PutQueue {
     FragmentTable rows = put.request.fragments().rows();
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (startsBucket(rows, row)) {
-        Bucket bucket =
-            buckets.computeIfAbsent(
-                BucketKey.of(run, event),
-                key -> new Bucket(key, owner.queries().begun(run, event), madeMs, serial++));
+      if (row == 0 || BucketMap.bucketOf(event) != BucketMap.bucketOf(rows.event(row - 1))) {
+        Bucket bucket = buckets.get(run, event);
+        if (bucket == null) {
+          bucket = new Bucket(event, owner.queries().begun(run, event), madeMs, serial++);
+          buckets.put(run, event, bucket);
+        }
         bucket.puts++;
         put.buckets.add(bucket);
       }
     }
   }
 
-  private static boolean startsBucket(FragmentTable rows, int row) {
-    return row == 0 || !BucketKey.shareOne(rows.event(row - 1), rows.event(row));
-  }
-
   void forget(ArrivedPut put) {
     for (Bucket bucket : put.buckets) {
       if (--bucket.puts == 0) {
-        buckets.remove(bucket.key);
+        buckets.remove(put.request.run(), bucket.anyEvent);
       }
     }
   }
@@ -165,16 +160,15 @@ final class PutQueue {
 
   /** Whether a fragment of the event is saved or in the log. */
   boolean begun(long run, long event) {
-    Bucket bucket = buckets.get(BucketKey.of(run, event));
+    Bucket bucket = buckets.get(run, event);
     return (bucket != null && (bucket.appendedEvents >>> BucketKey.offsetOf(event) & 1) != 0)
         || owner.queries().begun(run, event);
   }
 
   /** These fragments of a registered put have entered the log. */
   void onStored(long run, FragmentTable rows) {
-    Bucket bucket = null;
     for (int row = 0; row < rows.count(); row++) {
-      bucket = startsBucket(rows, row) ? buckets.get(BucketKey.of(run, rows.event(row))) : bucket;
+      Bucket bucket = buckets.get(run, rows.event(row));
       if (bucket != null) {
         bucket.appendedEvents |= 1L << BucketKey.offsetOf(rows.event(row));
       }
@@ -186,12 +180,11 @@ final class PutQueue {
     FragmentTable rows = new FragmentTable(late.table());
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      BucketKey key = BucketKey.of(late.run(), event);
       if (!refused.isShed(late.run(), event)
-          && !buckets.containsKey(key)
+          && buckets.get(late.run(), event) == null
           && !begun(late.run(), event)) {
         CoverageMark.RANGE_SHED.reached();
-        refused.shed(key);
+        refused.shedBucketOf(late.run(), event);
       }
     }
   }

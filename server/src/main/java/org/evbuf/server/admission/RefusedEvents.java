@@ -1,9 +1,6 @@
 package org.evbuf.server.admission;
 
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -25,16 +22,14 @@ final class RefusedEvents {
   private record Bucket(int[] states, long untilMs) {}
 
   private final LongSupplier clockMs;
-
-  /** In the order in which they lapse. */
-  private final Map<BucketKey, Bucket> buckets = new LinkedHashMap<>();
+  private final BucketMap<Bucket> buckets = new BucketMap<>();
 
   RefusedEvents(LongSupplier clockMs) {
     this.clockMs = clockMs;
   }
 
-  void shed(BucketKey key) {
-    remember(key, allIn(SHED));
+  void shedBucketOf(long run, long event) {
+    remember(run, event, allIn(SHED));
   }
 
   boolean isShed(long run, long event) {
@@ -45,11 +40,10 @@ final class RefusedEvents {
   void onNoRoom(long run, long event, int subdetector) {
     int state = stateOf(run, event);
     if (state == NOT_REFUSED || state == subdetector) {
-      BucketKey key = BucketKey.of(run, event);
-      Bucket known = buckets.get(key);
+      Bucket known = buckets.get(run, event);
       int[] states = known == null ? allIn(NOT_REFUSED) : known.states;
       states[BucketKey.offsetOf(event)] = state == subdetector ? SENT_AGAIN : subdetector;
-      remember(key, states);
+      remember(run, event, states);
     }
   }
 
@@ -60,25 +54,21 @@ final class RefusedEvents {
   }
 
   boolean isEmpty() {
-    return buckets.isEmpty();
+    return buckets.size() == 0;
   }
 
   void tick() {
-    Iterator<Bucket> oldestFirst = buckets.values().iterator();
-    while (oldestFirst.hasNext() && oldestFirst.next().untilMs <= clockMs.getAsLong()) {
-      oldestFirst.remove();
-    }
+    buckets.removeOldestWhile(bucket -> bucket.untilMs <= clockMs.getAsLong());
   }
 
   private int stateOf(long run, long event) {
-    Bucket bucket = isEmpty() ? null : buckets.get(BucketKey.of(run, event));
+    Bucket bucket = buckets.get(run, event);
     return bucket == null ? NOT_REFUSED : bucket.states[BucketKey.offsetOf(event)];
   }
 
-  private void remember(BucketKey key, int[] states) {
-    buckets.remove(key);
+  private void remember(long run, long event, int[] states) {
     if (buckets.size() < MAX_BUCKETS) {
-      buckets.put(key, new Bucket(states, clockMs.getAsLong() + REMEMBERED_MS));
+      buckets.put(run, event, new Bucket(states, clockMs.getAsLong() + REMEMBERED_MS));
     }
   }
 

@@ -69,6 +69,7 @@ public final class WorkerQueue {
   private long owedSinceMs;
   private long lastDeliveryMs;
   private long lastWaitedMs = Long.MIN_VALUE / 2;
+  private boolean claimsOutlastHandlers;
   private boolean yields = true;
   private boolean full;
 
@@ -107,9 +108,28 @@ public final class WorkerQueue {
     };
   }
 
+  /** The same for the claim of a filter that takes at least so long over an event. */
+  public Consumer<Reply> deliver(long payloadBytes, long handlerMs, Consumer<Reply> caller) {
+    long sinceMs = clockMs.getAsLong();
+    return deliver(
+        payloadBytes,
+        reply -> {
+          claimsOutlastHandlers = clockMs.getAsLong() - sinceMs > handlerMs;
+          caller.accept(reply);
+        });
+  }
+
   private void end(Delivery delivery) {
     deliveryBytes -= delivery.bytes;
     delivery.bytes = 0;
+  }
+
+  /**
+   * Whether workers are short of their share, and quicker commits would mend that. They wouldn't
+   * for a farm that is away, or that spends most of its time on the events.
+   */
+  boolean heldUpByCommits() {
+    return !yields && owedBytes > 0 && claimsOutlastHandlers;
   }
 
   void onPut(int bytes) {

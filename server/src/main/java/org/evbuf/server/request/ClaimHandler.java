@@ -161,7 +161,8 @@ public final class ClaimHandler {
       Consumer<Reply> worker) {
     Wanted wanted = new Wanted(request.queue(), request.runs());
     Command.Claim claim = chosen.claim();
-    Consumer<Reply> caller = workers.deliver(chosen.bytes(), worker);
+    long handlerMs = (long) Limits.HANDLER_PER_PATIENCE * request.patienceMs();
+    Consumer<Reply> caller = request.queue() == Queue.READY ? workers.deliver(chosen.bytes(), handlerMs, worker) : workers.deliver(chosen.bytes(), worker);
     owner.propose(
         soleFailures.singlesOut(owner.replica, claim)
             ? new Command.ProvenClaim(claim)

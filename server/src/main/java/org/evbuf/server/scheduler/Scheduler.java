@@ -26,6 +26,13 @@ public final class Scheduler {
   /** How long a turn spends on work under way, then on new puts, and then on answering. */
   public static final int SLICE_MS = 2;
 
+  /**
+   * Other owners' entries get up to so many slices for one of new puts. With less, a saturated node
+   * begins more than its followers finish, and every commit waits behind the excess. See
+   * journal/overload-levels-off.md.
+   */
+  private static final int ENTRY_SLICES = 4;
+
   /** A longer gap between turns was a pause of this node, and says nothing about its peers. */
   private static final int MAX_TICKS_PER_TURN = 4;
 
@@ -147,8 +154,10 @@ public final class Scheduler {
    * Reads the other links. New puts have a slice of their own, as one read a turn can't keep up.
    */
   public void readPayloads() {
-    read(Priority.ENTRIES);
-    sliceStartMs = clockMs.getAsLong();
+    for (int slice = 0; slice < ENTRY_SLICES; slice++) {
+      read(Priority.ENTRIES);
+      sliceStartMs = clockMs.getAsLong();
+    }
     read(Priority.PUTS);
     speed.onPutsRead(clockMs.getAsLong() - sliceStartMs);
     // No event is complete until every readout is through, so these don't wait for puts.

@@ -15,16 +15,6 @@ public record ByteLimits(int unitBytes) {
     return 24 * unitBytes;
   }
 
-  /** An overloaded node's window is always full. This much keeps it busy, and its commits quick. */
-  public int overloadedPutWindow() {
-    return 12 * unitBytes;
-  }
-
-  /** The window of an overloaded node whose workers are behind. */
-  public int narrowestPutWindow() {
-    return 3 * unitBytes;
-  }
-
   /** Less than the node's window, so that one group that stalls can't block the others. */
   public int groupPutWindow() {
     return 16 * unitBytes;

@@ -101,6 +101,28 @@ class WorkerQueueTest {
     assertThat(delivering).isEmpty();
   }
 
+  @Test
+  void commitsHoldUpOnlyAFarmThatWaitsLongerForItsClaimsThanItsHandlersTake() {
+    putsWaitMs = Load.FULL_MS;
+    queue.onPut(2 * (int) ByteLimits.DEFAULT.yieldedPuts());
+    pass(2_000);
+    assertThat(queue.heldUpByCommits()).as("a farm that is away").isFalse();
+
+    queue.onPut(2 * (int) ByteLimits.DEFAULT.yieldedPuts());
+    claimFor100Ms(250);
+    assertThat(queue.heldUpByCommits()).as("a slow farm").isFalse();
+    claimFor100Ms(20);
+    assertThat(queue.heldUpByCommits()).as("a quick farm").isTrue();
+    pass(2_000);
+    assertThat(queue.heldUpByCommits()).as("a farm that has gone").isFalse();
+  }
+
+  private void claimFor100Ms(int handlerMs) {
+    Consumer<Reply> worker = queue.deliver(EVENT_BYTES, handlerMs, reply -> {});
+    pass(100);
+    worker.accept(new Reply.Done());
+  }
+
   /** Readouts bring one event a tick, and workers ask for more. */
   private int eventsClaimedOfOneATick(int seconds) {
     int claimed = 0;

@@ -14,6 +14,7 @@ import org.evbuf.client.WorkOptions;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,6 @@ final class SlotScheduler {
   private static final int REFILL_FRACTION = 4;
 
   private static final int LINGER_MS = 100;
-
-  /** A claim may wait for this part of the last handler's time, to share a round with others. */
-  private static final int HOLD_PER_PATIENCE = 16;
 
   private static final int MAX_PATIENCE_MS = 16;
   private static final int RETRY_MS = 250;
@@ -175,7 +173,7 @@ final class SlotScheduler {
   void decide(Lease lease, Verdict verdict, boolean inDoubt) {
     lease.dropFragments();
     claimPatienceMs =
-        (int) Math.min(MAX_PATIENCE_MS, (context.nowMs() - lease.claimedMs) / HOLD_PER_PATIENCE);
+        (int) Math.min(MAX_PATIENCE_MS, (context.nowMs() - lease.claimedMs) / Limits.HANDLER_PER_PATIENCE);
     undecided--;
     timer.fireSoon();
     Action.Kind kind = verdict.kind();

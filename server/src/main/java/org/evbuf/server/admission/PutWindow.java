@@ -1,0 +1,33 @@
+package org.evbuf.server.admission;
+
+import org.evbuf.server.support.ByteLimits;
+
+/**
+ * The put bytes that may be uncommitted. Claims commit behind them, so an overloaded node seeks the
+ * widest window beside which its workers keep up. No fixed one fits every machine and farm. See
+ * journal/overload-levels-off.md.
+ */
+final class PutWindow {
+  /** It halves or doubles in about half a second, which is several commits. */
+  private static final double STEP_PER_TICK = 1.03;
+
+  private final ByteLimits limits;
+  private double bytes;
+
+  PutWindow(ByteLimits limits) {
+    this.limits = limits;
+    bytes = limits.putWindow();
+  }
+
+  /** It always holds two rounds, so that one is gathered while the other commits. */
+  void tick(boolean tooWide) {
+    bytes =
+        tooWide
+            ? Math.max(2.0 * limits.round(), bytes / STEP_PER_TICK)
+            : Math.min(limits.putWindow(), bytes * STEP_PER_TICK);
+  }
+
+  boolean hasRoomBeside(long bytesInLog) {
+    return bytesInLog < bytes;
+  }
+}
