@@ -161,7 +161,7 @@ final class PutQueue {
   /** Whether a fragment of the event is saved or in the log. */
   boolean begun(long run, long event) {
     Bucket bucket = buckets.get(run, event);
-    return (bucket != null && (bucket.appendedEvents >>> BucketKey.offsetOf(event) & 1) != 0)
+    return (bucket != null && (bucket.appendedEvents >>> BucketMap.offsetOf(event) & 1) != 0)
         || owner.queries().begun(run, event);
   }
 
@@ -170,7 +170,7 @@ final class PutQueue {
     for (int row = 0; row < rows.count(); row++) {
       Bucket bucket = buckets.get(run, rows.event(row));
       if (bucket != null) {
-        bucket.appendedEvents |= 1L << BucketKey.offsetOf(rows.event(row));
+        bucket.appendedEvents |= 1L << BucketMap.offsetOf(rows.event(row));
       }
     }
   }

@@ -42,7 +42,7 @@ final class RefusedEvents {
     if (state == NOT_REFUSED || state == subdetector) {
       Bucket known = buckets.get(run, event);
       int[] states = known == null ? allIn(NOT_REFUSED) : known.states;
-      states[BucketKey.offsetOf(event)] = state == subdetector ? SENT_AGAIN : subdetector;
+      states[BucketMap.offsetOf(event)] = state == subdetector ? SENT_AGAIN : subdetector;
       remember(run, event, states);
     }
   }
@@ -63,7 +63,7 @@ final class RefusedEvents {
 
   private int stateOf(long run, long event) {
     Bucket bucket = buckets.get(run, event);
-    return bucket == null ? NOT_REFUSED : bucket.states[BucketKey.offsetOf(event)];
+    return bucket == null ? NOT_REFUSED : bucket.states[BucketMap.offsetOf(event)];
   }
 
   private void remember(long run, long event, int[] states) {
@@ -73,7 +73,7 @@ final class RefusedEvents {
   }
 
   private static int[] allIn(int state) {
-    int[] states = new int[BucketKey.EVENTS];
+    int[] states = new int[BucketMap.EVENTS];
     Arrays.fill(states, state);
     return states;
   }
