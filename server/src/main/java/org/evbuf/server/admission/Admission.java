@@ -205,7 +205,8 @@ public final class Admission {
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
-    window.tick(overload.overloaded() && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
+    workers.busy = overload.busy(); workers.over = overload.overloaded();
+    window.tick(!org.evbuf.server.support.Trial.on("wide") && (org.evbuf.server.support.Trial.on("early") ? overload.busy() : overload.overloaded()) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
       PutQueue.Bucket next = queue.next();

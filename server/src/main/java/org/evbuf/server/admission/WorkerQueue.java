@@ -71,7 +71,7 @@ public final class WorkerQueue {
   private long lastWaitedMs = Long.MIN_VALUE / 2;
   private boolean claimsOutlastHandlers;
   private boolean yields = true;
-  private boolean full;
+  private boolean full; boolean busy, over;
 
   WorkerQueue(ByteLimits limits, Load load, LongSupplier clockMs) {
     this.limits = limits;
@@ -165,7 +165,8 @@ public final class WorkerQueue {
       owedSinceMs = nowMs;
     }
     int yieldMs = load.waitMs() > Load.FULL_MS ? SATURATED_YIELD_MS : YIELD_MS;
-    yields = nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    yields = !(over && org.evbuf.server.support.Trial.on("yover")) && !(busy && org.evbuf.server.support.Trial.on("ybusy")) && nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    if (!yields && org.evbuf.server.support.Trial.on("cap")) { owedBytes = Math.min(owedBytes, 2L * limits.workerWindow()); owedSinceMs = nowMs - 10_000; }
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

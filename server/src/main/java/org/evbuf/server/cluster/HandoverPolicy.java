@@ -154,7 +154,7 @@ public final class HandoverPolicy {
       double step =
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
-      if (excess == EVIDENCE) {
+      if (excess == EVIDENCE && org.evbuf.server.support.Trial.on("hand")) {
         handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
       }
     }

@@ -154,7 +154,7 @@ public final class Scheduler {
    * Reads the other links. New puts have a slice of their own, as one read a turn can't keep up.
    */
   public void readPayloads() {
-    for (int slice = 0; slice < ENTRY_SLICES; slice++) {
+    for (int slice = 0; slice < (org.evbuf.server.support.Trial.on("nodoor") ? 1 : ENTRY_SLICES); slice++) {
       read(Priority.ENTRIES);
       sliceStartMs = clockMs.getAsLong();
     }

@@ -37,7 +37,7 @@ final class OverloadModel {
   private static final int SLOTS = 256;
   private static final int STEP_MS = 2;
   private static final int CALM_EVENTS_PER_S = 1_500;
-  private static final int CALM_MS = 6_000;
+  private static final int CALM_MS = 2_000;
 
   /** A put that takes longer is not normal service. */
   private static final int NORMAL_MS = 1_000;
