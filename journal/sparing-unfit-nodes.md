@@ -27,6 +27,20 @@ Making it a repair at 45 s would instead bring the node its whole backlog at onc
 
 **Cost.** When a holder dies, the last copy of a recent payload is now copied only as fit nodes have room to spare, until the controller starts the repair. That can leave one copy for up to 45 s.
 
+## By itself, in the model
+
+`FlowModel`, seed by seed. "Before" is `7d4d3dd2`, which already hands groups over at once and chooses an unfit follower last.
+
+| Case | Figure | Before | After |
+|---|---|---|---|
+| `THIEVES`, seeds 3 and 4 | Put p99, ms | 406, 459 | 386, 383 |
+| | Longest put, ms | 1,016, 917 | 1,185, 1,024 |
+| `KILL`, seeds 1 to 4 | Put p99, ms | 389, 493, 413, 455 | 370, 493, 439, 409 |
+| | Longest put, ms | 1,154, 593, 584, 552 | 493, 695, 594, 539 |
+| | CPU for an event, µs | 3,532, 3,622, 3,615, 3,545 | 3,412, 3,537, 3,504, 3,432 |
+
+Only the 3% of CPU after a kill is clear of the noise. Neither case has a backlog, so few copies are there to put off.
+
 ## What failed
 
 - **Putting repairs off too.** A new replica on a slow disk was then not filled for 45 s, and `fiveReplicasThatLoseTwoDisksStillSaveOnThree` failed. A repair now gets an unfit node's room to spare, and a learner is always chosen.
