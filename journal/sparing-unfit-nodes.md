@@ -52,3 +52,4 @@ A source that is skipped may hold the only copy. So the others' denials then don
 ## Checking
 
 `CopyDeadline` demands every copy on disk within 60 s, where the simulator used to allow 70. `UnfitCopiesScenarioTest` applies it to a node that stays starved, and `PlantedBugTest` removes the deadline.
+That bug escaped a first checker, which looked once a second: the copy then came as a repair, just after 60 s.

@@ -22,12 +22,15 @@ final class CopyDeadline {
     Timeline timeline = simulation.timeline();
     List<LateCopy> late = simulation.majorityRule().lateCopies(sentBeforeUs);
     while (!late.isEmpty()) {
+      long waitMs = POLL_MS;
       for (LateCopy copy : late) {
-        if (timeline.nowMs() >= Math.max(startMs, copy.savedMs()) + PROMISED_MS) {
+        long leftMs = Math.max(startMs, copy.savedMs()) + PROMISED_MS - timeline.nowMs();
+        if (leftMs <= 0) {
           throw new Violation(SAVED_ONCE_ACKNOWLEDGED, "%s is not made within 60 s", copy);
         }
+        waitMs = Math.min(waitMs, leftMs);
       }
-      timeline.runFor(POLL_MS);
+      timeline.runFor(waitMs);
       late = simulation.majorityRule().lateCopies(sentBeforeUs);
     }
   }
