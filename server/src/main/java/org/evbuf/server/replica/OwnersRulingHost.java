@@ -95,7 +95,7 @@ final class OwnersRulingHost implements RulingHost {
   public int maxSpans() {
     long byDisk = node.store().sizes().segmentBytes() / 6 / Rulings.SPAN_SNAPSHOT_BYTES;
     long byHeap = owner.health().goneShareBytes() / 4 / Rulings.SPAN_HEAP_BYTES;
-    return (int) Math.min(MAX_SPANS, Math.min(byDisk, byHeap));
+    return (int) Math.min(MAX_SPANS, Math.min(byDisk, Rulings.USUAL_SPANS / 2 + byHeap));
   }
 
   @Override

@@ -19,6 +19,13 @@ public final class Rulings {
   public static final int SPAN_HEAP_BYTES = 120;
 
   public static final int SPAN_SNAPSHOT_BYTES = 17;
+
+  /**
+   * One for each judged slot of 16 runs. Like those runs, they are part of what a node takes when
+   * it is empty: no delete frees them.
+   */
+  public static final int USUAL_SPANS = 32;
+
   private static final int ITEM_HEAD_BYTES = 17;
 
   /** One slot of one run. */
@@ -106,7 +113,7 @@ public final class Rulings {
   }
 
   public long heapBytes() {
-    return (long) SPAN_HEAP_BYTES * (spanCount + bySlot.size());
+    return (long) SPAN_HEAP_BYTES * Math.max(0, spanCount + bySlot.size() - 2 * USUAL_SPANS);
   }
 
   public long snapshotBytes() {

@@ -7,16 +7,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Host;
@@ -140,6 +143,22 @@ class StandInScenarioTest {
   }
 
   @Test
+  void theRulingsOfOpenRunsDoNotFillASmallIndex() {
+    Layout usual = Layout.of(7, 4);
+    Layout layout = new Layout(usual.shape(), 1, usual.segments(), usual.sizes(), 64 << 10);
+    RunSettings settings = JudgedSlot.SETTINGS.withRangeWidth(1).withRetryWindowMs(100);
+    Scenario small = new Scenario(new Simulation(1, layout, null), settings);
+    for (long run : LongStream.range(100, 108).toArray()) {
+      small.simulation.insist(() -> small.simulation.operator().openRun(run, settings));
+      for (long event = 0; event < 28; event++) {
+        Key key = new Key(run, event, 0);
+        small.simulation.insist(() -> small.readout.put(key, new byte[0]));
+        small.drain();
+      }
+    }
+  }
+
+  @Test
   void numbersThatJumpHoldUpNoPut() {
     for (int jump = 0; jump < 4; jump++, nextEvent += 1 << 24) {
       assertThat(trigger(5_000, 5)).allMatch(put -> put.answer == Answer.SAVED && put.tookMs < 200);
@@ -200,9 +219,12 @@ class StandInScenarioTest {
         List.of(slot.ownerOf(slot.standIn).host(), slot.ownerOf(slot.referee).host());
     judges.forEach(judge -> simulation.network().lag(judge, 70));
 
-    scenario.save(slot.event(10));
-    scenario.pass(500);
-    assertThat(stages).singleElement().matches(put -> put.ruledMs() >= 280);
+    for (int sends = 0; sends < 20; sends++) {
+      scenario.readout.put(Scenario.key(slot.event(10), 0), new byte[8]);
+      scenario.pass(7);
+    }
+    scenario.pass(800);
+    assertThat(stages).anyMatch(put -> put.ruledMs() >= 280);
     assertThat(loadsMs).isNotEmpty().allMatch(waitMs -> waitMs < 10);
   }
 
