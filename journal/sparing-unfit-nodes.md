@@ -43,7 +43,7 @@ Only the 3% of CPU after a kill is clear of the noise. Neither case has a backlo
 
 ## What failed
 
-- **Putting repairs off too.** A new replica on a slow disk was then not filled for 45 s, and `fiveReplicasThatLoseTwoDisksStillSaveOnThree` failed. A repair now gets an unfit node's room to spare, and a learner is always chosen.
+- **Putting repairs off too.** A new replica on a slow disk was then not filled for 45 s, and `fiveReplicasThatLoseTwoDisksStillSaveOnThree` failed. A repair now gets an unfit node's room to spare, and a learner is always chosen. A distant learner seems to have no room, so a learner's fetches never wait.
 - **The age of the oldest copy was rough.** A kept event goes to the head of the queue, and hid the age of those behind it. The deadline needs the true one.
 - **`SlowCollectionScenarioTest` no longer outran its slow disk,** which now skips the copies of short-lived events. Earlier garbage, twenty times the rate and slow syncs didn't outrun it either. A backlog of 54 s does.
 

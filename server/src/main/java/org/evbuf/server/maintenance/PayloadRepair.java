@@ -68,6 +68,8 @@ public final class PayloadRepair {
     AWAITED,
     /** A copy is damaged, or has been put off for as long as it may be. */
     OVERDUE,
+    /** A learner's. Its group may be short of a voter until it is done. */
+    FILLING,
     /** A copy is lost, or the members are to change. */
     URGENT,
     LATE
@@ -198,7 +200,7 @@ public final class PayloadRepair {
   /** Whether the node may now be either end of such a fetch. */
   private boolean takesPart(long node, Need need) {
     return switch (need) {
-      case AWAITED, OVERDUE -> true;
+      case AWAITED, OVERDUE, FILLING -> true;
       case URGENT -> !isRelieved(node) || hasRoomToSpare(node);
       case LATE -> !isRelieved(node) && hasRoomToSpare(node);
     };
@@ -212,7 +214,8 @@ public final class PayloadRepair {
 
   /** How old a late copy must be for this fetch. */
   private long lateCopyMs(EventReplica replica, long source, Need need) {
-    if (need != Need.URGENT && (isRelieved(peers.selfId()) || isRelieved(source))) {
+    if ((need == Need.AWAITED || need == Need.OVERDUE)
+        && (isRelieved(peers.selfId()) || isRelieved(source))) {
       return LONGEST_WAIT_MS;
     } else if (replica.copyDemand() != CopyDemand.LATE || replica.payloads().repairing()) {
       return 0;
@@ -238,11 +241,13 @@ public final class PayloadRepair {
     return payloads.lackingAgeMs() >= LONGEST_WAIT_MS || payloads.damagedCopies().bytes() > 0;
   }
 
-  private static Need needOf(EventReplica replica) {
+  private Need needOf(EventReplica replica) {
     if (replica.leads() && replica.events().callersAwaitFetch()) {
       return Need.AWAITED;
     } else if (isOverdue(replica.payloads())) {
       return Need.OVERDUE;
+    } else if (replica.members().learners().contains(peers.selfId())) {
+      return Need.FILLING;
     }
     return replica.copyDemand() == CopyDemand.URGENT || replica.payloads().repairing()
         ? Need.URGENT
