@@ -111,6 +111,15 @@ class StarvedNodeScenarioTest {
     assertThat(model.ownsAGroup(node)).isFalse();
   }
 
+  /** Its links are not slow enough for a verdict, and its weight shows nothing of them. */
+  @Test
+  void aFitNodeThatCannotCarryItsShareLendsPartOfIt() {
+    model.nodes.forEach(each -> model.simulation.network().throttleDataLinks(each.host(), each == node ? Integer.getInteger("r", 30_000) : 100_000));
+    putFor(8_000);
+
+    assertThat(putFor(4_000).longestPutMs()).isLessThan(0);
+  }
+
   private Runnable starve(SimNode victim) {
     return Sickness.STARVED.afflict(victim, model.simulation.network());
   }
