@@ -15,6 +15,8 @@ import org.evbuf.server.fitness.ProcessorMeter;
 import org.evbuf.server.fitness.Supply;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.scheduler.PutDelay;
@@ -36,8 +38,8 @@ public final class FitnessMonitor {
   /** By then a restarted node has its readouts back, and has compiled the path of a put. */
   private static final int COLD_MS = 15_000;
 
-  /** A probe takes this long on the uplink that is in doubt. */
-  private static final int PROBE_MS = 125;
+  /** A probe takes this long at the rate that is in doubt. */
+  private static final int PROBE_MS = 250;
 
   private final NodeSettings settings;
   private final LongSupplier clockMs;
@@ -117,7 +119,13 @@ public final class FitnessMonitor {
     if (fitness.reason() == before.reason()) {
       return false;
     } else if (!fitness.fit()) {
-      LOG.warn("This node is unfit to own groups: {}. {}", fitness.reason().text(), supply());
+      LOG.warn(
+          "This node is unfit to own groups: {}. It gets {}% of a core, syncs take {} ms, round trips {} ms, and its uplink has shown {} kB/s",
+          fitness.reason().text(),
+          processor.mostPercent(),
+          syncDelay.longestMs(),
+          roundTripMs,
+          uplinkBytesPerS / 1000);
     } else if (!before.fit()) {
       LOG.info("This node is fit again");
     }
@@ -151,9 +159,7 @@ public final class FitnessMonitor {
     }
     unreached = down;
     roundTripMs = nearestMs == Integer.MAX_VALUE ? 0 : nearestMs;
-    boolean congested =
-        replicas.leading().stream()
-            .anyMatch(replica -> replica.members().isQuorum(peers::dataLinkCongested));
+    boolean congested = replicas.leading().stream().anyMatch(this::waitsForALink);
     int probeBytes = boundedProbe(assessor.doubtedBytesPerS() * PROBE_MS / 1000);
     askedProbeBytes = congested ? probeBytes : 0;
     peers.setRateProbeBytes(boundedProbe(Math.max(probeBytes, wantedProbeBytes)));
@@ -166,7 +172,18 @@ public final class FitnessMonitor {
         peers.linkFault().worse(ownFault()));
   }
 
-  private int boundedProbe(long bytes) {
+  /** A follower that reads slowly congests its link too, so only fit ones count. */
+  private boolean waitsForALink(Replica replica) {
+    Leadership<?> leadership = replica.leadership();
+    return leadership != null
+        && leadership.commitLagTicks() >= PeerTable.CONGESTED_MS / Ticks.TICK_MS
+        && replica.members().voters().stream()
+            .anyMatch(
+                voter ->
+                    peers.dataLinkCongested(voter) && peers.healthOf(voter).load().fitness().fit());
+  }
+
+  private static int boundedProbe(long bytes) {
     return (int) Math.min(bytes, PeerTable.MAX_RATE_PROBE_BYTES);
   }
 
@@ -195,6 +212,7 @@ public final class FitnessMonitor {
     return new NodeLoad(
         load.waitMs(),
         putDelay.usualMs(),
+        putDelay.latestMs(),
         replicas.ledGroups(),
         clients.getAsInt(),
         nowMs < coldUntilMs,

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Fitness.Reason;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
+import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
@@ -50,6 +51,8 @@ public final class OwnershipPolicy {
 
   /** Puts that take no longer than this are no reason to move a group. */
   private static final int QUICK_PUT_MS = 20;
+
+  private static final int SATURATED_MS = 2 * Load.FULL_MS;
 
   /** Readouts dial ahead only while they put. */
   private static final int IDLE_MS = 5_000;
@@ -234,7 +237,8 @@ public final class OwnershipPolicy {
 
     /** A slower node gets back only what it would not lend again. */
     boolean takesBack(Member member) {
-      return hasRoom(member)
+      return isReady(member)
+          && hasRoom(member.load)
           && !member.load.resting()
           && (MARGIN * member.fitness.weight() >= own.fitness().weight()
               || member.work <= ownWork());
@@ -242,19 +246,24 @@ public final class OwnershipPolicy {
 
     /** After a restart of all, every owner looks slow beside one that has had no puts yet. */
     boolean borrows(Member member) {
-      boolean saturated = putMsOf(own) > 2 * Load.FULL_MS;
       boolean slower = MARGIN * own.fitness().weight() < Fitness.USUAL_WEIGHT;
-      return hasRoom(member)
+      boolean needed = putMsOf(own) > SATURATED_MS || (slower && !member.load.resting());
+      return isReady(member)
           && !member.load.cold()
-          && MARGIN * member.work < ownWork()
-          && (saturated || (slower && !member.load.resting()));
+          && (putsAreFarQuickerAt(member.load)
+              || (needed && hasRoom(member.load) && MARGIN * member.work < ownWork()));
     }
 
-    boolean hasRoom(Member member) {
-      return member.likely
-          && member.fitness.reason() == Reason.NONE
-          && isConnected(member.load)
-          && Math.max(member.load.waitMs(), member.load.syncMs()) < Load.FULL_MS;
+    /** A weight shows nothing of a disk or a network that is only somewhat too slow. */
+    boolean putsAreFarQuickerAt(NodeLoad there) {
+      int worstThereMs = Math.max(there.syncMs(), Math.max(there.putMs(), there.latestPutMs()));
+      return there.latestPutMs() > 0
+          && Math.min(own.putMs(), own.latestPutMs())
+              > Math.max(SATURATED_MS, Assessor.SLOW_FACTOR * worstThereMs);
+    }
+
+    boolean isReady(Member member) {
+      return member.likely && member.fitness.reason() == Reason.NONE && isConnected(member.load);
     }
 
     double ownWork() {
@@ -346,6 +355,10 @@ public final class OwnershipPolicy {
   /** The usual figure takes seconds to show that a node is saturated. */
   private static int putMsOf(NodeLoad node) {
     return Math.max(node.putMs(), node.waitMs());
+  }
+
+  private static boolean hasRoom(NodeLoad node) {
+    return Math.max(node.waitMs(), node.syncMs()) < Load.FULL_MS;
   }
 
   private boolean isIdle() {

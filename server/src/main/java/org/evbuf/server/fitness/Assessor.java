@@ -35,15 +35,15 @@ public final class Assessor {
   private static final int ROUND_TRIP_SLACK_MS = 50;
 
   /** A disk or a link is slow if the usual one is this many times as quick. */
-  private static final int SLOW_FACTOR = 4;
+  public static final int SLOW_FACTOR = 4;
 
   /** One pause shows in two observations of the processor. */
   private static final int LASTING_SHORTAGE_MS = 3 * PERIOD_MS;
 
-  /** When all links get longer at once, some nodes say so this much later than others. */
+  /** When all links get slower at once, some nodes say so this much later than others. */
   private static final int LASTING_LAG_MS = 1600;
 
-  /** One stall stays in the figures of a disk or a link for up to 2 s. */
+  /** One stall stays in the figures of a disk for up to 2 s. */
   private static final int LASTING_DELAY_MS = 2500;
 
   private static final int RECOVERY_MS = 1000;
@@ -73,7 +73,7 @@ public final class Assessor {
   private final Symptom starved = new Symptom(LASTING_SHORTAGE_MS);
   private final Symptom slowDisk = new Symptom(LASTING_DELAY_MS);
   private final Symptom distant = new Symptom(LASTING_LAG_MS);
-  private final Symptom narrowUplink = new Symptom(LASTING_DELAY_MS);
+  private final Symptom narrowUplink = new Symptom(LASTING_LAG_MS);
   private double meanCoreShare = 1;
   private long congestedBytesPerS;
   private boolean congested;
@@ -132,12 +132,14 @@ public final class Assessor {
 
     congested = seen.congestedBytesPerS().isPresent();
     if (congested && !narrowUplink.present) {
-      congestedBytesPerS = Math.max(seen.congestedBytesPerS().getAsLong(), own.uplinkBytesPerS());
+      // Links that share one uplink each get a part, so a neighbour's must beat their sum too.
+      congestedBytesPerS =
+          Math.max(seen.congestedBytesPerS().getAsLong() / 2, own.uplinkBytesPerS());
     }
     long usualRate = usual(own, seen.neighbours(), Supply::uplinkBytesPerS);
     narrowUplink.observe(
         congested && usualRate > SLOW_FACTOR * congestedBytesPerS,
-        own.uplinkBytesPerS() > SLOW_FACTOR / 2 * congestedBytesPerS);
+        own.uplinkBytesPerS() > (SLOW_FACTOR - 1) * congestedBytesPerS);
   }
 
   /** The rate that this node's uplink must be seen to beat, or 0 if it is in no doubt. */

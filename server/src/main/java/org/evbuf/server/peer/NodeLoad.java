@@ -9,6 +9,7 @@ import org.evbuf.server.fitness.Supply;
  *
  * @param waitMs how long payloads wait there at present
  * @param putMs how long its own puts have lately taken
+ * @param latestPutMs the same of the last period alone, or 0 if that had no puts
  * @param groups how many it owns
  * @param clients how many have a link to it, and hear of the groups that it takes
  * @param cold true just after a restart, when its code is slow and its figures say nothing yet
@@ -19,6 +20,7 @@ import org.evbuf.server.fitness.Supply;
 public record NodeLoad(
     int waitMs,
     int putMs,
+    int latestPutMs,
     int groups,
     int clients,
     boolean cold,
@@ -28,7 +30,7 @@ public record NodeLoad(
     int probeBytes,
     List<Long> unreached) {
   public static final NodeLoad UNKNOWN =
-      new NodeLoad(0, 0, 0, 0, false, false, Supply.UNKNOWN, Fitness.USUAL, 0, List.of());
+      new NodeLoad(0, 0, 0, 0, 0, false, false, Supply.UNKNOWN, Fitness.USUAL, 0, List.of());
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {

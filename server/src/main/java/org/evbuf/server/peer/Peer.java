@@ -7,9 +7,6 @@ import org.evbuf.server.scheduler.TransitDelay;
 
 /** What a node knows of another, and of the links between them. */
 final class Peer {
-  /** A data link that holds a packet up for this long is congested. */
-  static final int CONGESTED_MS = 1000;
-
   final long id;
   final List<PeerMessage> outbox = new ArrayList<>();
   final LinkWatch control = new LinkWatch();

@@ -41,6 +41,9 @@ public final class PeerTable {
   private static final List<PeerMessage> LARGE_PROBE =
       List.of(new PeerMessage.Padding(new byte[Limits.LARGE_PROBE_BYTES]));
 
+  /** A data link that holds a packet up for this long is congested. */
+  public static final int CONGESTED_MS = 500;
+
   /** Enough to tell a link of 100 Mbit/s from a quick one. */
   public static final int MAX_RATE_PROBE_BYTES = ByteLimits.DEFAULT.appendMessage();
 
@@ -409,10 +412,10 @@ public final class PeerTable {
         links.reset(peer.address, false);
         waiting.add(peer);
       }
-      if (Math.max(peer.data.stalledMs(), peer.work.timing().dataTransitMs())
-          >= Peer.CONGESTED_MS) {
+      if (Math.max(peer.data.stalledMs() - PING_MS, peer.work.timing().dataTransitMs())
+          >= CONGESTED_MS) {
         // It counts as that for a while, since dialling again empties it.
-        peer.congestedUntilMs = nowMs + 2 * Peer.CONGESTED_MS;
+        peer.congestedUntilMs = nowMs + RESET_MS;
       }
       if (peer.data.tick(stepMs)) {
         links.reset(peer.address, true);

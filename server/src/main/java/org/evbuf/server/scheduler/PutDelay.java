@@ -27,6 +27,7 @@ public final class PutDelay {
   private int count;
   private int usualMs;
   private boolean savedAny;
+  private int latestMs;
 
   /** {@code inClientMs} counts for the gauges, but says nothing of this node's speed. */
   public void onPut(long tookMs, long inClientMs) {
@@ -62,11 +63,12 @@ public final class PutDelay {
     } else {
       meansMs[(int) (periods++ % PERIODS)] = (double) sumMs / count;
     }
-    sumMs = 0;
-    count = 0;
     double[] sorted = meansMs.clone();
     Arrays.sort(sorted);
     usualMs = (int) sorted[PERIODS / 2];
+    latestMs = count == 0 ? 0 : (int) Math.max(1, sumMs / count);
+    sumMs = 0;
+    count = 0;
   }
 
   /** Every range is a probe of the machine's capacity, so this is known before a burst. */
@@ -74,9 +76,9 @@ public final class PutDelay {
     return usualMs;
   }
 
-  /** Whether the last period's puts were far quicker than the usual figure, which lags. */
-  public boolean hasFallen() {
-    return periods > 0 && 4 * meansMs[(int) ((periods - 1) % PERIODS)] < usualMs;
+  /** Of the last period, as the usual figure lags. 0 if that had no puts. */
+  public int latestMs() {
+    return latestMs;
   }
 
   /** Of this second and the last. */

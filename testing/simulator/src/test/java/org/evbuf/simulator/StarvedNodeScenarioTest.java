@@ -111,13 +111,16 @@ class StarvedNodeScenarioTest {
     assertThat(model.ownsAGroup(node)).isFalse();
   }
 
-  /** Its links are not slow enough for a verdict, and its weight shows nothing of them. */
+  /** The put window keeps its links' queues too short for a verdict. */
   @Test
-  void aFitNodeThatCannotCarryItsShareLendsPartOfIt() {
-    model.nodes.forEach(each -> model.simulation.network().throttleDataLinks(each.host(), each == node ? Integer.getInteger("r", 30_000) : 100_000));
-    putFor(8_000);
+  void aFitNodeThatCannotCarryItsShareLendsIt() {
+    BurstModel heavy =
+        new BurstModel(6, RunSettings.of(4).withRangeWidth(1), 80_000, new CpuCost(5, 0.005));
+    heavy.trigger(200, 2_000);
+    heavy.simulation.network().throttleDataLinks(heavy.nodes.get(0).host(), 2_500_000);
+    heavy.trigger(200, 7_000);
 
-    assertThat(putFor(4_000).longestPutMs()).isLessThan(0);
+    assertThat(heavy.trigger(200, 1_000).longestPutMs()).isLessThan(500);
   }
 
   private Runnable starve(SimNode victim) {
