@@ -92,6 +92,7 @@
         <include>io.netty:netty-tcnative-*</include>
         <include>io.netty:netty-transport</include>
         <include>io.netty:netty-transport-native-unix-common</include>
+        <include>org.lwjgl:*</include>
         <include>org.slf4j:slf4j-api</include>
       </includes>
     </dependencySet>

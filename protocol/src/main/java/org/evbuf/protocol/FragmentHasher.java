@@ -18,7 +18,9 @@ public final class FragmentHasher {
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   public static long hash(byte[] value, int offset, int length) {
-    return XXH3.hashBytesToLong(value, offset, length);
+    return NativeXxh3.takes(length)
+        ? NativeXxh3.hash(value, offset, length)
+        : XXH3.hashBytesToLong(value, offset, length);
   }
 
   /** For a value that comes in pieces, and is not kept. */
@@ -27,7 +29,9 @@ public final class FragmentHasher {
   }
 
   public long hash(ByteBuf values, int index, int length) {
-    if (length <= SCRATCH_BYTES) {
+    if (NativeXxh3.takes(length) && values.isDirect() && values.isContiguous()) {
+      return NativeXxh3.hash(values, index, length);
+    } else if (length <= SCRATCH_BYTES) {
       values.getBytes(index, scratch, 0, length);
       return hash(scratch, 0, length);
     }

@@ -92,7 +92,7 @@ final class Inbox {
     int capacity = frame.capacity();
     frame.writeBytes(bytes, Math.min(bytes.readableBytes(), frameBytes - frame.writerIndex()));
     reader.onHeld(frame.capacity() - capacity);
-    return unfinished != null && deliverIfWhole(frame, bytes.isReadable());
+    return unfinished != null && deliverIfWhole(unfinished, bytes.isReadable());
   }
 
   private boolean deliverIfWhole(ByteBuf frame, boolean moreFollows) {
@@ -116,7 +116,9 @@ final class Inbox {
   void grow() {
     if (unfinished != null) {
       int addedBytes = frameBytes - unfinished.capacity();
-      unfinished.capacity(frameBytes);
+      ByteBuf whole = PayloadBuffers.take(frameBytes).writeBytes(unfinished);
+      unfinished.release();
+      unfinished = whole;
       reader.onHeld(addedBytes);
     }
   }

@@ -81,7 +81,7 @@ final class Outbox {
     ByteBuf own =
         part.isReadOnly()
             ? part.slice().retain()
-            : allocator.directBuffer(bytes, bytes).writeBytes(part, part.readerIndex(), bytes);
+            : PayloadBuffers.take(bytes).writeBytes(part, part.readerIndex(), bytes);
     parts.add(new Part(out.writerIndex(), own));
     partBytes += bytes;
   }

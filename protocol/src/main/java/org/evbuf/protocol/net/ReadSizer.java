@@ -26,6 +26,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private Content content = Content.FRAMES;
   private boolean filled;
   private int framesSinceRead;
+  private boolean lastFrameWasLarge;
 
   ReadSizer(Inbox inbox) {
     super(READS_PER_TURN);
@@ -48,7 +49,8 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     return was;
   }
 
-  void onFrame() {
+  void onFrame(int bytes) {
+    lastFrameWasLarge = bytes > READ_BYTES;
     framesSinceRead++;
   }
 
@@ -71,7 +73,8 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private ByteBuf forFrames(int minBytes, int sharedBytes) {
     ByteBuf rest = inbox.lend(minBytes, MAX_DIRECT_READ_BYTES);
-    return rest != null ? rest : FOR_FRAMES.get().lend(sharedBytes);
+    // The start of a large frame is copied to a buffer of its own, so little of it is read here.
+    return rest != null ? rest : FOR_FRAMES.get().lend(lastFrameWasLarge ? minBytes : sharedBytes);
   }
 
   @Override

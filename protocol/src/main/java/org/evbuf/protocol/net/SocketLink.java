@@ -521,7 +521,7 @@ final class SocketLink implements Link {
     @Override
     public boolean onFrame(ByteBuf frame, boolean moreFollows) {
       if (state == State.OPEN) {
-        readSizer.onFrame();
+        readSizer.onFrame(frame.readableBytes());
         listener.onFrame(SocketLink.this, frame);
       } else if (state == State.OPENING) {
         handshake.onFrame(frame);

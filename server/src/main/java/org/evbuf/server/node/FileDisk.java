@@ -1,7 +1,6 @@
 package org.evbuf.server.node;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.evbuf.protocol.net.PayloadBuffers;
 import org.evbuf.server.store.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +87,7 @@ public final class FileDisk implements Disk, Closeable {
   /** Direct, so that a socket can send it without a copy. */
   @Override
   public ByteBuf buffer(int bytes) {
-    return PooledByteBufAllocator.DEFAULT.directBuffer(bytes);
+    return PayloadBuffers.take(bytes);
   }
 
   @Override

@@ -13,15 +13,6 @@ public final class JvmFlags {
   /** The system property that says for how many seconds, at most, the process warms up. */
   public static final String WARM_UP_S = "evbuf.warmup.seconds";
 
-  /** The system property that says how many of the machine's cores are this node's share. */
-  private static final String CORES = "evbuf.cores";
-
-  /** The deciding loop takes one, and the disk's writer and the collector another. */
-  private static final int CORES_WITHOUT_IO_THREADS = 2;
-
-  /** With TLS, so many move what one deciding loop can handle. */
-  private static final int MAX_IO_THREADS = 4;
-
   /** A node below this holds seconds of a load that cold code can't carry, so it is for trials. */
   private static final long MIN_CAPACITY_TO_WARM_UP_BYTES = 1L << 30;
 
@@ -57,17 +48,6 @@ public final class JvmFlags {
   /** How much of a heap the index may take. A fifth stays free, or collections would never end. */
   static long indexBytes(long heapBytes) {
     return Math.max(heapBytes / 2, (heapBytes - WORKING_HEAP_BYTES) / 5 * 4);
-  }
-
-  /** How many I/O threads a node of this process has. */
-  static int ioThreads() {
-    int cores = Runtime.getRuntime().availableProcessors();
-    return ioThreads(Math.min(cores, Integer.getInteger(CORES, cores)));
-  }
-
-  /** A thread pays only where a core is free for it. */
-  static int ioThreads(int cores) {
-    return Math.max(0, Math.min(MAX_IO_THREADS, cores - CORES_WITHOUT_IO_THREADS));
   }
 
   /** More than {@link #heapMib(long)} where the node's share of the memory has it to spare. */
@@ -123,7 +103,7 @@ public final class JvmFlags {
             "-XX:G1MixedGCCountTarget=32",
             // Left alone, each of the many nodes of one machine would start threads for all its
             // cores.
-            "-XX:ParallelGCThreads=2",
+            "-XX:ParallelGCThreads=" + Math.max(2, Math.min(4, cores / 2)),
             "-XX:ConcGCThreads=1",
             "-XX:CICompilerCount=2",
             // After a restart under load, the compilers take only what the loop leaves. Any user
@@ -151,7 +131,7 @@ public final class JvmFlags {
             // The warm-up ends with a collection, which must not stop a node that already serves.
             "-XX:+ExplicitGCInvokesConcurrent",
             "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
-            "-D" + CORES + "=" + cores,
+            "-D" + MachineShare.CORES + "=" + cores,
             "-Dio.netty.leakDetection.level=disabled");
     return Stream.of(flags.stream(), refinementFlags(), hugePageFlags(warmUp))
         .flatMap(each -> each)

@@ -55,7 +55,8 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  private static final int IO_THREADS = JvmFlags.ioThreads();
+  private static final MachineShare SHARE = MachineShare.ofThisProcess();
+  private static final int IO_THREADS = SHARE.ioThreads();
 
   private static final int LOOP_EXIT_S = 30;
 
@@ -155,7 +156,7 @@ public final class Node implements AutoCloseable {
                   options.zone(),
                   options.seeds(),
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
-                  StoreSizes.forCapacity(madeBytes),
+                  StoreSizes.forCapacity(madeBytes).withRing(SHARE.ringBytes(madeBytes)),
                   ByteLimits.DEFAULT,
                   warming,
                   new KernelProcessors(Path.of("/"), clockMs),
@@ -280,8 +281,11 @@ public final class Node implements AutoCloseable {
     turnEndCpuNs = cpuNs;
     long dueMs = core().dueMs();
     long dueInMs = dueMs - clockMs.getAsLong();
-    // On the loop's own thread, since only a loop that doesn't poll is not woken by a packet.
-    LockSupport.parkNanos(pacer.pauseNs(System.nanoTime(), dueInMs, core().putMs()));
+    // A loop with a core to itself has nobody to save time for.
+    if (IO_THREADS == 0) {
+      // On the loop's own thread, since only a loop that doesn't poll is not woken by a packet.
+      LockSupport.parkNanos(pacer.pauseNs(System.nanoTime(), dueInMs, core().putMs()));
+    }
     if (dueMs <= clockMs.getAsLong()) {
       loop.execute(turnSoon);
     } else {

@@ -34,6 +34,13 @@ public record StoreSizes(
         256 << 10);
   }
 
+  /** With a ring of at least so many bytes. */
+  public StoreSizes withRing(long bytes) {
+    int segments = (int) Math.max(ringSegments, bytes / segmentBytes);
+    return new StoreSizes(
+        segmentBytes, segments, readBlockBytes, cacheBlocks, checkpointBytes, chunkBytes);
+  }
+
   /**
    * The size of the data file for a capacity. It is whole blocks, and one more in the rare case
    * that the segments would leave none for the last superblock.

@@ -1,0 +1,105 @@
+package org.evbuf.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.lwjgl.system.Configuration;
+import org.lwjgl.system.MemoryUtil;
+import org.lwjgl.util.xxhash.XXHash;
+import org.slf4j.LoggerFactory;
+
+/**
+ * XXH3 in the processor's vector instructions, from xxHash's own code as LWJGL packs it. Where that
+ * doesn't load, {@link FragmentHasher} gets the same hashes in Java (journal/io-threads.md).
+ */
+final class NativeXxh3 {
+  /** Java is as quick over a shorter value. */
+  private static final int MIN_BYTES = 768;
+
+  /** Loading takes a tenth of a second, which a short command would never win back. */
+  private static final int LOAD_AFTER_VALUES = 1000;
+
+  private static final AtomicInteger valuesSeen = new AtomicInteger();
+  private static volatile boolean loaded;
+
+  private NativeXxh3() {}
+
+  /** Whether to use it for this value. It loads in the background, once there have been many. */
+  static boolean takes(int length) {
+    if (length < MIN_BYTES) {
+      return false;
+    } else if (valuesSeen.get() < LOAD_AFTER_VALUES
+        && valuesSeen.incrementAndGet() == LOAD_AFTER_VALUES) {
+      Thread loader = new Thread(NativeXxh3::load, "evbuf-xxh3");
+      loader.setDaemon(true);
+      try {
+        loader.start();
+      } catch (OutOfMemoryError noThreadsLeft) {
+        doWithout(noThreadsLeft);
+      }
+    }
+    return loaded;
+  }
+
+  /** Returns whether it has loaded. */
+  static synchronized boolean load() {
+    try {
+      if (!loaded) {
+        loadFromOwnFolder();
+        loaded = true;
+      }
+    } catch (IOException | LinkageError | RuntimeException e) {
+      doWithout(e);
+    }
+    return loaded;
+  }
+
+  private static void doWithout(Throwable cause) {
+    LoggerFactory.getLogger(NativeXxh3.class).debug("Values are hashed in Java", cause);
+  }
+
+  /** LWJGL's usual folder has a fixed name, so another user could put code there. */
+  private static void loadFromOwnFolder() throws IOException {
+    Path folder = Files.createTempDirectory("evbuf-xxh3");
+    try {
+      // Where it can't run code from this folder, it would go on to that one.
+      Path probe = Files.createFile(folder.resolve("probe"));
+      if (!System.getProperty("os.name").equals("Linux")
+          || !probe.toFile().setExecutable(true)
+          || !Files.isExecutable(probe)) {
+        throw new IOException("no code for Linux can run from " + folder);
+      }
+      Configuration.SHARED_LIBRARY_EXTRACT_PATH.set(folder.toString());
+      if (Runtime.version().feature() >= 25) {
+        // Java would warn of the default, which is sun.misc.Unsafe.
+        Configuration.MEMORY_BACKEND.set("ffm");
+      }
+      hash(new byte[1], 0, 1);
+    } finally {
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(folder);
+    }
+  }
+
+  static long hash(byte[] value, int offset, int length) {
+    ByteBuffer copy = MemoryUtil.memAlloc(length);
+    try {
+      return XXHash.XXH3_64bits(copy.put(0, value, offset, length));
+    } finally {
+      MemoryUtil.memFree(copy);
+    }
+  }
+
+  /** The buffer must be direct, and in one piece. */
+  static long hash(ByteBuf values, int index, int length) {
+    return XXHash.XXH3_64bits(values.nioBuffer(index, length));
+  }
+}
