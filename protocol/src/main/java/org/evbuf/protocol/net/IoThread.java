@@ -1,5 +1,6 @@
 package org.evbuf.protocol.net;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ final class IoThread {
   final AtomicLong clientBytes = new AtomicLong();
 
   private final Transport deciding;
+  private final AtomicBoolean resumeIsDue = new AtomicBoolean();
   private volatile boolean anyWaiting;
 
   // These belong to the deciding loop.
@@ -83,10 +85,15 @@ final class IoThread {
     return reportedThroughMs;
   }
 
-  void endTurn(long nowMs) {
-    if (anyWaiting) {
+  /** Has the thread look at the links that wait. */
+  void resumeSoon() {
+    if (anyWaiting && !resumeIsDue.getAndSet(true)) {
       transport.post(this::resume);
     }
+  }
+
+  void endTurn(long nowMs) {
+    resumeSoon();
     if (probing) {
       return;
     } else if (clientLinks == 0) {
@@ -140,6 +147,7 @@ final class IoThread {
   }
 
   private void resume() {
+    resumeIsDue.set(false);
     long nowNanos = System.nanoTime();
     for (RelayedLink.FarEnd link : List.copyOf(waiting.keySet())) {
       Wait wait = waiting.get(link);

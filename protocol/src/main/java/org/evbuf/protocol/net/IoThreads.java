@@ -62,7 +62,7 @@ public final class IoThreads implements Link.Dialer, AutoCloseable {
     return link;
   }
 
-  /** Lets the threads fill the room that the deciding loop has made. Call it after each turn. */
+  /** Asks the threads how far they have read. Call it after each turn. */
   public void endTurn(long nowMs) {
     for (IoThread thread : threads) {
       thread.endTurn(nowMs);

@@ -68,6 +68,7 @@ final class RelayedLink implements Link {
         countArrived(-frameBytes);
       }
     }
+    thread.resumeSoon();
     return !arrived.isEmpty();
   }
 
