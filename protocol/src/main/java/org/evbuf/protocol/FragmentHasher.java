@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hash that guards a value from readout to worker, and tells a retry from a conflict. It is no
@@ -15,11 +16,34 @@ public final class FragmentHasher {
   /** Larger values are hashed in pieces, so that the scratch buffer never grows beyond this. */
   private static final int SCRATCH_BYTES = 16 << 10;
 
+  /** Java is as quick over a shorter value. */
+  private static final int MIN_VECTORISED_BYTES = 512;
+
+  /** A quicker way to the same hashes, for any thread. */
+  public interface Vectorised {
+    long hash(byte[] value, int offset, int length);
+
+    /** The buffer is direct, and in one piece. */
+    long hash(ByteBuf values, int index, int length);
+  }
+
+  private static volatile @Nullable Vectorised vectorised;
+
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
+  /** For the transport, which loads native code. */
+  public static void use(Vectorised code) {
+    vectorised = code;
+  }
+
+  private static @Nullable Vectorised vectorisedFor(int length) {
+    return length < MIN_VECTORISED_BYTES ? null : vectorised;
+  }
+
   public static long hash(byte[] value, int offset, int length) {
-    return NativeXxh3.takes(length)
-        ? NativeXxh3.hash(value, offset, length)
+    Vectorised quick = vectorisedFor(length);
+    return quick != null
+        ? quick.hash(value, offset, length)
         : XXH3.hashBytesToLong(value, offset, length);
   }
 
@@ -29,8 +53,9 @@ public final class FragmentHasher {
   }
 
   public long hash(ByteBuf values, int index, int length) {
-    if (NativeXxh3.takes(length) && values.isDirect() && values.isContiguous()) {
-      return NativeXxh3.hash(values, index, length);
+    Vectorised quick = vectorisedFor(length);
+    if (quick != null && values.isDirect() && values.isContiguous()) {
+      return quick.hash(values, index, length);
     } else if (length <= SCRATCH_BYTES) {
       values.getBytes(index, scratch, 0, length);
       return hash(scratch, 0, length);

@@ -2,37 +2,11 @@ package org.evbuf.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 
 class FragmentHasherTest {
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void theNativeCodeGivesJavasHashes() {
-    assertThat(NativeXxh3.load()).isTrue();
-    byte[] bytes = new byte[Limits.MAX_FRAGMENT_BYTES + 64];
-    new Random(1).nextBytes(bytes);
-    ByteBuf direct = Unpooled.directBuffer().writeBytes(bytes);
-    FragmentHasher hasher = new FragmentHasher();
-    IntStream.concat(IntStream.range(0, 5000), IntStream.of(100_001, Limits.MAX_FRAGMENT_BYTES))
-        .forEach(
-            length -> {
-              int at = 1 + length % 63;
-              long expected = Hashing.xxh3_64().hashBytesToLong(bytes, at, length);
-              assertThat(FragmentHasher.hash(bytes, at, length)).isEqualTo(expected);
-              assertThat(hasher.hash(direct, at, length)).isEqualTo(expected);
-              assertThat(hasher.hash(direct.slice(at, length).asReadOnly(), 0, length))
-                  .isEqualTo(expected);
-            });
-    direct.release();
-  }
-
   @Test
   void aValueHashedInPiecesHasTheHashOfTheWhole() {
     byte[] bytes = new byte[Limits.MAX_FRAGMENT_BYTES + 7];

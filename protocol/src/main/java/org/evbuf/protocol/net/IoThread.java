@@ -1,11 +1,11 @@
 package org.evbuf.protocol.net;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;

@@ -318,6 +318,8 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   }
 
   private void sweep() {
+    // A short command has ended by now, and would never win back the time.
+    NativeXxh3.loadInBackground();
     if (cutOffsSinceSweep > 1) {
       LOG.warn("Closed {} more links for what their other ends did", cutOffsSinceSweep - 1);
     }

@@ -1,12 +1,13 @@
-package org.evbuf.protocol;
+package org.evbuf.protocol.net;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.evbuf.protocol.FragmentHasher;
 import org.lwjgl.system.Configuration;
 import org.lwjgl.system.MemoryUtil;
 import org.lwjgl.util.xxhash.XXHash;
@@ -16,24 +17,15 @@ import org.slf4j.LoggerFactory;
  * XXH3 in the processor's vector instructions, from xxHash's own code as LWJGL packs it. Where that
  * doesn't load, {@link FragmentHasher} gets the same hashes in Java (journal/io-threads.md).
  */
-final class NativeXxh3 {
-  /** Java is as quick over a shorter value. */
-  private static final int MIN_BYTES = 768;
-
-  /** Loading takes a tenth of a second, which a short command would never win back. */
-  private static final int LOAD_AFTER_VALUES = 1000;
-
-  private static final AtomicInteger valuesSeen = new AtomicInteger();
-  private static volatile boolean loaded;
+final class NativeXxh3 implements FragmentHasher.Vectorised {
+  private static final AtomicBoolean asked = new AtomicBoolean();
+  private static boolean loaded;
 
   private NativeXxh3() {}
 
-  /** Whether to use it for this value. It loads in the background, once there have been many. */
-  static boolean takes(int length) {
-    if (length < MIN_BYTES) {
-      return false;
-    } else if (valuesSeen.get() < LOAD_AFTER_VALUES
-        && valuesSeen.incrementAndGet() == LOAD_AFTER_VALUES) {
+  /** Loading takes a tenth of a second. Only the first call counts. */
+  static void loadInBackground() {
+    if (!asked.getAndSet(true)) {
       Thread loader = new Thread(NativeXxh3::load, "evbuf-xxh3");
       loader.setDaemon(true);
       try {
@@ -42,7 +34,6 @@ final class NativeXxh3 {
         doWithout(noThreadsLeft);
       }
     }
-    return loaded;
   }
 
   /** Returns whether it has loaded. */
@@ -50,6 +41,7 @@ final class NativeXxh3 {
     try {
       if (!loaded) {
         loadFromOwnFolder();
+        FragmentHasher.use(new NativeXxh3());
         loaded = true;
       }
     } catch (IOException | LinkageError | RuntimeException e) {
@@ -78,7 +70,7 @@ final class NativeXxh3 {
         // Java would warn of the default, which is sun.misc.Unsafe.
         Configuration.MEMORY_BACKEND.set("ffm");
       }
-      hash(new byte[1], 0, 1);
+      new NativeXxh3().hash(new byte[1], 0, 1);
     } finally {
       try (Stream<Path> files = Files.list(folder)) {
         for (Path file : files.toList()) {
@@ -89,7 +81,8 @@ final class NativeXxh3 {
     }
   }
 
-  static long hash(byte[] value, int offset, int length) {
+  @Override
+  public long hash(byte[] value, int offset, int length) {
     ByteBuffer copy = MemoryUtil.memAlloc(length);
     try {
       return XXHash.XXH3_64bits(copy.put(0, value, offset, length));
@@ -98,8 +91,8 @@ final class NativeXxh3 {
     }
   }
 
-  /** The buffer must be direct, and in one piece. */
-  static long hash(ByteBuf values, int index, int length) {
+  @Override
+  public long hash(ByteBuf values, int index, int length) {
     return XXHash.XXH3_64bits(values.nioBuffer(index, length));
   }
 }
