@@ -25,6 +25,12 @@ public record Placement(long run, long rangeWidth, int slots) {
     return (int) ((Long.remainderUnsigned(range, slots) + start) % slots);
   }
 
+  /** The slot's range in that round. */
+  public long rangeOfSlot(int slot, long round) {
+    long first = round * slots;
+    return first + Math.floorMod(slot - slotOfRange(first), slots);
+  }
+
   /** Whether the slot has an event of the span. It looks at two rounds at most. */
   public boolean slotHasAny(int slot, long firstEvent, long lastEvent) {
     long lastRange = rangeOf(lastEvent);

@@ -106,8 +106,7 @@ public final class Admission {
     PutQueue queue = queueOf(owner);
     ArrivedPut put = arrive(session, request, caller);
     queue.register(put);
-    if (queue.unruled.seek(put, put.arrivedMs)
-        && waitingBytes + put.bytes <= limits.maxWaitingPuts()) {
+    if (queue.unruled.seek(put) && waitingBytes + put.bytes <= limits.maxWaitingPuts()) {
       CoverageMark.PUT_AWAITED_RULING.reached();
       put.retain(store);
       queue.unruled.add(put);
@@ -168,7 +167,7 @@ public final class Admission {
       } else {
         PutQueue queue = queueOf(owner);
         queue.register(put);
-        if (queue.unruled.seek(put, clockMs.getAsLong())) {
+        if (queue.unruled.seek(put)) {
           queue.unruled.add(put);
         } else {
           queue.add(put);
@@ -184,7 +183,7 @@ public final class Admission {
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
       queue.shedUnsent(request);
     }
-    queue.unruled.seek(request.run(), new FragmentTable(request.table()), clockMs.getAsLong());
+    RowHolders.seek(owner, request.run(), new FragmentTable(request.table()));
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
   }
 

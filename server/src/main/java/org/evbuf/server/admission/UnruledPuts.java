@@ -3,7 +3,6 @@ package org.evbuf.server.admission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.evbuf.protocol.FragmentTable;
 import org.evbuf.server.replica.OwnerState;
 
 /** One group's puts that wait to learn whether their ranges are the group's. */
@@ -17,24 +16,18 @@ final class UnruledPuts {
   private final List<ArrivedPut> puts = new ArrayList<>();
   private long seenSteps;
 
-  /** When a put, or a question about one, last lacked a ruling. */
-  private long lastLackMs = Long.MIN_VALUE / 2;
-
   UnruledPuts(OwnerState owner) {
     this.owner = owner;
   }
 
-  /** Seeks the rulings that the fragments lack, and says whether they lack any. */
-  boolean seek(long run, FragmentTable rows, long nowMs) {
-    boolean lacks = RowHolders.seek(owner, run, rows);
-    lastLackMs = lacks ? nowMs : lastLackMs;
-    return lacks;
-  }
-
-  /** Likewise for a put. What it waited in its client while the group lacked one is no load. */
-  boolean seek(ArrivedPut put, long nowMs) {
-    put.excuseClientsWaitUntil(lastLackMs);
-    return seek(put.request.run(), put.request.fragments().rows(), nowMs);
+  /**
+   * Seeks the rulings that the put lacks, and says whether it lacks any. What it waited in its
+   * client because of another group is no load.
+   */
+  boolean seek(ArrivedPut put) {
+    long run = put.request.run();
+    put.excuseClientsWaitUntil(owner.holders.lastStallMs(run));
+    return RowHolders.seek(owner, run, put.request.fragments().rows());
   }
 
   void add(ArrivedPut put) {
@@ -56,7 +49,7 @@ final class UnruledPuts {
   private boolean waits(ArrivedPut put, long nowMs) {
     return nowMs - put.arrivedMs < MAX_WAIT_MS
         && put.timeSpent(nowMs) < MAX_TIME_SPENT
-        && seek(put.request.run(), put.request.fragments().rows(), nowMs);
+        && seek(put);
   }
 
   /** Moves those that pass the test to {@code removed}. */

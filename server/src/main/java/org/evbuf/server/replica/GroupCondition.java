@@ -31,14 +31,14 @@ final class GroupCondition {
 
   private Condition of(Membership members, NodeHealth worst) {
     LongPredicate quick = node -> !peers.fitnessOf(node).needsRelief();
-    if (worst.intake() != NodeHealth.Intake.ALL
-        || !members.isQuorum(node -> !peers.fitnessOf(node).down())) {
+    LongPredicate up = node -> !peers.fitnessOf(node).down();
+    if (worst.intake() != NodeHealth.Intake.ALL || !members.isQuorum(up)) {
       return Condition.STOPPED;
-    } else if (!members.isQuorum(quick)) {
+    } else if (!quick.test(peers.selfId()) || !members.isQuorum(quick)) {
       return Condition.SLOW;
     } else if (worst.fillPermille() > NEARLY_FULL_PERMILLE) {
       return Condition.NEARLY_FULL;
     }
-    return members.voters().stream().allMatch(quick::test) ? Condition.FIT : Condition.DEGRADED;
+    return members.voters().stream().allMatch(up::test) ? Condition.FIT : Condition.DEGRADED;
   }
 }

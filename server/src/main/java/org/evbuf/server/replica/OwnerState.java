@@ -115,7 +115,8 @@ public final class OwnerState {
     ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);
     survey = new RunSurvey(replica.events(), replica.group);
     holders =
-        new RangeHolders(new OwnersRulingHost(node, router, this), replica.group, peers.selfId());
+        new RangeHolders(
+            new OwnersRulingHost(node, router, this), router.paces, replica.group, peers.selfId());
     replica.events().followMap(cachedMap.map());
   }
 

@@ -4,9 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.rulings.RunPaces;
 
 /** Carries messages about rulings between groups' owners, which may be on one node. */
 public final class RulingRouter {
+  final RunPaces paces = new RunPaces();
+
   private final PeerTable peers;
   private final Replicas replicas;
   private final Deque<PeerMessage.OfRulings> toSelf = new ArrayDeque<>();

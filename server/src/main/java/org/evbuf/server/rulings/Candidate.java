@@ -8,6 +8,9 @@ abstract class Candidate extends Party {
   /** Other groups' rulings. */
   final RuledSpans heard = new RuledSpans();
 
+  /** When puts were last held up by a silent or slow group other than this one. */
+  long lastStallMs = Long.MIN_VALUE / 2;
+
   private final SpanWidth width;
   private long lastSavedRound = -1;
 
@@ -33,10 +36,7 @@ abstract class Candidate extends Party {
             Want::hurry, () -> want(Rounds.around(round, width.onAsk(host.nowMs()) - 1), true));
   }
 
-  /**
-   * Asks ahead once half of the last span is used, and says whether it has. It goes by commits, so
-   * a group that can't commit gets no ranges in advance.
-   */
+  /** Asks ahead once half of the last span is used, and says whether it has. */
   final boolean onSaved(long round) {
     if (round == lastSavedRound) {
       return false;
@@ -48,6 +48,21 @@ abstract class Candidate extends Party {
       want(Rounds.after(round, width.onAsk(host.nowMs())), false);
     }
     return asks;
+  }
+
+  /** This round's range is about to come. */
+  final void expect(long round) {
+    if (isUnsought(round)) {
+      want(new Rounds(round, round), false);
+    }
+  }
+
+  /** Call while a ruling is lacking, with the slot's other candidate. */
+  final void noteStall(Want want, int otherGroup) {
+    if (want.urgent()
+        && (contacts.isSilent(otherGroup) || host.nowMs() - want.sinceMs >= Contacts.SILENT_MS)) {
+      lastStallMs = host.nowMs();
+    }
   }
 
   private boolean isUnsought(long round) {

@@ -2,8 +2,9 @@ package org.evbuf.server.rulings;
 
 /** How well a group can take new events, the best first. No safety rests on it. */
 public enum Condition {
+  /** It may have a slow follower, which gets no payloads and so holds nothing up. */
   FIT,
-  /** A member is down or slow, or the group has lately been worse than fit. */
+  /** A member is down, or the group has lately been worse than fit. */
   DEGRADED,
   NEARLY_FULL,
   /** Every commit waits for a slow member. */

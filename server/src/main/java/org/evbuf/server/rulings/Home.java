@@ -22,6 +22,7 @@ final class Home extends Candidate {
     if (heard.gaps(want.rounds).isEmpty()) {
       return true;
     }
+    noteStall(want, panel.standIn());
     if (want.takeSend(host.nowMs())) {
       if (contacts.isSilent(panel.standIn()) || host.nowMs() - want.sinceMs >= patienceMs(want)) {
         ask(Part.REFEREE, panel.referee(), want);

@@ -1,5 +1,7 @@
 package org.evbuf.server.rulings;
 
+import java.util.OptionalLong;
+import org.evbuf.protocol.Placement;
 import org.jspecify.annotations.Nullable;
 
 /** A group's three parts in one run, each for another slot. */
@@ -48,6 +50,39 @@ final class JudgedRun {
       contacts.hear(message.from());
       party.onMessage(message.from(), message.body());
     }
+  }
+
+  /** Says whether the group has asked for more. */
+  boolean onSaved(long event, RunPaces.Pace pace, long nowMs) {
+    Candidate candidate = candidateFor(event);
+    long round = roundOf(event);
+    return candidate != null
+        && pace.isNear(seat.placement().rangeOfSlot(candidate.slot.slot(), round + 1), nowMs)
+        && candidate.onSaved(round);
+  }
+
+  /** The stand-in asks only while the slot is with it, since its home may then be dead. */
+  void askForNearRanges(RunPaces.Pace pace, long nowMs) {
+    nearRound(home, pace, nowMs).ifPresent(home::expect);
+    nearRound(standIn, pace, nowMs).stream()
+        .filter(round -> standIn.holderOf(round - 1) == Holder.HERE)
+        .forEach(standIn::expect);
+  }
+
+  private OptionalLong nearRound(Candidate candidate, RunPaces.Pace pace, long nowMs) {
+    Placement placement = seat.placement();
+    int slot = candidate.slot.slot();
+    long round = Long.divideUnsigned(pace.highestRange(), placement.slots());
+    if (placement.rangeOfSlot(slot, round) - pace.highestRange() <= 0) {
+      round++;
+    }
+    return pace.isNear(placement.rangeOfSlot(slot, round), nowMs)
+        ? OptionalLong.of(round)
+        : OptionalLong.empty();
+  }
+
+  long lastStallMs() {
+    return Math.max(home.lastStallMs, standIn.lastStallMs);
   }
 
   void step() {

@@ -16,6 +16,7 @@ public final class RangeHolders {
   private static final int PING_MS = 30_000;
 
   private final RulingHost host;
+  private final RunPaces paces;
   private final Contacts contacts;
   private final Map<Long, JudgedRun> runs = new TreeMap<>();
 
@@ -25,8 +26,9 @@ public final class RangeHolders {
   private long steps;
   private long pingAtMs;
 
-  public RangeHolders(RulingHost host, int group, long node) {
+  public RangeHolders(RulingHost host, RunPaces paces, int group, long node) {
     this.host = host;
+    this.paces = paces;
     contacts = new Contacts(host, group, node);
     pingAtMs = host.nowMs() + FIRST_PING_MS;
   }
@@ -54,10 +56,17 @@ public final class RangeHolders {
   /** The group has committed a fragment of the event, so its slot's next ranges are coming. */
   public void onSaved(long run, long event) {
     JudgedRun judged = runs.get(run);
-    Candidate candidate = judged == null ? null : judged.candidateFor(event);
-    if (judged != null && candidate != null) {
-      due |= candidate.onSaved(judged.roundOf(event));
+    if (judged != null) {
+      long nowMs = host.nowMs();
+      RunPaces.Pace pace = paces.onSaved(run, judged.seat.placement().rangeOf(event), nowMs);
+      due |= judged.onSaved(event, pace, nowMs);
     }
+  }
+
+  /** See {@link Candidate#lastStallMs}. */
+  public long lastStallMs(long run) {
+    JudgedRun judged = runs.get(run);
+    return judged == null ? Long.MIN_VALUE / 2 : judged.lastStallMs();
   }
 
   public void onMessage(RulingMessage message) {
@@ -84,6 +93,14 @@ public final class RangeHolders {
 
   public void tick() {
     due = true;
+    paces.forEachAdvancing(
+        host.nowMs(),
+        (run, pace) -> {
+          JudgedRun judged = judged(run);
+          if (judged != null) {
+            judged.askForNearRanges(pace, host.nowMs());
+          }
+        });
     if (host.nowMs() >= pingAtMs) {
       pingAtMs = host.nowMs() + PING_MS;
       host.latestJudgedRun().map(this::judged).ifPresent(run -> run.home.pingJudges());

@@ -39,6 +39,7 @@ final class StandIn extends Candidate {
       tell(Part.HOME, home, stored, want.rounds);
       return true;
     }
+    noteStall(want, home);
     if (contacts.heardSince(home, want.sinceMs) || contacts.isSilent(home)) {
       choose(want);
     }

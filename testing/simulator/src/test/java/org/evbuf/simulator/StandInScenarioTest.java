@@ -72,6 +72,25 @@ class StandInScenarioTest {
   }
 
   @Test
+  void rangesThatComeSecondsApartAreRuledOnlyShortlyBefore() {
+    Scenario wide = new Scenario(new Simulation(1, Layout.of(7, 8), null), JudgedSlot.SETTINGS);
+    wide.pass(12_000);
+    int gapMs = 50;
+    List<Pending<PutResult>> late = new ArrayList<>();
+    for (int event = 0; event * gapMs < 24_000; event++) {
+      if (event * gapMs == 14_000) {
+        wide.followersOf(0).forEach(SimNode::kill);
+      }
+      Pending<PutResult> put = wide.readout.put(Scenario.key(event, 0), new byte[0]);
+      if (event * gapMs > 16_200) {
+        late.add(put);
+      }
+      wide.pass(gapMs);
+    }
+    assertThat(late).allMatch(put -> wide.simulation.await(put).answer() == Answer.SAVED);
+  }
+
+  @Test
   void rangesMoveWithoutTheController() {
     scenario.save(slot.event(0));
     List<Host> voters =
