@@ -123,7 +123,9 @@ public final class OwnershipPolicy {
   }
 
   public void tick(long ticks) {
-    if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
+    // A loan needs new figures, which show what the last one did.
+    boolean hadPuts = ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny();
+    if (hadPuts) {
       lastPutMs = clockMs.getAsLong();
       readoutCount = readouts.getAsInt();
     }
@@ -146,7 +148,7 @@ public final class OwnershipPolicy {
     // One at a time. A handover waits for the entries under way, so a group with none goes first.
     groups.sort(Comparator.comparing(Owned::hasEntriesUnderWay));
     for (int i = 0; planning && i < groups.size(); i++) {
-      planning = !groups.get(i).moveByPlan();
+      planning = !groups.get(i).moveByPlan(hadPuts);
     }
   }
 
@@ -181,7 +183,11 @@ public final class OwnershipPolicy {
           return;
         }
       }
-      if (mayHandOver()) {
+      // Distance costs the controller little, and a new one would time a dead node's silence
+      // afresh.
+      boolean stays =
+          replica.group == ClusterMap.CONTROLLER && own.fitness().reason() == Reason.DISTANT;
+      if (mayHandOver() && !stays) {
         best(fitter).ifPresent(member -> lend(member, CoverageMark.GROUP_LEFT_UNFIT_OWNER));
       }
     }
@@ -199,7 +205,7 @@ public final class OwnershipPolicy {
     }
 
     /** Says whether a handover has begun. */
-    boolean moveByPlan() {
+    boolean moveByPlan(boolean mayLend) {
       ClusterMap.Group record = cachedMap.group(replica.group);
       if (record == null
           || !mayHandOver()
@@ -223,7 +229,7 @@ public final class OwnershipPolicy {
           return handOverIfSteady(home.get());
         }
       }
-      if (!record.settled() || isIdle() || putMsOf(own) <= QUICK_PUT_MS) {
+      if (!record.settled() || !mayLend || Math.max(own.putMs(), own.waitMs()) <= QUICK_PUT_MS) {
         return false;
       }
       Optional<Member> borrower = best(this::borrows);
@@ -238,7 +244,7 @@ public final class OwnershipPolicy {
     /** A slower node gets back only what it would not lend again. */
     boolean takesBack(Member member) {
       return isReady(member)
-          && hasRoom(member.load)
+          && Math.max(member.load.waitMs(), member.load.latestPutMs()) < SATURATED_MS
           && !member.load.resting()
           && (MARGIN * member.fitness.weight() >= own.fitness().weight()
               || member.work <= ownWork());
@@ -247,7 +253,11 @@ public final class OwnershipPolicy {
     /** After a restart of all, every owner looks slow beside one that has had no puts yet. */
     boolean borrows(Member member) {
       boolean slower = MARGIN * own.fitness().weight() < Fitness.USUAL_WEIGHT;
-      boolean needed = putMsOf(own) > SATURATED_MS || (slower && !member.load.resting());
+      // All its neighbours would lend to a resting node at once, just before it slows again.
+      boolean needed =
+          member.load.resting()
+              ? isSaturated(own) && 2 * own.groups() > 3 * cachedMap.map().shape().groupsPerNode()
+              : isSaturated(own) || slower;
       return isReady(member)
           && !member.load.cold()
           && (putsAreFarQuickerAt(member.load)
@@ -256,10 +266,9 @@ public final class OwnershipPolicy {
 
     /** A weight shows nothing of a disk or a network that is only somewhat too slow. */
     boolean putsAreFarQuickerAt(NodeLoad there) {
-      int worstThereMs = Math.max(there.syncMs(), Math.max(there.putMs(), there.latestPutMs()));
       return there.latestPutMs() > 0
-          && Math.min(own.putMs(), own.latestPutMs())
-              > Math.max(SATURATED_MS, Assessor.SLOW_FACTOR * worstThereMs);
+          && isSaturated(own)
+          && lastingPutMs(own) > Assessor.SLOW_FACTOR * worstPutMs(there);
     }
 
     boolean isReady(Member member) {
@@ -352,13 +361,22 @@ public final class OwnershipPolicy {
     return (double) groups / fitness.weight();
   }
 
-  /** The usual figure takes seconds to show that a node is saturated. */
-  private static int putMsOf(NodeLoad node) {
-    return Math.max(node.putMs(), node.waitMs());
+  private static int lastingPutMs(NodeLoad node) {
+    return Math.min(node.putMs(), node.latestPutMs());
+  }
+
+  /** Its wait alone falls to nothing between two ranges, even if it is saturated. */
+  private static int worstPutMs(NodeLoad node) {
+    int putMs = node.groups() == 0 ? 0 : Math.max(node.putMs(), node.latestPutMs());
+    return Math.max(putMs, node.syncMs());
+  }
+
+  private static boolean isSaturated(NodeLoad node) {
+    return lastingPutMs(node) > SATURATED_MS;
   }
 
   private static boolean hasRoom(NodeLoad node) {
-    return Math.max(node.waitMs(), node.syncMs()) < Load.FULL_MS;
+    return Math.max(node.waitMs(), worstPutMs(node)) < Load.FULL_MS;
   }
 
   private boolean isIdle() {

@@ -89,12 +89,14 @@ public final class Assessor {
     Reason found = Reason.NONE;
     if (seen.diskBusyMs() >= HUNG_MS) {
       found = Reason.HUNG_DISK;
-    } else if (distant.present || narrowUplink.present) {
+    } else if (narrowUplink.present) {
       found = Reason.SLOW_LINK;
     } else if (slowDisk.present || (syncsLate && seen.diskBusyMs() >= STALLED_MS)) {
       found = Reason.SLOW_DISK;
     } else if (starved.present) {
       found = Reason.STARVED;
+    } else if (distant.present) {
+      found = Reason.DISTANT;
     }
     double speed = speedOf(own, seen.neighbours());
     // The time for a range shows a shortage of processor too, but later.

@@ -99,16 +99,17 @@ public class MembershipScenarioTest {
 
   /** A simulated link's round trip is two to four times its lag. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 60})
+  @ValueSource(ints = {5, 20})
   void aLaggingPreferredOwnerGetsItsGroupBack(int lagMs) {
     SimNode preferred = restartOwnerWithLag(lagMs);
 
     putUntil(() -> scenario.cluster.ownerOf(group).orElse(null) == preferred, 10_000);
   }
 
-  @Test
-  void aPreferredOwnerThatIsTooFarAwayToStayElectedIsNotTried() {
-    SimNode preferred = restartOwnerWithLag(200);
+  @ParameterizedTest
+  @ValueSource(ints = {60, 200})
+  void aPreferredOwnerThatIsTooFarAwayIsNotTried(int lagMs) {
+    SimNode preferred = restartOwnerWithLag(lagMs);
     putFor(1_000);
     longestPutMs = 0;
 
