@@ -15,6 +15,9 @@ public final class ProcessorMeter {
   /** Only work shows what a host withholds, so the last estimate weighs as much as this much. */
   private static final int REMEMBERED_US = 50_000;
 
+  /** Each wake-up of an idle core waits for the host, which costs a busy one nothing. */
+  private static final double WAKING_CORES = 0.1;
+
   private record Reading(long atMs, Times times) {}
 
   private final Deque<Reading> readings = new ArrayDeque<>();
@@ -28,7 +31,9 @@ public final class ProcessorMeter {
       Times last = readings.getLast().times;
       long busyUs = Math.max(0, now.busyUs() - last.busyUs());
       long stolenUs = Math.max(0, now.stolenUs() - last.stolenUs());
-      granted = (busyUs + REMEMBERED_US * granted) / (busyUs + stolenUs + REMEMBERED_US);
+      double wakingUs =
+          Math.min((double) stolenUs, WAKING_CORES * 1000 * (nowMs - readings.getLast().atMs));
+      granted = (busyUs + wakingUs + REMEMBERED_US * granted) / (busyUs + stolenUs + REMEMBERED_US);
       Reading first = readings.remove();
       measure(first.times, now, 1000.0 * (nowMs - first.atMs));
     }

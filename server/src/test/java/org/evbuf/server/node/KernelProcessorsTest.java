@@ -64,7 +64,7 @@ class KernelProcessorsTest {
   @Test
   void stolenTimeIsMissingFromIdleCoresTooAndIsNotForgottenWithoutWork() throws IOException {
     allowed = "0-1";
-    stolen = 40;
+    stolen = 90;
     assertThat(run().mostPercent()).isBetween(20, 22);
     own = 0;
     stolen = 0;
