@@ -2,7 +2,7 @@
 
 **Problem.** Past capacity, finished events fell to half for the first seconds. The model's test [passed by its seed](bugs/overload-model-passed-by-its-seed.md).
 A full buffer at 1.3 times its farm's rate lost 47% of the events, where 23% had to go. The aim was 90% of the capacity over a minute.
-**The model reaches about that. Real nodes have not been shown to.**
+**The model reaches about that. Real nodes miss it by far, and in the last runs did no better than before.**
 
 ## Causes, and the changes
 
@@ -67,6 +67,16 @@ Its buffer filled in every run. A claim's patience counted the claim's own wait 
 
 With that mended and a floor of 4 MB, one run on four shared cores was offered 4,500 events/s. It finished 2,000, 3,000, 3,800 and 4,400 a second, in steps of 8 s.
 The windows fell to the floor, and rose again once the backlog had gone. That shows that the rule acts, and is no measure of speed.
+
+**As chosen.** `c9e36d25` took turns with `54d1e503` at 14,000 events/s. It also has I/O threads, which raise its capacity, so neither change is measured alone.
+
+| | Capacity | Finished a second, first 10 s | Next 10 s | Backlog after 10 s |
+|---|---|---|---|---|
+| `54d1e503` | 6,800; 7,400; 7,700 | 4,100; 4,700; 4,900 | 6,500; 6,700; 7,300 | 15,000; 8,000; 11,000 |
+| `c9e36d25` | 9,800; 10,000; 11,700 | 4,700; 4,500; 4,800 | 6,600; 7,200; 3,700 | 32,000; 31,000; 39,000 |
+
+That is 58, 59 and 37% of the capacity, against 77 to 79%. Two runs had cleared their backlog after 20 s, and the third had filled its buffer.
+The loops were only 57% busy while they cleared it, so the floor of 3 MB is probably too low at this speed. Next to try: fewer slices for entries, or more for workers.
 
 ## What is left
 
