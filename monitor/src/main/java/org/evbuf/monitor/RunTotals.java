@@ -116,7 +116,7 @@ final class RunTotals {
             .map(RunRecord.LeftOut::subdetector)
             .sorted()
             .toList(),
-        total.spacing().rounded(),
+        total.spacing().roundedSpacing(),
         RangeWidth.judge(map, record.settings(), total.spacing()),
         ledger.claimed() > 0
             ? 0

@@ -17,7 +17,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,7 +205,7 @@ class BlameTest {
             0,
             false,
             List.of(),
-            SeenSpacing.NONE,
+            SeenEvents.NONE,
             new NodeReport.Filtering(60_000, 60_000, 5),
             List.of(),
             List.of(),

@@ -22,7 +22,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 import org.junit.jupiter.api.Test;
 
 class DiagnosisTest {
@@ -51,9 +51,9 @@ class DiagnosisTest {
 
   @Test
   void anOpenRunWhoseRangesAreNearlyEmptyIsToldItsSpacing() {
-    cluster.spacing = SeenSpacing.of(1_000, 15);
+    cluster.spacing = SeenEvents.of(1_000, 15);
     expect(cluster.diagnose(), State.FLOWING, FLOWING + ".");
-    cluster.spacing = SeenSpacing.of(1_000, 403);
+    cluster.spacing = SeenEvents.of(1_000, 403);
     expect(
         cluster.diagnose(),
         State.DEGRADED,
@@ -288,7 +288,7 @@ class DiagnosisTest {
             0,
             false,
             List.of(new NodeReport.Share(1, one)),
-            SeenSpacing.NONE,
+            SeenEvents.NONE,
             NodeReport.Filtering.NONE,
             List.of(),
             List.of(),

@@ -30,7 +30,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 
 /**
  * The statuses that a cluster would give, a second at a time. Node n (from 1) owns group n, which
@@ -87,7 +87,7 @@ final class ModelCluster {
   int damagedGroup = -1;
 
   boolean archivingFailed;
-  SeenSpacing spacing = SeenSpacing.NONE;
+  SeenEvents spacing = SeenEvents.NONE;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
   Optional<Holdup> holdup = Optional.empty();

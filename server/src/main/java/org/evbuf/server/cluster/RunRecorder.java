@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 import org.evbuf.protocol.WriterNews;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RunSummaries;
@@ -102,19 +102,19 @@ public final class RunRecorder {
   /** Of the runs that aren't closed, and have gained events. */
   private static List<RunSummaries.Spacing> spacings(
       MapMachine records, List<Reply.Heard> reports) {
-    Map<Long, SeenSpacing> seen = new HashMap<>();
+    Map<Long, SeenEvents> seen = new HashMap<>();
     for (Reply.Heard heard : reports) {
       if (heard.ageMs() < FRESH_MS) {
         heard
             .report()
             .runs()
-            .forEach(run -> seen.merge(run.run(), run.spacing(), SeenSpacing::plus));
+            .forEach(run -> seen.merge(run.run(), run.spacing(), SeenEvents::plus));
       }
     }
     return records.map().runTable().unclosed().stream()
         .map(
             run ->
-                new RunSummaries.Spacing(run.run(), seen.getOrDefault(run.run(), SeenSpacing.NONE)))
+                new RunSummaries.Spacing(run.run(), seen.getOrDefault(run.run(), SeenEvents.NONE)))
         .filter(now -> now.seen().events() > records.summaries().measuredEvents(now.run()))
         .limit(MAX_REPORTS_PER_UPDATE)
         .toList();

@@ -212,7 +212,8 @@ public final class AdminCommands {
     }
     RunSettings spaced =
         asked.withDefaultSpacing(summaries.usualSpacing(map, asked.subdetectors()));
-    return spaced.withRangeWidth(RangeWidth.choose(map, spaced));
+    return spaced.withRangeWidth(
+        RangeWidth.choose(map, spaced, summaries.usualEventBytes(map, asked.subdetectors())));
   }
 
   private boolean forming() {

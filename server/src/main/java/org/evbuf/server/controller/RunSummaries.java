@@ -13,12 +13,13 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 import org.evbuf.protocol.WriterNews;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -43,7 +44,7 @@ public final class RunSummaries {
   /** More than a calibration takes, so that the spacing is that of the detector's own trigger. */
   private static final int LONG_RUN_EVENTS = 20_000;
 
-  private static final int ITEM_BYTES = 152;
+  private static final int ITEM_BYTES = 161;
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
 
   /**
@@ -73,7 +74,7 @@ public final class RunSummaries {
   }
 
   /** A run's present spacing, with the count of all its events so far. */
-  public record Spacing(long run, SeenSpacing seen) {}
+  public record Spacing(long run, SeenEvents seen) {}
 
   /** An item of a checkpoint, after its two marks. */
   public sealed interface Saved {}
@@ -108,7 +109,7 @@ public final class RunSummaries {
       BusyTime atStart,
       BusyTime atStop,
       RefusalCounts refused,
-      SeenSpacing spacing,
+      SeenEvents spacing,
       int unlisted)
       implements Saved {
     @FormerComponents(before = 8)
@@ -119,7 +120,7 @@ public final class RunSummaries {
         BusyTime atStart,
         BusyTime atStop,
         RefusalCounts refused,
-        SeenSpacing spacing) {
+        SeenEvents spacing) {
       this(run, startedMs, stoppedMs, atStart, atStop, refused, spacing, 0);
     }
 
@@ -131,7 +132,7 @@ public final class RunSummaries {
         BusyTime atStart,
         BusyTime atStop,
         RefusalCounts refused) {
-      this(run, startedMs, stoppedMs, atStart, atStop, refused, SeenSpacing.NONE);
+      this(run, startedMs, stoppedMs, atStart, atStop, refused, SeenEvents.NONE);
     }
 
     Run stopped(long nowMs, BusyTime busyTime) {
@@ -151,7 +152,7 @@ public final class RunSummaries {
       return refused.noMajority() + refused.inDoubt();
     }
 
-    Run followedBy(SeenSpacing later) {
+    Run followedBy(SeenEvents later) {
       return new Run(
           run, startedMs, stoppedMs, atStart, atStop, refused, spacing.followedBy(later), unlisted);
     }
@@ -172,6 +173,8 @@ public final class RunSummaries {
 
   private final IncrementalSnapshot snapshot;
   private final Map<Long, RunItem> runs = new TreeMap<>();
+
+  /** Those with enough events or bytes to say something of the next. */
   private final Map<Long, Run> longRuns = new TreeMap<>();
 
   /** By client or writer, the least recent first. */
@@ -248,7 +251,7 @@ public final class RunSummaries {
         run.stoppedMs,
         end.since(run.atStart),
         run.refused,
-        run.spacing.rounded(),
+        run.spacing.roundedSpacing(),
         run.unlisted + writers.size(),
         writers);
   }
@@ -261,14 +264,33 @@ public final class RunSummaries {
 
   /** The spacing of the last long run with so many subdetectors, if there was one. */
   public long usualSpacing(ClusterMap map, int subdetectors) {
+    return longRunsOf(map, subdetectors)
+        .filter(run -> run.spacing.events() >= LONG_RUN_EVENTS)
+        .max(Comparator.comparingLong(Run::startedMs))
+        .map(last -> last.spacing.roundedSpacing())
+        .orElse((long) RunSettings.UNKNOWN_SPACING);
+  }
+
+  /**
+   * The size of the events of long runs with so many subdetectors, or 0 if there were none: the
+   * mean of all, or of the last if that is less. So a calibration with large events doesn't narrow
+   * the ranges of the next physics run.
+   */
+  public long usualEventBytes(ClusterMap map, int subdetectors) {
+    List<Run> alike = longRunsOf(map, subdetectors).toList();
+    SeenEvents all = alike.stream().map(Run::spacing).reduce(SeenEvents.NONE, SeenEvents::plus);
+    return alike.stream()
+        .max(Comparator.comparingLong(Run::startedMs))
+        .map(last -> Math.min(last.spacing.eventBytes(), all.eventBytes()))
+        .orElse(0L);
+  }
+
+  private Stream<Run> longRunsOf(ClusterMap map, int subdetectors) {
     return longRuns.values().stream()
         .filter(
             each ->
                 map.run(each.run).stream()
-                    .anyMatch(run -> run.settings().subdetectors() == subdetectors))
-        .max(Comparator.comparingLong(Run::startedMs))
-        .map(last -> last.spacing.rounded())
-        .orElse((long) RunSettings.UNKNOWN_SPACING);
+                    .anyMatch(run -> run.settings().subdetectors() == subdetectors));
   }
 
   void apply(Update update, ClusterMap map) {
@@ -345,7 +367,8 @@ public final class RunSummaries {
     unservedPuts += run.unservedPuts() - (before == null ? 0 : before.run.unservedPuts());
     RunItem item = runs.computeIfAbsent(run.run, any -> new RunItem(run));
     item.run = run;
-    if (run.spacing.events() >= LONG_RUN_EVENTS) {
+    if (run.spacing.events() >= LONG_RUN_EVENTS
+        || run.spacing.bytes() >= RangeWidth.MAX_RANGE_BYTES) {
       longRuns.put(run.run, run);
     }
     return item;

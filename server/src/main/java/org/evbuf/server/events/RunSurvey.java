@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
@@ -90,7 +91,7 @@ public final class RunSurvey {
         nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
             ? List.of(new NodeReport.Share(group, ledger))
             : List.of(),
-        run.spacing.estimate(run.config().placement(), run.begun()),
+        run.spacing.estimate(run.config().placement(), run.begun()).withEventBytes(eventBytes(run)),
         new NodeReport.Filtering(
             run.ready.first == null ? 0 : nowMs - run.ready.first.sinceMs,
             run.claimedMs < 0 ? Long.MAX_VALUE : nowMs - run.claimedMs,
@@ -101,6 +102,16 @@ public final class RunSurvey {
             .map(event -> event.number)
             .toList(),
         holdup);
+  }
+
+  /** The mean size of the newest event in each stage that has them built. */
+  private static long eventBytes(Run run) {
+    return (long)
+        Stream.of(run.ready.last, run.kept.last, run.gone.last)
+            .filter(Objects::nonNull)
+            .mapToLong(Event::payloadBytes)
+            .average()
+            .orElse(0);
   }
 
   /** The oldest claims are at the end of the list. */

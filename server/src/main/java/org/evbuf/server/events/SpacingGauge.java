@@ -3,7 +3,7 @@ package org.evbuf.server.events;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.evbuf.protocol.Placement;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 
 /**
  * Estimates how far apart a run's event numbers are, from the last that began in one group. A group
@@ -29,9 +29,9 @@ final class SpacingGauge {
   }
 
   /** The present spacing, with the weight of so many events. */
-  SeenSpacing estimate(Placement placement, long events) {
+  SeenEvents estimate(Placement placement, long events) {
     if (newest.size() <= GAPS_PER_MEAN) {
-      return SeenSpacing.NONE;
+      return SeenEvents.NONE;
     }
     long[] ordinals = newest.longStream().map(placement::ordinalInSlot).sorted().toArray();
     double[] means = new double[(ordinals.length - 1) / GAPS_PER_MEAN];
@@ -40,6 +40,6 @@ final class SpacingGauge {
       means[i] = distance < 0 ? Double.MAX_VALUE : (double) distance / GAPS_PER_MEAN;
     }
     Arrays.sort(means);
-    return SeenSpacing.of(events, means[(means.length - 1) / 2]);
+    return SeenEvents.of(events, means[(means.length - 1) / 2]);
   }
 }

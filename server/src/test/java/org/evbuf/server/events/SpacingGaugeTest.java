@@ -7,7 +7,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Placement;
-import org.evbuf.protocol.SeenSpacing;
+import org.evbuf.protocol.SeenEvents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +53,7 @@ class SpacingGaugeTest {
   void aFewEventsTellNothing() {
     SpacingGauge gauge = new SpacingGauge();
     IntStream.range(0, 16).forEach(gauge::onBegun);
-    assertThat(gauge.estimate(new Placement(1, 64, 1), 16)).isEqualTo(SeenSpacing.NONE);
+    assertThat(gauge.estimate(new Placement(1, 64, 1), 16)).isEqualTo(SeenEvents.NONE);
   }
 
   private static void assertNear(long spacing, long seen) {
@@ -72,7 +72,7 @@ class SpacingGaugeTest {
     }
     return IntStream.range(0, GROUPS)
         .mapToObj(slot -> gauges[slot].estimate(placement, begun[slot]))
-        .reduce(SeenSpacing.NONE, SeenSpacing::plus)
-        .rounded();
+        .reduce(SeenEvents.NONE, SeenEvents::plus)
+        .roundedSpacing();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.PutResult;
@@ -84,6 +85,36 @@ class SpacingScenarioTest {
     close(10);
     assertThat(open(12, RunSettings.of(1)).rangeWidth()).isEqualTo(64);
     assertThat(open(9, RunSettings.of(1))).as("a repeat").isEqualTo(taken);
+  }
+
+  @Test
+  void aRunsRangesFollowTheSizeOfEarlierEventsLikeIts() {
+    StoreSizes sizes = new StoreSizes(1 << 20, 4, 8 << 10, 8, 4 << 20, 16 << 10);
+    Layout roomy = new Layout(new ClusterMap.Shape(3, 3, 1), 1, 300, sizes, 64 << 20);
+    RunSettings alike = RunSettings.of(32).withIncompleteAfterMs(1_000);
+    scenario = new Scenario(new Simulation(1, roomy, null), alike);
+
+    fillWithLarge(Scenario.RUN);
+    restartAll();
+    assertThat(open(8, alike).rangeWidth()).isEqualTo(16);
+    assertThat(open(9, RunSettings.of(2)).rangeWidth()).isEqualTo(64);
+
+    fill(8, 20_000, 1);
+    assertThat(open(10, alike).rangeWidth()).isEqualTo(64);
+    fillWithLarge(10);
+    assertThat(open(11, alike).rangeWidth()).as("after a calibration").isEqualTo(64);
+  }
+
+  private void fillWithLarge(long run) {
+    byte[] value = new byte[100_000];
+    for (long event : LongStream.range(0, 24).toArray()) {
+      List<CompletableFuture<PutResult>> puts =
+          IntStream.range(0, 32)
+              .mapToObj(part -> scenario.readout.unchecked().put(run, event, part, value))
+              .toList();
+      assertThat(puts).allMatch(put -> scenario.await(put).answer() == Answer.SAVED);
+    }
+    scenario.pass(3_000);
   }
 
   private void fill(long run, int events, long spacing) {
