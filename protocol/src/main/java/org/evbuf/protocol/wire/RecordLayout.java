@@ -42,6 +42,8 @@ final class RecordLayout implements Layout {
         size += Long.BYTES;
       } else if (types[i] == int.class) {
         size += Integer.BYTES;
+      } else if (types[i] == boolean.class) {
+        size++;
       } else {
         size += layouts[i].size(component(value, i));
       }
@@ -57,6 +59,8 @@ final class RecordLayout implements Layout {
           out.writeLong(fields[i].getLong(value));
         } else if (types[i] == int.class) {
           out.writeInt(fields[i].getInt(value));
+        } else if (types[i] == boolean.class) {
+          out.writeBoolean(fields[i].getBoolean(value));
         } else {
           layouts[i].write(out, fields[i].get(value), splicer);
         }
