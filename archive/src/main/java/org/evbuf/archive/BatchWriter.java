@@ -87,12 +87,16 @@ final class BatchWriter implements AutoCloseable {
       return false;
     }
     long nowNanos = System.nanoTime();
+    long leastMs = (long) LEASES_PER_FILE * leaseMs;
+    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - beganNanos) <= leastMs) {
+      return hung;
+    }
     long idleNanos =
         beingWritten.stream()
             .mapToLong(event -> nowNanos - event.lastReadNanos())
             .reduce(nowNanos - beganNanos, Math::min);
     long tookMs = TimeUnit.NANOSECONDS.toMillis(idleNanos);
-    long overMs = tookMs - (long) LEASES_PER_FILE * leaseMs;
+    long overMs = tookMs - leastMs;
     if (!hung && overMs > 0 && overMs > bytesOf(beingWritten) / SLOWEST_BYTES_PER_MS) {
       LOG.error(
           "A file has hung for {} s; its {} events stay in the buffer, and no more are claimed meanwhile",
@@ -207,7 +211,9 @@ final class BatchWriter implements AutoCloseable {
 
   /** Makes {@link #close} wait for the call. */
   void track(CompletableFuture<?> call) {
-    unanswered.removeIf(CompletableFuture::isDone);
+    for (var oldest = unanswered.iterator(); oldest.hasNext() && oldest.next().isDone(); ) {
+      oldest.remove();
+    }
     unanswered.add(call);
   }
 
