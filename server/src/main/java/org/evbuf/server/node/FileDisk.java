@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
 
-  /** As many as the store reads at once, and one for its probe. */
+  /** As many as the store asks of a slow disk at once, and one for its probe. */
   private static final int READERS = 17;
 
   private static final int CLOSE_WAIT_S = 30;

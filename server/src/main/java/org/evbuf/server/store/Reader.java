@@ -24,6 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reader implements Gatherer {
   private static final int PARALLEL_READS = 16;
+
+  /**
+   * The end of a read is seen only in the next turn, so a quick disk would idle without a queue. A
+   * range of small fragments is a read for each readout.
+   */
+  private static final int QUEUED_READS = 128;
+
+  /** Of all reads under way, if any is queued. It bounds what a slow disk is left with. */
+  private static final int QUEUED_BLOCKS = 512;
+
   private static final long MAX_GATHERING_BYTES = 32 << 20;
 
   /** Reading this many unwanted blocks costs less than a read of its own. */
@@ -94,6 +104,11 @@ public final class Reader implements Gatherer {
   private boolean probing;
   private long answeredTick;
   private int readsUnderWay;
+  private int blocksUnderWay;
+
+  /** It grows with each read that ends within a tick, and any slower one resets it. */
+  private int mostReads = PARALLEL_READS;
+
   private long ticks;
   private long gatheringBytes;
 
@@ -273,8 +288,12 @@ public final class Reader implements Gatherer {
     startReads();
   }
 
+  private boolean takesRead() {
+    return readsUnderWay < (blocksUnderWay < QUEUED_BLOCKS ? mostReads : PARALLEL_READS);
+  }
+
   private void startReads() {
-    while (!unstarted.isEmpty() && readsUnderWay < PARALLEL_READS && cache.room() > 0) {
+    while (!unstarted.isEmpty() && takesRead() && cache.room() > 0) {
       Load first = unstarted.remove();
       List<Load> run = new ArrayList<>(List.of(first));
       int blocks = 1;
@@ -304,6 +323,7 @@ public final class Reader implements Gatherer {
     int length = Math.min(blocks * blockBytes, sizes.segmentBytes() - first.start);
     long begun = ticks;
     readsUnderWay++;
+    blocksUnderWay += blocks;
     boolean timed = !rereads.contains(first.key);
     if (timed) {
       reads.add(begun);
@@ -316,6 +336,8 @@ public final class Reader implements Gatherer {
             reads.rem(begun);
           }
           readsUnderWay--;
+          blocksUnderWay -= blocks;
+          mostReads = ticks - begun <= 1 ? Math.min(QUEUED_READS, mostReads + 1) : PARALLEL_READS;
           answeredTick = ticks;
           loaded(run, slot, blocks);
         });

@@ -18,6 +18,10 @@ public final class ArrayDisk implements Disk {
     this.image = image;
   }
 
+  int unfinished() {
+    return callbacks.size();
+  }
+
   /** Runs the oldest callback, and says whether there was one. */
   public boolean finishOne() {
     Runnable callback = callbacks.poll();

@@ -74,6 +74,26 @@ class ReaderTest {
   }
 
   @Test
+  void readsQueueOnlyAtADiskThatAnswersQuickly() {
+    StoreSizes sizes = new StoreSizes(4 << 20, 2, 4 << 10, 1024, 1 << 20, 1024);
+    ArrayDisk large = new ArrayDisk(new byte[13 << 20]);
+    Reader queueing = new Reader(large, new Segments(large, sizes), sizes);
+    for (int piece = 0; piece < 600; piece++) {
+      long position = Segments.position(piece / 200, piece % 200 * (20 << 10));
+      queueing.gather(LongArrayList.of(position), IntArrayList.of(100), (bytes, fromDisk) -> {});
+    }
+    assertThat(large.unfinished()).isEqualTo(16);
+
+    IntStream.range(0, 200).forEach(read -> large.finishOne());
+    assertThat(large.unfinished()).isEqualTo(128);
+
+    queueing.tick();
+    queueing.tick();
+    IntStream.range(0, 112).forEach(read -> large.finishOne());
+    assertThat(large.unfinished()).isEqualTo(16);
+  }
+
+  @Test
   void aSlowRereadIsNoStallOfTheDisk() {
     reader.reread(LongArrayList.of(0), IntArrayList.of(100), (bytes, fromDisk) -> {});
     reader.tick();
