@@ -297,11 +297,6 @@ public final class EventMachine implements StateMachine {
       if (settled == null) {
         event = event == null ? index.begin(run, rows.event(row)) : event;
         save(event, rows, row, bare ? Event.LACKING : position);
-        if (bare) {
-          index.payloads.lack(event, rows.subdetector(row));
-        } else {
-          index.payloads.retain(position, rows.length(row));
-        }
       } else if (settled == Answer.SAVED && !bare && event != null) {
         index.payloads.takeIfLacking(event, rows.subdetector(row), position);
       }
@@ -311,8 +306,15 @@ public final class EventMachine implements StateMachine {
   }
 
   private void save(Event event, FragmentTable rows, int row, long position) {
+    int subdetector = rows.subdetector(row);
+    int length = rows.length(row);
     index.snapshot.touch(event);
-    event.add(rows.subdetector(row), rows.length(row), rows.hash(row), position);
+    event.add(subdetector, length, rows.hash(row), position);
+    if (position == Event.LACKING) {
+      index.payloads.lack(event, subdetector, length);
+    } else {
+      index.payloads.retain(position, length);
+    }
     readyIfComplete(event);
     if (event.stage == Stage.FILLING && event.run.config().leftOutInMap()) {
       event.run.leftOutWait.startIfComplete(event, index.clockMs.getAsLong());

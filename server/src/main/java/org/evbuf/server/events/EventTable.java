@@ -26,7 +26,7 @@ final class EventTable {
     /** Null where an event has been removed. */
     @Nullable Event[] events = new Event[2];
 
-    int size;
+    long present;
     int held;
 
     /** A shift takes only the lowest six bits of the number. */
@@ -49,17 +49,18 @@ final class EventTable {
         places |= 1L << event.number;
       }
       events[place] = event;
-      size++;
+      present |= 1L << event.number;
     }
 
     /** It shrinks, since one event may outlive its neighbours by hours. */
     void remove(long number) {
       events[placeOf(number)] = null;
-      if (4 * --size < events.length) {
+      present &= ~(1L << number);
+      if (4 * Long.bitCount(present) < events.length) {
         @Nullable Event[] before = events;
         events = new Event[2];
         places = 0;
-        size = 0;
+        present = 0;
         for (Event event : before) {
           if (event != null) {
             add(event);
@@ -95,8 +96,14 @@ final class EventTable {
     return page != null && page.hasPlace(number) ? page.events[page.placeOf(number)] : null;
   }
 
+  /** A bit for each of the 64 numbers of this one's page, set if the event is here. */
+  long presentAround(long number) {
+    Page page = pageOf(number);
+    return page == null ? 0 : page.present;
+  }
+
   boolean contains(long number) {
-    return get(number) != null;
+    return (presentAround(number) & (1L << number)) != 0;
   }
 
   boolean isEmpty() {
@@ -137,7 +144,7 @@ final class EventTable {
   void remove(Event event) {
     Page page = Objects.requireNonNull(pageOf(event.number));
     page.remove(event.number);
-    if (page.size == 0) {
+    if (page.present == 0) {
       pages.remove(lastKey);
       lastPage = null;
     }

@@ -156,9 +156,10 @@ public final class Payloads {
   }
 
   /** A fragment came in a bare entry. */
-  void lack(Event event, int subdetector) {
-    if (event.length(subdetector) > 0) {
-      countLacking(event, subdetector, 1);
+  void lack(Event event, int subdetector, int length) {
+    if (length > 0) {
+      lackingBytes += length;
+      lackingDigest += digestOf(event) * weightOf(subdetector);
       lacking.addLate(event);
     }
   }
@@ -167,11 +168,23 @@ public final class Payloads {
     int length = event.length(subdetector);
     if (length > 0) {
       lackingBytes += (long) sign * length;
-      lostBytes += event.markedLost(subdetector) ? (long) sign * length : 0;
-      lostOnAllBytes += event.lossMark(subdetector) == LossMark.LOST ? (long) sign * length : 0;
-      long ofEvent = murmurHash3(murmurHash3(event.run.number) + event.number);
-      lackingDigest += sign * murmurHash3(ofEvent + subdetector + 1);
+      LossMark mark = event.lossMark(subdetector);
+      lostBytes += mark != LossMark.NONE ? (long) sign * length : 0;
+      lostOnAllBytes += mark == LossMark.LOST ? (long) sign * length : 0;
+      lackingDigest += sign * digestOf(event) * weightOf(subdetector);
     }
+  }
+
+  /**
+   * A payload adds the product of this and its {@link #weightOf weight}. Both are odd, so no bit is
+   * lost.
+   */
+  private static long digestOf(Event event) {
+    return murmurHash3(murmurHash3(event.run.number) + event.number) | 1;
+  }
+
+  private static long weightOf(int subdetector) {
+    return murmurHash3(-1L - subdetector) | 1;
   }
 
   /** The event is sure to live on, so its late copy is due at once. */
@@ -280,10 +293,15 @@ public final class Payloads {
   }
 
   void release(Event event, int from, int to) {
+    long digest = digestOf(event);
     for (int subdetector = from; subdetector < to; subdetector++) {
       int length = Math.max(0, event.length(subdetector));
       long position = event.position(subdetector);
-      if (position < 0) {
+      if (position == Event.LACKING && length > 0) {
+        lackingBytes -= length;
+        lackingDigest -= digest * weightOf(subdetector);
+        cache.remove(event, subdetector);
+      } else if (position < 0) {
         countLacking(event, subdetector, -1);
         cache.remove(event, subdetector);
         if (event.hasDamaged(subdetector)) {

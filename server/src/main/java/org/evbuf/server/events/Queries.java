@@ -107,7 +107,16 @@ public final class Queries {
   }
 
   public boolean begun(long run, long event) {
-    return index.find(run, event) != null;
+    return (begunAround(run, event) & (1L << event)) != 0;
+  }
+
+  /**
+   * {@link #begun} for the 64 numbers that differ from this in the lowest six bits, which say where
+   * each one's bit is.
+   */
+  public long begunAround(long run, long event) {
+    Run found = index.runs.active(run);
+    return found == null ? 0 : found.events.presentAround(event);
   }
 
   /** Whether the event has begun, and waits for no fragments but these. */

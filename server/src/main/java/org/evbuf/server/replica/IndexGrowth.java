@@ -88,11 +88,20 @@ final class IndexGrowth {
 
   private Share shareOfPut(long run, FragmentTable rows) {
     LongList events = new LongArrayList();
+    long previous = 0;
+    long counted = 0;
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (!state.begun(run, event) && beginning.add(run, event)) {
+      if (row == 0 || !EventKeys.shareWord(event, previous)) {
+        counted = state.begunAround(run, event) | beginning.around(run, event);
+      }
+      previous = event;
+      if ((counted & (1L << event)) == 0 && beginning.add(run, event)) {
         events.add(event);
       }
+    }
+    if (events.isEmpty()) {
+      return Share.NONE;
     }
     RunConfig config = state.config(run);
     int width =
