@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -176,7 +178,8 @@ final class RunCommand {
       if (retryWindow != null) {
         settings = settings.withRetryWindowMs((int) retryWindow.toMillis());
       }
-      boolean repeated = client.admin().map().join().run(key.run).isPresent();
+      ClusterMap map = client.admin().map().join();
+      boolean repeated = map.run(key.run).isPresent();
       RunRecord opened = client.admin().openRun(key.run, settings).join();
       if (!repeated && opened.settings().eventSpacing() > Math.max(1, eventSpacing)) {
         Output.note(
@@ -185,6 +188,18 @@ final class RunCommand {
                     key.run,
                     opened.settings().eventSpacing(),
                     Values.count(subdetectors, "subdetector")));
+      }
+      long usualWidth = RangeWidth.choose(map, opened.settings(), RangeWidth.EventBytes.UNKNOWN);
+      if (!repeated
+          && rangeWidth == RunSettings.AUTOMATIC_WIDTH
+          && opened.settings().rangeWidth() != usualWidth) {
+        Output.note(
+            "run %d takes the range width %d from the size of earlier events with %s. Give --range-width if its events differ: the usual one is %d"
+                .formatted(
+                    key.run,
+                    opened.settings().rangeWidth(),
+                    Values.count(subdetectors, "subdetector"),
+                    usualWidth));
       }
       return opened;
     }

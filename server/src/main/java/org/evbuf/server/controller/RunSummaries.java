@@ -14,6 +14,7 @@ import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.RangeWidth;
+import org.evbuf.protocol.RangeWidth.EventBytes;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.RunRecord;
@@ -272,17 +273,16 @@ public final class RunSummaries {
   }
 
   /**
-   * The size of the events of long runs with so many subdetectors, or 0 if there were none: the
-   * mean of all, or of the last if that is less. So a calibration with large events doesn't narrow
-   * the ranges of the next physics run.
+   * The mean size of the events of all long runs with so many subdetectors, and of the last. So a
+   * calibration with large events doesn't narrow the ranges of the next physics run.
    */
-  public long usualEventBytes(ClusterMap map, int subdetectors) {
+  public EventBytes usualEventBytes(ClusterMap map, int subdetectors) {
     List<Run> alike = longRunsOf(map, subdetectors).toList();
     SeenEvents all = alike.stream().map(Run::spacing).reduce(SeenEvents.NONE, SeenEvents::plus);
     return alike.stream()
         .max(Comparator.comparingLong(Run::startedMs))
-        .map(last -> Math.min(last.spacing.eventBytes(), all.eventBytes()))
-        .orElse(0L);
+        .map(last -> EventBytes.between(last.spacing.eventBytes(), all.eventBytes()))
+        .orElse(EventBytes.UNKNOWN);
   }
 
   private Stream<Run> longRunsOf(ClusterMap map, int subdetectors) {

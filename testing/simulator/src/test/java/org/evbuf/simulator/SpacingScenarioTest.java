@@ -96,13 +96,24 @@ class SpacingScenarioTest {
 
     fillWithLarge(Scenario.RUN);
     restartAll();
-    assertThat(open(8, alike).rangeWidth()).isEqualTo(16);
+    assertThat(open(8, alike).rangeWidth()).isEqualTo(8);
     assertThat(open(9, RunSettings.of(2)).rangeWidth()).isEqualTo(64);
 
     fill(8, 20_000, 1);
     assertThat(open(10, alike).rangeWidth()).isEqualTo(64);
     fillWithLarge(10);
     assertThat(open(11, alike).rangeWidth()).as("after a calibration").isEqualTo(64);
+  }
+
+  @Test
+  void smallEventsGetWideRanges() {
+    StoreSizes sizes = new StoreSizes(1 << 20, 4, 8 << 10, 8, 4 << 20, 16 << 10);
+    Layout roomy = new Layout(new ClusterMap.Shape(3, 3, 1), 1, 64, sizes, 64 << 20);
+    scenario = new Scenario(new Simulation(1, roomy, null), RunSettings.of(1));
+
+    fill(Scenario.RUN, 20_000, 1, new byte[10]);
+
+    assertThat(open(8, RunSettings.of(1)).rangeWidth()).isEqualTo(512);
   }
 
   private void fillWithLarge(long run) {
@@ -118,12 +129,15 @@ class SpacingScenarioTest {
   }
 
   private void fill(long run, int events, long spacing) {
+    fill(run, events, spacing, new byte[0]);
+  }
+
+  private void fill(long run, int events, long spacing, byte[] value) {
     for (int from = 0; from < events; from += 500) {
       List<CompletableFuture<PutResult>> puts =
           LongStream.range(from, from + 500)
               .mapToObj(
-                  nth ->
-                      scenario.readout.unchecked().put(run, NOW_NS + nth * spacing, 0, new byte[0]))
+                  nth -> scenario.readout.unchecked().put(run, NOW_NS + nth * spacing, 0, value))
               .toList();
       assertThat(puts).allMatch(put -> scenario.await(put).answer() == Answer.SAVED);
       scenario.pass(100);
