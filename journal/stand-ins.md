@@ -65,6 +65,19 @@ A setting that sent odd rounds away was planned, to try the readers before there
 | 2 | 256 | under 1 s |
 | 3 | 192 | under 2 s |
 
+## Why they are off by default
+
+The bar was 2,000 seeds with judges and no failure.
+
+| Commit | Check | Result |
+|---|---|---|
+| `3d725363` | About 1,780 seeds with judges | Seed 504665 stayed `FULL`, with an index of 69 KB. It passes with `5e068110`, which charges less for rulings |
+| `270b6c41`, which changed when ranges are ruled | About 275 more | None failed |
+| The same | The audit on 7 nodes for 110 s: kills of one node and of a majority, pauses and isolation | Every promise kept |
+
+The first measure of their cost was 8% more processor time and a p99 19% longer. On 30 machines, at `65e0cc02`, a starved run with stand-ins left 11,784 puts unsaved, and a
+loaded one collapsed. The hosts stole more in those two than in the run without, and the workloads differed, so that proves nothing either way. It needs a like-for-like repeat.
+
 ## Left as it is
 
 - A mark, ledger or scan of several ranges fails if a stand-in of one of them is stopped, unless the scan finds that range's events at home.
