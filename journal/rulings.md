@@ -1,0 +1,54 @@
+# Rulings: when to ask, and what it costs
+
+[Stand-ins](stand-ins.md) need a ruling on every range. A ruling that is made early strands its range if the group then fails. One that is made late holds up a put.
+[The manual](../server/rulings.md) has the rules. This is how the policy came about.
+
+## When to ask
+
+| Option | Result |
+|---|---|
+| Ask for the next range as the last one begins (`dbcafdf0`) | Good on 12 nodes, where a round takes 1 s. On 30 machines it takes 5 s, so rulings were up to 10 s old. A range went to a group whose owner was starved by then, and ranges due 2.5 s after a freeze were stranded. A new owner had no ruling |
+| Ask a second before the range is due (`aa001850`), chosen | A node's groups are spread over the round, so their puts show the run's pace. New owners ask in time too |
+
+The first plan doubled the span whenever a group asked twice in half a second. But a slot's place is drawn anew in each round, so at one round a second that happens one time in eight.
+It now takes three asks in 400 ms. With 2 s in place of 400 ms, `StandInScenarioTest` strands too much at three of its four rates.
+
+## Who yields
+
+- The first plan had every owner tell its stand-in regularly whether it is fit. Now the condition goes with each message, and a stand-in pings a home only when a range is wanted. An idle run costs two pings a group every 30 s, which keep the links open.
+- Fit and unfit are too few grades. With two of 12 nodes dead, nearly half of the stand-ins have a dead member, and must still take over from a home that has two.
+- At first one slow follower made a group yield. That was a wrong guess: it gets no payloads anyway. With 7 of 30 nodes starved in turn, over half of the groups have such a member.
+- At first any lack of a ruling excused a put's wait in its client from the node's load. In an overload clients ask about ranges far ahead, which would have hidden the overload. Now only a silent or slow other group excuses it.
+- A fit home asks one judge, and the other only if that is late. Asking both would double the entries.
+
+These went in together with the new timing, or before any measurement, so none was measured by itself.
+
+## Cost
+
+Twelve nodes on 16 cores of a quiet machine, 8 fragments of 512 bytes an event, 25 s, without and with stand-ins in turn. *Bursts* is 10,000 events/s, doubled for a quarter of the time.
+*Jumps* is 6,000 events/s, with numbers that jump by 2^24 every 5 s. The two ran side by side. Figures are medians, with the range.
+
+| Build | Load | Server CPU ms an event, without | With | Put p99 ms, without | With |
+|---|---|---|---|---|---|
+| First, 3 runs | Bursts | 0.442 (0.435-0.492) | 0.476 (0.470-0.502) | 17.0 (16.4-26.6) | 20.3 (19.8-23.6) |
+| | Jumps | 0.631 (0.618-0.691) | 0.675 (0.669-0.717) | 17.8 (16.0-26.7) | 21.0 (20.4-26.6) |
+| `aa001850`, 4 runs | Bursts | 0.438 (0.427-0.452) | 0.462 (0.453-0.466) | 19.1 (18.4-24.5) | 22.3 (20.9-22.9) |
+| | Jumps | 0.623 (0.612-0.647) | 0.666 (0.657-0.672) | 20.7 (18.4-25.8) | 20.7 (18.0-21.3) |
+
+**That misses the aim of 5% of the CPU and 10% of the p99:** it is 6 to 7%, and 0 to 17%. No put with jumps took over 80 ms.
+
+The guess was that most of the first 8% was the compiler, since the warm-up had no judges. Giving it a run with judges gained 2 points at most, which is within the noise.
+The rest is probably the entry itself: at these rates nearly every range has its own. It was not profiled.
+
+Real ranges are far larger. One pair of `starved-30` runs on 30 machines, at `aa8299b4`, gave 1.396 against 1.450 ms an event, a p99 of 490 against 474 ms, and a longest put of 3.1 against 1.7 s.
+
+Not tried: a calendar at the controller, longer spans, and letting a ruling wait for the judge's next put.
+
+## What is stranded
+
+`two-dead` with seeds 1 to 10, at `aa001850`: no violation, and 1,024 to 3,584 of 1.92 million puts unsaved, which is two to seven ranges. All fell due within 2 s of the kill.
+
+## Checks
+
+All 578 seeds with judges among the first 2,000 passed at `212e7ecd`. In 170 a range left an unfit home, and in 101 a silent one.
+No seed reaches the cap or a salvage, so those have scenarios.
