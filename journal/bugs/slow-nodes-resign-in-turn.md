@@ -1,6 +1,6 @@
 # Nodes that are all slow resign in turn
 
-Status: open
+Status: fixed
 
 **Found by** the uplink tester, a model. It came with [the fix for a slow uplink](slow-uplink-keeps-groups.md).
 
@@ -13,6 +13,6 @@ The overload hides what that costs. A group finished nothing for at most 10 to 5
 
 **Tried.** A node went on reporting a lag of over 1.5 s for 15 s. In five trials no second node resigned, but in three a first one did. It also delays a rightful resignation after another node's lag, so it was left out.
 
-**Not done.** Comparing the rates that the links have carried under load. Only that tells an idle node from a quick one.
+**Fix.** Only an unfit owner resigns. Its uplink [counts as slow](../fitness.md) if its neighbours' have been seen to carry four times as much, and idle ones send probes to show that.
 
-**Test.** `SlowUplinkScenarioTest.aGroupThatAloneHasLoadStaysAmongNodesThatAreAllSlow`, expected to fail. It passes if owners never resign.
+**Test.** `SlowUplinkScenarioTest.aGroupThatAloneHasLoadStaysAmongNodesThatAreAllSlow`, which failed before. The trials on real links were not repeated.

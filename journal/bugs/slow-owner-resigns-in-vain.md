@@ -1,6 +1,6 @@
 # An owner with a slow uplink resigns again and again if only it can be elected
 
-Status: open
+Status: fixed
 
 **Found by** the uplink tester, a model. The resignations came with [the fix for a slow uplink](slow-uplink-keeps-groups.md). The stall is older.
 
@@ -12,7 +12,8 @@ If a follower is dead instead, the slow node keeps its groups, and under half th
 **Cause.** `UplinkMonitor` asks whether the followers are a majority, and not whether they reach each other. The successor needs the old owner's vote, which it doesn't get, as that node's log is longer.
 The old owner waits for several election timeouts, wins, and finds the same entries late again.
 
-**Why it stays.** No resignation can work where the old owner is needed for a majority: it may not vote for a shorter log. It would have to take no puts until a follower has every entry, however long that takes, which is a new kind of handover.
-A limit of one resignation a minute would end the loop but not the stall, and would keep a slow node in place that had won an election by chance. Neither was built.
+**Fix.** Each node names the neighbours that it takes to be down. An owner resigns only to a member that reaches a majority without it. Otherwise it tries plain handovers.
 
-**Test.** `SlowUplinkScenarioTest.groupsHaveAnOwnerAlthoughTheFollowersCannotReachEachOther`, expected to fail. Some group has no owner for 35 of 40 s. It passes if owners never resign.
+**What is left.** Where the slow node is needed for a majority, its groups may go no faster than its uplink.
+
+**Test.** `SlowUplinkScenarioTest.groupsHaveAnOwnerAlthoughTheFollowersCannotReachEachOther`. Before, some group had no owner for 35 of 40 s.

@@ -18,7 +18,6 @@ import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner is lost, and its groups move on without a needless step or a hasty answer. */
 @Tag("slow")
@@ -35,17 +34,9 @@ class FailoverScenarioTest {
     assertThat(result.lostLeases()).isZero();
   }
 
-  /** With one slow failover in four, luck fails it three times in a million. */
+  /** It has so many seeds that no luck lets it pass. */
   @Test
-  void aFailoverInABurstCanBeQuick() {
-    assertThat(LongStream.rangeClosed(1, 14).filter(FailoverScenarioTest::isQuick).limit(3).count())
-        .isEqualTo(3);
-  }
-
-  /** It ends at the first miss, and has so many seeds that no luck lets it pass. */
-  @Test
-  @ExpectedToFail(value = "About one in five is slower", withExceptions = AssertionError.class)
-  void itAlwaysIs() {
+  void aFailoverInABurstIsQuick() {
     assertThat(LongStream.rangeClosed(1, 60).allMatch(FailoverScenarioTest::isQuick)).isTrue();
   }
 

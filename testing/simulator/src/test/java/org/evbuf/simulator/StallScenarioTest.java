@@ -33,7 +33,7 @@ class StallScenarioTest {
   /** On steady machines this burst's longest put takes 0.6 s. */
   @Test
   @ExpectedToFail(
-      value = "Relief comes late, and receivers are at their cap",
+      value = "A node at half speed lends its groups only one by one",
       withExceptions = AssertionError.class)
   void nodesThatLoseHalfTheirCpuDoNotStallABurst() {
     BurstModel model = wideEvents();
