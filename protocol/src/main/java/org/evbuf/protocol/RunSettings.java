@@ -42,12 +42,7 @@ public record RunSettings(
   /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
 
-  /**
-   * Stand-ins save a stopped group's new events. They are off because rulings cost processor time,
-   * and trials on starved machines went worse with them. Turn them on where nodes have processor
-   * time to spare. See journal/stand-ins.md.
-   */
-  private static final StandIns DEFAULT_STAND_INS = StandIns.NEVER;
+  private static final StandIns DEFAULT_STAND_INS = StandIns.IF_ENOUGH_NODES;
 
   private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;

@@ -19,7 +19,7 @@ final class Run {
   private Run(
       long number, RunSettings settings, int largestFragmentBytes, long firstEvent, long stride) {
     this.number = number;
-    this.settings = settings.withStandIns(true);
+    this.settings = settings;
     this.largestFragmentBytes = largestFragmentBytes;
     this.firstEvent = firstEvent;
     this.stride = stride;
