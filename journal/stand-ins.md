@@ -75,7 +75,7 @@ The bar was 2,000 seeds with judges and no failure.
 | `270b6c41`, which changed when ranges are ruled | About 275 more | None failed |
 | The same | The audit on 7 nodes for 110 s: kills of one node and of a majority, pauses and isolation | Every promise kept |
 
-The first measure of their cost was 8% more processor time and a p99 19% longer. On 30 machines, at `65e0cc02`, a starved run with stand-ins left 11,784 puts unsaved, and a
+[Rulings](rulings.md) also cost 6 to 7% more processor time, where the aim was 5%. On 30 machines, at `65e0cc02`, a starved run with stand-ins left 11,784 puts unsaved, and a
 loaded one collapsed. The hosts stole more in those two than in the run without, and the workloads differed, so that proves nothing either way.
 
 They were turned on once 2,000 seeds had passed, 578 of them with judges, and a like-for-like repeat on 30 machines had gone better with them. [Rulings](rulings.md) has the figures.
