@@ -39,6 +39,8 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
     SLOW_WORKERS,
     /** Some filters are the client's worker loops. */
     WORKER_LOOPS,
+    /** Every run has stand-ins, whatever the default. */
+    STAND_INS,
     /** Spares node 0 all restarts, and judges the nodes' gauges. */
     SOAK
   }
@@ -56,6 +58,9 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
       SplittableRandom dice = new SplittableRandom(random.nextLong());
       Testbed bed = new Testbed(cluster, load, history, dice, soak ? 1 : 0, notes);
       try {
+        if (modes.contains(Mode.STAND_INS)) {
+          load.useStandIns();
+        }
         bed.await("the first run", load::openFirstRun);
         load.start(modes.contains(Mode.SLOW_WORKERS));
         if (modes.contains(Mode.WORKER_LOOPS)) {
@@ -72,6 +77,9 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
         load.set(Traffic.FLOOD, false);
         bed.await("an empty buffer", load::drain);
         bed.await("the busy signal to fall", () -> load.signals(Cause.NONE::equals));
+        if (modes.contains(Mode.STAND_INS)) {
+          notes.accept("stand-ins held " + load.eventsAtStandIns() + " events");
+        }
       } catch (Stalled e) {
         history.add(new Entry.Stall(history.since(history.nowUs()), "" + e.getMessage()));
       }

@@ -55,6 +55,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--worker-loops", description = "Add filters that run the client's worker loop.")
   boolean workerLoops;
 
+  @Option(names = "--stand-ins", description = "Give every run stand-ins. It takes 7 nodes.")
+  boolean standIns;
+
   @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
   boolean soak;
 
@@ -84,6 +87,9 @@ public final class Main implements Callable<Integer> {
     Shape shape;
     try {
       shape = shape();
+      if (standIns && shape.nodes() < 7) {
+        throw new IllegalArgumentException("--stand-ins needs 7 nodes or more");
+      }
     } catch (IllegalArgumentException mistake) {
       System.err.println(mistake.getMessage());
       return 2;
@@ -131,6 +137,9 @@ public final class Main implements Callable<Integer> {
     }
     if (workerLoops) {
       modes.add(Mode.WORKER_LOOPS);
+    }
+    if (standIns) {
+      modes.add(Mode.STAND_INS);
     }
     if (soak) {
       modes.add(Mode.SOAK);

@@ -71,6 +71,15 @@ public final class Load implements AutoCloseable {
     operator = new Operator(clients.get(0).admin(), history, eventSource, random.split());
   }
 
+  public void useStandIns() {
+    operator.useStandIns();
+  }
+
+  /** How many of the claimed events were not in their homes. */
+  public long eventsAtStandIns() {
+    return operator.eventsAtStandIns();
+  }
+
   public boolean openFirstRun() {
     return operator.openNext();
   }

@@ -5,14 +5,19 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.History;
+import org.evbuf.audit.history.Offer;
 import org.evbuf.client.Admin;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Tokens;
 
 /**
  * Opens one run after another, closes each while the readouts are still putting, and counts their
@@ -41,12 +46,32 @@ final class Operator {
   private long lastRun;
   private long openedUs;
   private boolean away;
+  private boolean standIns;
 
   Operator(Admin admin, History history, EventSource eventSource, SplittableRandom random) {
     this.admin = admin;
     this.history = history;
     this.eventSource = eventSource;
     this.random = random;
+  }
+
+  synchronized void useStandIns() {
+    standIns = true;
+  }
+
+  long eventsAtStandIns() {
+    ClusterMap map = JavaDriver.await(admin.map());
+    return history.entries().stream()
+        .flatMap(entry -> Stream.ofNullable(entry instanceof Entry.Claim it ? it.offer() : null))
+        .filter(offer -> Tokens.groupOf(offer.token(), map.clusterId()) != homeOf(map, offer))
+        .map(Offer::event)
+        .distinct()
+        .count();
+  }
+
+  private static int homeOf(ClusterMap map, Offer offer) {
+    RunRecord run = map.run(offer.event().run()).orElseThrow();
+    return map.groupListOf(run)[map.placementOf(run).slotOf(offer.event().number())];
   }
 
   /** Opens a run whose half-built events nothing marks, and does nothing more until it returns. */
@@ -105,7 +130,7 @@ final class Operator {
       int subdetectors, int incompleteAfterMs, int fullAfterMs, int retryWindowMs) {
     // A number whose opening was in doubt may be taken, with other settings.
     long run = ++lastRun;
-    RunSettings settings =
+    RunSettings plain =
         new RunSettings(
             subdetectors,
             EventSource.RANGE_WIDTH,
@@ -113,6 +138,7 @@ final class Operator {
             fullAfterMs,
             retryWindowMs,
             3);
+    RunSettings settings = standIns ? plain.withStandIns(true) : plain;
     long startUs = history.nowUs();
     if (Recorder.answerOf(() -> JavaDriver.await(admin.openRun(run, settings))) != Answer.OK) {
       return false;
