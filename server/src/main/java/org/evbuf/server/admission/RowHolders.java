@@ -43,7 +43,8 @@ final class RowHolders {
                 ? owner.holders.holderOf(run, rows.event(row))
                 : Holder.HERE;
       }
-      if (holder != Holder.HERE) {
+      // Any group may refuse a subdetector that the run lacks, too.
+      if (holder != Holder.HERE && rows.subdetector(row) < config.settings().subdetectors()) {
         holders = holders.codes.length > 0 ? holders : new RowHolders(new byte[rows.count()]);
         holders.codes[row] =
             holder == Holder.ELSEWHERE
