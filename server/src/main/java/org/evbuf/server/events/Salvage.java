@@ -95,12 +95,13 @@ public final class Salvage extends Item {
     Queries queries = new Queries(index);
     Stream<Command> gaps =
         map.runs().stream()
-            .filter(record -> !gapsByRun.containsKey(record.run()) && !queries.closed(record.run()))
+            .filter(record -> !queries.closed(record.run()))
             .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group)))
             .flatMap(
                 config ->
                     config
                         .heldSlots()
+                        .filter(slot -> gapsOf(config.run()).noneMatch(gap -> gap.slot() == slot))
                         .mapToObj(slot -> new Command.AddGap(config.placement(), slot)));
     boolean shown = ofThisGeneration.test(map.groups().get(group).members());
     return (shown ? Stream.concat(gaps, Stream.of(new Command.EndGaps())) : gaps).toList();

@@ -3,6 +3,13 @@ package org.evbuf.server.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
+import org.evbuf.protocol.Judges;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.rulings.Rounds;
 import org.evbuf.server.rulings.RuledSpan;
@@ -39,6 +46,28 @@ class StoredRulingsTest {
     rule(1, 5);
     assertThat(machine.rulings().spanCount()).isEqualTo(10);
     assertThat(reloaded().digest()).isEqualTo(machine.digest());
+  }
+
+  @Test
+  void aStandInsSecondGapStaysDueIfOnlyTheFirstWasCommitted() {
+    List<ClusterMap.Group> groups =
+        IntStream.range(0, 4)
+            .mapToObj(id -> new ClusterMap.Group(id, List.of(), Membership.NONE))
+            .toList();
+    Judges judges =
+        new Judges.Table(new int[] {1, 2, 0}, new int[] {2, 0, 1}, new TreeMap<>()).pack();
+    RunSettings settings = RunSettings.of(1).withRangeWidth(1);
+    RunRecord run = new RunRecord(1, settings, 0, RunRecord.State.OPEN, 1, List.of(), judges);
+    List<int[]> lists = List.of(new int[] {1, 2, 3});
+    ClusterMap map =
+        new ClusterMap(1, 1, ClusterMap.NONE.shape(), List.of(), groups, lists, List.of(run));
+    Salvage salvage = machine.lastSalvage();
+    salvage.begin(1, List.of(1L), ClusterMap.NONE, 0);
+
+    apply(salvage.gapsDueBy(map, 1, members -> true).get(0));
+    salvage.gapsDueBy(map, 1, members -> true).forEach(this::apply);
+
+    assertThat(salvage.gapsOf(1).map(Gap::slot)).containsExactly(0, 2);
   }
 
   private void rule(long run, long round) {
