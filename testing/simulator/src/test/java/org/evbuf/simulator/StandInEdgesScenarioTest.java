@@ -1,0 +1,46 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.util.List;
+import org.evbuf.protocol.SpanLedger;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** Promises that a run without stand-ins keeps, and that one with them must keep too. */
+@Tag("slow")
+class StandInEdgesScenarioTest {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/guests-make-a-dense-run-uncertain.md",
+      withExceptions = AssertionFailedError.class)
+  void aDrainedRunThatSkippedNoNumberCountsAnySpanExactly() {
+    Scenario scenario = new Scenario(7, JudgedSlot.SETTINGS.withRetryWindowMs(1_000));
+    Simulation simulation = scenario.simulation;
+    long third = 8L * JudgedSlot.WIDTH * scenario.cluster.groupsOf(RUN).length;
+    SimNode node = scenario.ownerOf(0);
+    long next = 0;
+    int guests = 0;
+    for (Runnable then : List.<Runnable>of(node::kill, node::start, () -> {})) {
+      for (long end = next + third; next < end; next++) {
+        scenario.save(next);
+        scenario.pass(100);
+        guests += scenario.groupOf(next) == scenario.cluster.homeOf(RUN, next) ? 0 : 1;
+      }
+      scenario.drain();
+      then.run();
+      scenario.pass(15_000);
+    }
+    assumeTrue(guests > 0);
+    simulation.insist(() -> simulation.operator().closeRun(RUN));
+    scenario.pass(15_000);
+
+    SpanLedger half = simulation.await(simulation.operator().ledger(RUN, 0, next / 2 - 1)).value();
+    assertThat(List.of(half.finished(), half.uncertain())).containsExactly(next / 2, 0L);
+  }
+}
