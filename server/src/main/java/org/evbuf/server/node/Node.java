@@ -91,7 +91,12 @@ public final class Node implements AutoCloseable {
     ioThreads =
         new IoThreads(
             transport, Stream.generate(loops::next).limit(IO_THREADS).toList(), FrameChecker::new);
-    disk = new FileDisk(file, callback -> loop.execute(() -> input(callback)), this::stop);
+    disk =
+        new FileDisk(
+            file,
+            callback -> loop.execute(() -> input(callback)),
+            this::stop,
+            SHARE.hasCopyThread());
   }
 
   /**

@@ -58,10 +58,13 @@ public final class LogWriter {
     int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
     makeRoom(length);
     segment.hasOwnValues |= values.isReadable();
-    return added(Frame.write(bytes.setIndex(0, offset), codec, head, values));
+    Frame frame = Frame.writeHead(bytes.setIndex(0, offset), codec, head, values);
+    segments.place(
+        values, values.readerIndex(), bytes, offset + frame.valuesOffset(), values.readableBytes());
+    return added(frame);
   }
 
-  /** The record appended last, until the next is. */
+  /** The record appended last, until the next is. Only its head may be read. */
   public Frame lastFrame() {
     return lastFrame;
   }
@@ -69,7 +72,7 @@ public final class LogWriter {
   /** Appends a record as another node wrote it, and returns its position. */
   public long append(Frame frame) {
     makeRoom(frame.length());
-    bytes.setBytes(offset, frame.buffer(), frame.start(), frame.length());
+    segments.place(frame.buffer(), frame.start(), bytes, offset, frame.length());
     return added(frame);
   }
 

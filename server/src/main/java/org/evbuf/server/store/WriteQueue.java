@@ -112,6 +112,7 @@ final class WriteQueue {
     }
     writing = true;
     startedMs = clockMs.getAsLong();
+    disk.finishCopies();
     disk.writeAndSync(steps, () -> endRound(round, steps.size()));
   }
 

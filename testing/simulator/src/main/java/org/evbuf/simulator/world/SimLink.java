@@ -1,5 +1,6 @@
 package org.evbuf.simulator.world;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -221,9 +222,12 @@ final class SimLink implements Link {
   private void readFrame() {
     byte[] frame = unread.remove();
     program.charge(frame.length);
-    listener.onFrame(this, Unpooled.wrappedBuffer(frame));
+    ByteBuf bytes = Unpooled.wrappedBuffer(frame);
+    listener.onFrame(this, bytes);
     // The real transport reuses the buffer, so overwrite it to expose any code that kept a slice.
-    Arrays.fill(frame, (byte) 0x5a);
+    if (bytes.refCnt() == 1) {
+      Arrays.fill(frame, (byte) 0x5a);
+    }
   }
 
   /** As the real transport does when the other end has closed. */
