@@ -84,8 +84,8 @@ public interface Link {
     }
 
     /**
-     * A whole frame, valid during the call and while it is retained, which must be brief. Throwing
-     * {@link org.evbuf.protocol.wire.MalformedException} closes the link.
+     * A whole frame, valid during the call only. Throwing {@link
+     * org.evbuf.protocol.wire.MalformedException} closes the link.
      */
     void onFrame(Link link, ByteBuf frame);
 

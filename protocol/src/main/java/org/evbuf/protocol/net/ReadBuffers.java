@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The memory that all links of a loop read into. Each read goes to the same place, which so stays
- * in the processor's cache, unless a frame there is still retained. It then goes after that.
+ * in the processor's cache, unless a frame there has been kept. It then goes after that.
  */
 final class ReadBuffers {
   private static final int SLAB_BYTES = 1 << 20;
@@ -32,13 +32,16 @@ final class ReadBuffers {
   private int offset;
   private ByteBuf lent = Unpooled.EMPTY_BUFFER;
 
+  /** Where the last read ends of which a frame was kept. */
+  private int keptEnd;
+
   /** An empty buffer, which the caller releases before it asks for the next. */
   ByteBuf lend(int bytes) {
-    offset += lent.writerIndex();
-    if (slabs.isEmpty() || isFree(slab) || offset + bytes > SLAB_BYTES) {
+    if (slabs.isEmpty() || isFree(slab) || keptEnd + bytes > SLAB_BYTES) {
       slab = firstFree();
-      offset = 0;
+      keptEnd = 0;
     }
+    offset = keptEnd;
     lent = slabs.get(slab).slice(offset, bytes).retain().clear();
     return lent;
   }
@@ -63,6 +66,10 @@ final class ReadBuffers {
    * whole slab, so those in the last slab are copied.
    */
   ByteBuf keep(ByteBuf frame) {
-    return slab >= MAX_SLABS - 1 ? frame.copy() : frame.retain();
+    if (slab == MAX_SLABS - 1) {
+      return frame.copy();
+    }
+    keptEnd = offset + lent.writerIndex();
+    return frame.retain();
   }
 }

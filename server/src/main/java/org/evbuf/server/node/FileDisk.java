@@ -19,7 +19,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.evbuf.protocol.net.PayloadBuffers;
 import org.evbuf.server.store.Disk;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,8 +49,6 @@ public final class FileDisk implements Disk, Closeable {
   private final Consumer<Throwable> onFailure;
   private final ExecutorService writer = threads(1, "evbuf-write");
   private final ExecutorService readers = threads(READERS, "evbuf-read");
-  private final ExecutorService copier = threads(1, "evbuf-copy");
-  private final @Nullable CopyThread copies;
   private final AtomicLong unreadableBlocks = new AtomicLong();
   private final AtomicLong waitingReads = new AtomicLong();
 
@@ -60,12 +57,6 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   FileDisk(DataFile file, Executor callbacks, Consumer<Throwable> onFailure) {
-    this(file, callbacks, onFailure, false);
-  }
-
-  FileDisk(
-      DataFile file, Executor callbacks, Consumer<Throwable> onFailure, boolean withCopyThread) {
-    copies = withCopyThread ? new CopyThread(copier) : null;
     this.file = file;
     this.callbacks = callbacks;
     this.onFailure = onFailure;
@@ -97,22 +88,6 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public ByteBuf buffer(int bytes) {
     return PayloadBuffers.take(bytes);
-  }
-
-  @Override
-  public void copySoon(ByteBuf from, int fromIndex, ByteBuf into, int intoIndex, int length) {
-    if (copies == null) {
-      Disk.super.copySoon(from, fromIndex, into, intoIndex, length);
-    } else {
-      copies.copySoon(from, fromIndex, into, intoIndex, length);
-    }
-  }
-
-  @Override
-  public void finishCopies() {
-    if (copies != null) {
-      copies.finishCopies();
-    }
   }
 
   @Override
@@ -264,7 +239,6 @@ public final class FileDisk implements Disk, Closeable {
   /** Lets the calls under way finish, so that no write lands after the folder's lock is gone. */
   @Override
   public void close() throws IOException {
-    copier.shutdown();
     writer.shutdown();
     readers.shutdown();
     try (file) {

@@ -29,11 +29,6 @@ record MachineShare(int cores, long memoryBytes) {
     return Math.max(0, Math.min(MAX_IO_THREADS, cores - CORES_WITHOUT_IO_THREADS));
   }
 
-  /** Whether a core is still left for a {@link CopyThread}. */
-  boolean hasCopyThread() {
-    return cores > CORES_WITHOUT_IO_THREADS + MAX_IO_THREADS;
-  }
-
   /**
    * How much of its log to keep in memory, if that is more than usual. A quick node goes through
    * the usual ring in a quarter of a second, and any hiccup would send its claims to the disk.

@@ -91,12 +91,7 @@ public final class Node implements AutoCloseable {
     ioThreads =
         new IoThreads(
             transport, Stream.generate(loops::next).limit(IO_THREADS).toList(), FrameChecker::new);
-    disk =
-        new FileDisk(
-            file,
-            callback -> loop.execute(() -> input(callback)),
-            this::stop,
-            SHARE.hasCopyThread());
+    disk = new FileDisk(file, callback -> loop.execute(() -> input(callback)), this::stop);
   }
 
   /**

@@ -27,16 +27,6 @@ public interface Disk {
   }
 
   /**
-   * Copies payloads into the log's memory, perhaps on another thread. It retains their buffer
-   * meanwhile. Nothing may read or write the copy before {@link #finishCopies}.
-   */
-  default void copySoon(ByteBuf from, int fromIndex, ByteBuf into, int intoIndex, int length) {
-    into.setBytes(intoIndex, from, fromIndex, length);
-  }
-
-  default void finishCopies() {}
-
-  /**
    * Takes the steps one after another, then calls back. A step writes in any order and then syncs,
    * and a crash before that may leave any part of any of its writes. The core has one such call
    * under way at a time.

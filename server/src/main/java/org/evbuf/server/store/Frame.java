@@ -62,17 +62,11 @@ public record Frame(ByteBuf buffer, int start) {
 
   /** Adds a record to what has been written to {@code out}. */
   public static <T> Frame write(ByteBuf out, Codec<T> codec, T head, ByteBuf values) {
-    Frame frame = writeHead(out, codec, head, values);
-    out.writeBytes(values, values.readerIndex(), values.readableBytes());
-    return frame;
-  }
-
-  /** Likewise, but the caller is to copy the values. */
-  static <T> Frame writeHead(ByteBuf out, Codec<T> codec, T head, ByteBuf values) {
     int start = out.writerIndex();
     codec.write(out.writerIndex(start + HEADER_BYTES), head);
     int valuesStart = out.writerIndex();
     int valueBytes = values.readableBytes();
+    out.writeBytes(values, values.readerIndex(), valueBytes);
     out.setInt(start + 4, valuesStart - start - HEADER_BYTES).setInt(start + 8, valueBytes);
     out.setInt(start + 12, CheckedBytes.crcOf(values));
     out.setInt(start, Checksums.of(out, start + 4, valuesStart - start - 4));

@@ -58,13 +58,10 @@ public final class LogWriter {
     int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
     makeRoom(length);
     segment.hasOwnValues |= values.isReadable();
-    Frame frame = Frame.writeHead(bytes.setIndex(0, offset), codec, head, values);
-    segments.place(
-        values, values.readerIndex(), bytes, offset + frame.valuesOffset(), values.readableBytes());
-    return added(frame);
+    return added(Frame.write(bytes.setIndex(0, offset), codec, head, values));
   }
 
-  /** The record appended last, until the next is. Only its head may be read. */
+  /** The record appended last, until the next is. */
   public Frame lastFrame() {
     return lastFrame;
   }
@@ -72,7 +69,7 @@ public final class LogWriter {
   /** Appends a record as another node wrote it, and returns its position. */
   public long append(Frame frame) {
     makeRoom(frame.length());
-    segments.place(frame.buffer(), frame.start(), bytes, offset, frame.length());
+    bytes.setBytes(offset, frame.buffer(), frame.start(), frame.length());
     return added(frame);
   }
 

@@ -186,7 +186,8 @@ public final class Reader implements Gatherer {
     for (int i = 0; i < views.length; i++) {
       if (lengths.getInt(i) > 0) {
         int offset = Segments.offsetOf(positions.getLong(i));
-        Segment.Memory memory = segments.memoryToRead(positions.getLong(i));
+        Segment.Memory memory =
+            segments.get(Segments.slotOf(positions.getLong(i))).memoryAt(offset);
         if (memory == null) {
           return null;
         }
@@ -233,7 +234,7 @@ public final class Reader implements Gatherer {
       long position, int length, boolean preferDisk, @Nullable Gather gather, int at) {
     Segment segment = segments.get(Segments.slotOf(position));
     int offset = Segments.offsetOf(position);
-    Segment.Memory memory = segments.memoryToRead(position);
+    Segment.Memory memory = segment.memoryAt(offset);
     boolean written = preferDisk && segment.writtenThrough(endOfBlock(offset + length - 1));
     if (memory != null && !written) {
       if (gather != null) {

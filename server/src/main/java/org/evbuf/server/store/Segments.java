@@ -139,24 +139,9 @@ public final class Segments {
     return slots[slotOf(position)].generation;
   }
 
-  /** Copies into a segment's memory. Only what has come from a link is sure not to change. */
-  void place(ByteBuf from, int fromIndex, ByteBuf memory, int offset, int length) {
-    if (from instanceof CheckedBytes.Values || from instanceof CheckedBytes.Frames) {
-      disk.copySoon(from, fromIndex, memory, offset, length);
-    } else {
-      memory.setBytes(offset, from, fromIndex, length);
-    }
-  }
-
-  /** The memory that has the bytes at this position, with all that was placed there. */
-  Segment.@Nullable Memory memoryToRead(long position) {
-    disk.finishCopies();
-    return slots[slotOf(position)].memoryAt(offsetOf(position));
-  }
-
   /** The bytes, if they are in memory. The view lasts until the next append, or while retained. */
   public @Nullable ByteBuf view(long position, int length) {
-    Segment.Memory memory = memoryToRead(position);
+    Segment.Memory memory = slots[slotOf(position)].memoryAt(offsetOf(position));
     return memory == null ? null : memory.bytes().slice(offsetOf(position), length).asReadOnly();
   }
 

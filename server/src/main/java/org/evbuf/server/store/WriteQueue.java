@@ -112,7 +112,6 @@ final class WriteQueue {
     }
     writing = true;
     startedMs = clockMs.getAsLong();
-    disk.finishCopies();
     disk.writeAndSync(steps, () -> endRound(round, steps.size()));
   }
 

@@ -1,6 +1,5 @@
 package org.evbuf.simulator.world;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +56,6 @@ public final class SimDisk implements Disk {
   private long harmedUntilUs = -1;
   private boolean mayLookOlder;
   private boolean lostASuperblock;
-  private final List<Runnable> copies = new ArrayList<>();
   private boolean syncing;
   private int slowestUs = USUAL_SLOWEST_US;
   private int stalls;
@@ -83,23 +81,6 @@ public final class SimDisk implements Disk {
   @Override
   public ByteBuffer allocate(int bytes) {
     return ByteBuffer.allocate(bytes);
-  }
-
-  /** As late as it may, to expose any code that reads the copy too early. */
-  @Override
-  public void copySoon(ByteBuf from, int fromIndex, ByteBuf into, int intoIndex, int length) {
-    from.retain();
-    copies.add(
-        () -> {
-          into.setBytes(intoIndex, from, fromIndex, length);
-          from.release();
-        });
-  }
-
-  @Override
-  public void finishCopies() {
-    copies.forEach(Runnable::run);
-    copies.clear();
   }
 
   @Override

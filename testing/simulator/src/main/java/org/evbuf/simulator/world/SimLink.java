@@ -1,6 +1,5 @@
 package org.evbuf.simulator.world;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -222,12 +221,9 @@ final class SimLink implements Link {
   private void readFrame() {
     byte[] frame = unread.remove();
     program.charge(frame.length);
-    ByteBuf bytes = Unpooled.wrappedBuffer(frame);
-    listener.onFrame(this, bytes);
+    listener.onFrame(this, Unpooled.wrappedBuffer(frame));
     // The real transport reuses the buffer, so overwrite it to expose any code that kept a slice.
-    if (bytes.refCnt() == 1) {
-      Arrays.fill(frame, (byte) 0x5a);
-    }
+    Arrays.fill(frame, (byte) 0x5a);
   }
 
   /** As the real transport does when the other end has closed. */
