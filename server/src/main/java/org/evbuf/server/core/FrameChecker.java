@@ -77,7 +77,7 @@ public final class FrameChecker implements IoThreads.Checker {
         : packet;
   }
 
-  private static PeerMessage checked(PeerMessage message) {
+  static PeerMessage checked(PeerMessage message) {
     if (!(message instanceof PeerMessage.Entries entries)) {
       return message;
     }
