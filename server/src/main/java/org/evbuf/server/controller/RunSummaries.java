@@ -3,6 +3,7 @@ package org.evbuf.server.controller;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +22,11 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.SeenEvents;
+import org.evbuf.protocol.SmallNumbers;
 import org.evbuf.protocol.WriterNews;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
+import org.evbuf.protocol.wire.Packed;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
@@ -45,7 +48,9 @@ public final class RunSummaries {
   /** More than a calibration takes, so that the spacing is that of the detector's own trigger. */
   private static final int LONG_RUN_EVENTS = 20_000;
 
+  /** Set aside for the clocks, and for a run until it stops, so that a close needs no room. */
   private static final int ITEM_BYTES = 161;
+
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
 
   /**
@@ -98,7 +103,8 @@ public final class RunSummaries {
   public record Writers(List<UnclosedWriters.Ended> ended) implements Saved {}
 
   /**
-   * A run, with what the cluster's busy time was at its start and at its stop.
+   * A run, with what the cluster's busy time was at its start and at its stop. Disk formats before
+   * 9 stored it as it is.
    *
    * @param unlisted its unclosed writers that are no longer among the {@link UnclosedWriters}
    */
@@ -153,9 +159,56 @@ public final class RunSummaries {
       return refused.noMajority() + refused.inDoubt();
     }
 
+    int snapshotBytes() {
+      int bytes = 2 * Long.BYTES + SAVED.encode(PackedRun.of(this)).length;
+      return stoppedMs == 0 ? Math.max(bytes, ITEM_BYTES) : bytes;
+    }
+
     Run followedBy(SeenEvents later) {
       return new Run(
           run, startedMs, stoppedMs, atStart, atStop, refused, spacing.followedBy(later), unlisted);
+    }
+  }
+
+  /** A {@link Run} as it is stored. It stays for good, and most of its numbers are small. */
+  @Tag(4)
+  public record PackedRun(@Packed(SmallNumbers.class) List<Long> numbers) implements Saved {
+    static PackedRun of(Run run) {
+      return new PackedRun(
+          List.of(
+              run.run,
+              run.startedMs,
+              run.stoppedMs - run.startedMs,
+              run.atStart.fullMs(),
+              run.atStart.overloadedMs(),
+              run.atStart.stoppedMs(),
+              run.atStop.fullMs(),
+              run.atStop.overloadedMs(),
+              run.atStop.stoppedMs(),
+              run.refused.full(),
+              run.refused.overloaded(),
+              run.refused.noMajority(),
+              run.refused.closed(),
+              run.refused.inDoubt(),
+              run.spacing.events(),
+              run.spacing.logSum(),
+              run.spacing.bytes(),
+              (long) run.unlisted));
+    }
+
+    Run unpacked() {
+      Iterator<Long> in = numbers.iterator();
+      long run = in.next();
+      long startedMs = in.next();
+      return new Run(
+          run,
+          startedMs,
+          startedMs + in.next(),
+          new BusyTime(in.next(), in.next(), in.next()),
+          new BusyTime(in.next(), in.next(), in.next()),
+          new RefusalCounts(in.next(), in.next(), in.next(), in.next(), in.next()),
+          new SeenEvents(in.next(), in.next(), in.next()),
+          in.next().intValue());
     }
   }
 
@@ -168,7 +221,7 @@ public final class RunSummaries {
 
     @Override
     public void write(ByteBuf out) {
-      writeItem(out, run);
+      writeItem(out, PackedRun.of(run));
     }
   }
 
@@ -185,6 +238,7 @@ public final class RunSummaries {
   private long nowMs;
   private long uptimeMs;
   private long unservedPuts;
+  private long runBytes;
   private BusyTime busyTime = BusyTime.NONE;
 
   private final Item clocksItem =
@@ -365,6 +419,7 @@ public final class RunSummaries {
   private RunItem set(Run run) {
     RunItem before = runs.get(run.run);
     unservedPuts += run.unservedPuts() - (before == null ? 0 : before.run.unservedPuts());
+    runBytes += run.snapshotBytes() - (before == null ? 0 : before.run.snapshotBytes());
     RunItem item = runs.computeIfAbsent(run.run, any -> new RunItem(run));
     item.run = run;
     if (run.spacing.events() >= LONG_RUN_EVENTS
@@ -382,7 +437,9 @@ public final class RunSummaries {
 
   Item readItem(ByteBuf in) {
     Saved saved = SAVED.read(in.skipBytes(2 * Long.BYTES));
-    if (saved instanceof Run run) {
+    if (saved instanceof PackedRun packed) {
+      return set(packed.unpacked());
+    } else if (saved instanceof Run run) {
       return set(run);
     } else if (saved instanceof Writers writers) {
       unclosed.replaceAll(writers.ended);
@@ -408,9 +465,7 @@ public final class RunSummaries {
   long snapshotBytes() {
     return nowMs == 0
         ? 0
-        : ITEM_BYTES * (runs.size() + 1L)
-            + 2L * Long.BYTES * lastReports.size()
-            + unclosed.encodedBytes();
+        : ITEM_BYTES + runBytes + 2L * Long.BYTES * lastReports.size() + unclosed.encodedBytes();
   }
 
   long digest() {

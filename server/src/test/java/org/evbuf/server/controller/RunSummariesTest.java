@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.RunSummary.UnclosedWriter;
+import org.evbuf.protocol.SeenEvents;
 import org.evbuf.protocol.WriterNews;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.controller.RunSummaries.Update;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,31 @@ class RunSummariesTest {
     assertThat(summary(machine, 0).busy()).isEqualTo(BusyTime.NONE);
     update(NOW_MS + 80_000, new Uptime(2000, 1000));
     assertThat(summary(machine, 0).busy()).isEqualTo(new BusyTime(0, 0, 19_000));
+  }
+
+  @Test
+  void aRunThatWasStoredPlainlyIsPackedWithEveryNumber() {
+    RunSummaries.Run run =
+        new RunSummaries.Run(
+            RUN,
+            NOW_MS,
+            NOW_MS - 1,
+            new BusyTime(2, 3, 4),
+            new BusyTime(50, 60, 70),
+            new RefusalCounts(8, 9, 10, Long.MAX_VALUE, 12),
+            new SeenEvents(13, 14_000, 15),
+            16);
+    ByteBuf plain = Unpooled.buffer().writeLong(-1).writeLong(-1);
+    Codec.of(RunSummaries.Saved.class).write(plain, run);
+
+    ByteBuf packed = Unpooled.buffer();
+    machine.readItem(plain).write(packed);
+    MapMachine loaded = MapMachineTest.holding(machine.map());
+    loaded.readItem(packed);
+
+    assertThat(packed.writerIndex()).isLessThan(plain.writerIndex() / 2);
+    assertThat(loaded.digest()).isEqualTo(machine.digest());
+    assertThat(summary(loaded, 0).refused()).isEqualTo(run.refused());
   }
 
   private void hear(WriterNews... news) {

@@ -7,9 +7,11 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.load.CheckedClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The records of closed runs stay for good. */
+@Tag("slow")
 class OutgrownNodesScenarioTest {
   @Test
   void closedRunsAreRefusedByNameBeforeTheyTakeTheRoomOfEvents() {
