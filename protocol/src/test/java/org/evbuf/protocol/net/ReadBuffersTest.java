@@ -18,7 +18,7 @@ class ReadBuffersTest {
     List<ByteBuf> kept = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
       ByteBuf read = ofLoop.get().lend(256 << 10).writeInt(i).writeZero(200_000);
-      slabs.add(read.unwrap());
+      slabs.add(slabOf(read));
       kept.add(ofLoop.get().keep(read.readSlice(4)));
       read.release();
     }
@@ -29,5 +29,10 @@ class ReadBuffersTest {
     }
     assertThat(slabs.stream().map(ByteBuf::refCnt)).containsOnly(1);
     ofLoop.remove();
+  }
+
+  /** Netty's leak detector wraps a random few buffers, and each of their slices, once more. */
+  private static ByteBuf slabOf(ByteBuf buffer) {
+    return buffer.unwrap() == null ? buffer : slabOf(buffer.unwrap());
   }
 }
