@@ -5,6 +5,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
@@ -15,6 +16,28 @@ import org.opentest4j.AssertionFailedError;
 /** Promises that a run without stand-ins keeps, and that one with them must keep too. */
 @Tag("slow")
 class StandInEdgesScenarioTest {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slot-without-judges-loses-events-unsignalled.md",
+      withExceptions = AssertionFailedError.class)
+  void aSlotWhoseJudgesWereBothSalvagedTakesPutsOrStopsTheTrigger() {
+    JudgedSlot slot = new JudgedSlot();
+    Scenario scenario = slot.scenario;
+    for (int judge : List.of(slot.standIn, slot.referee)) {
+      SimNode heir = scenario.cluster.holdersOf(judge).get(0);
+      Runnable restart = slot.killMajorityOf(judge);
+      scenario.pass(5_000);
+      assumeTrue(SalvageScenarioTest.salvage(scenario, judge, heir) == Answer.OK);
+      restart.run();
+      scenario.pass(15_000);
+    }
+
+    Answer answer = slot.put(slot.event(30));
+    boolean busy = scenario.await(scenario.readout.unchecked().busy()).busy();
+
+    assertThat(answer == Answer.SAVED || busy).as("%s, and no busy signal", answer).isTrue();
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/guests-make-a-dense-run-uncertain.md",
