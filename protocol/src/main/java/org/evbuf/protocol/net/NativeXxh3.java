@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentHasher;
@@ -58,6 +59,10 @@ final class NativeXxh3 implements FragmentHasher.Vectorised {
   private static void loadFromOwnFolder() throws IOException {
     Path folder = Files.createTempDirectory("evbuf-xxh3");
     try {
+      // The JVM may exit before this thread is done.
+      for (String name : List.of("", "probe", "liblwjgl.so", "liblwjgl_xxhash.so")) {
+        folder.resolve(name).toFile().deleteOnExit();
+      }
       // Where it can't run code from this folder, it would go on to that one.
       Path probe = Files.createFile(folder.resolve("probe"));
       if (!System.getProperty("os.name").equals("Linux")
