@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers of two nodes on two drives. As they share this host, they go by their zones' names. */
 class ServerIT {
@@ -118,6 +119,24 @@ class ServerIT {
     } finally {
       orphans.forEach(ProcessHandle::destroyForcibly);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server takes every node on its drives for the orphan of a killed one",
+      withExceptions = AssertionError.class)
+  void aSecondServerOnTheSameDrivesLeavesTheNodesAlone() throws Exception {
+    List<ProcessHandle> nodes = awaitNodes(start(0, FIRST_START)).process().children().toList();
+
+    Shell.Job second =
+        shell.background("server --dir other --drive a0,b0 --zone s0 --listen " + address(0));
+    await()
+        .atMost(Shell.PATIENCE)
+        .until(() -> !second.process().isAlive() || !nodes.get(0).isAlive());
+    second.process().destroy();
+    second.finish();
+
+    assertThat(nodes).allMatch(ProcessHandle::isAlive);
   }
 
   private Shell.Job start(int server, String options) throws IOException, InterruptedException {

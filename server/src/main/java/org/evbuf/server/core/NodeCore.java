@@ -127,7 +127,7 @@ public final class NodeCore implements Link.Listener {
   private void onCall(Link link, Call call) {
     if (call.request() instanceof Request.Put put) {
       scheduler.classify(link, Priority.PUTS);
-      scheduler.speed.onPut(put.fragments().values().readableBytes());
+      scheduler.onPut(put.fragments().values().readableBytes());
     } else if (Request.FetchMap.GREETING.equals(call.request())) {
       scheduler.classify(link, Priority.PUTS);
     } else if (call.request() instanceof Request.Claim || call.request() instanceof Request.Act) {

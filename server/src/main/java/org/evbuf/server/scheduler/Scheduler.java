@@ -67,6 +67,7 @@ public final class Scheduler {
   private final Map<Link, Input> inputs = new HashMap<>();
   private final Map<Priority, Deque<Input>> waiting = new EnumMap<>(Priority.class);
   private int waitingLinks;
+  private boolean reading;
   private long turnStartMs;
   private long sliceStartMs;
   private long lastTurnEndMs;
@@ -119,6 +120,13 @@ public final class Scheduler {
   /** Sets the priority of the link's further input. */
   public void classify(Link link, Priority priority) {
     inputOf(link).priority = priority;
+  }
+
+  /** A put that comes unasked, as all do without epoll, is not timed, and so shows no speed. */
+  public void onPut(int bytes) {
+    if (reading) {
+      speed.onPut(bytes);
+    }
   }
 
   public void forget(Link link) {
@@ -178,7 +186,10 @@ public final class Scheduler {
     Input input = queue.remove();
     input.waits = false;
     waitingLinks--;
-    if (input.link.read() && inputs.containsKey(input.link)) {
+    reading = true;
+    boolean more = input.link.read();
+    reading = false;
+    if (more && inputs.containsKey(input.link)) {
       enqueue(input);
     }
   }

@@ -29,7 +29,7 @@ public final class SpeedMeter {
   }
 
   /** Half of a usual put's cost goes by its bytes. */
-  public void onPut(int bytes) {
+  void onPut(int bytes) {
     idleTicks = 0;
     puts += 0.5 + 0.5 * bytes / limits.usualPut();
   }

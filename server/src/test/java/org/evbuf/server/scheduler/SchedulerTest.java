@@ -23,6 +23,7 @@ class SchedulerTest {
     int reads = 1;
     boolean opening;
     boolean exchangingKeys;
+    Runnable onRead = () -> {};
 
     FakeLink(String name, Role role) {
       this.name = name;
@@ -33,6 +34,7 @@ class SchedulerTest {
     public boolean read() {
       read.add(name);
       nowMs++;
+      onRead.run();
       return --reads > 0;
     }
 
@@ -195,6 +197,24 @@ class SchedulerTest {
 
     assertThat(numbers).containsExactly(300L);
     assertThat(started.dueMs()).isEqualTo(7_525);
+  }
+
+  @Test
+  void putsThatComeUnaskedDoNotPassForAQuickMachine() {
+    receiveRange();
+    turn();
+    assertThat(scheduler.speed.rangeMs()).as("unknown").isZero();
+
+    arrive("readout", Role.READOUT, Priority.PUTS).onRead = this::receiveRange;
+    turn();
+    assertThat(scheduler.speed.rangeMs()).isEqualTo(401);
+  }
+
+  private void receiveRange() {
+    for (int put = 0; put < 400; put++) {
+      nowMs++;
+      scheduler.onPut(ByteLimits.DEFAULT.usualPut());
+    }
   }
 
   private List<Long> takeTicks() {
