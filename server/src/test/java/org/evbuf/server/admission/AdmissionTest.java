@@ -176,7 +176,7 @@ class AdmissionTest {
         .as("the rest of a begun event")
         .containsExactly(SAVED);
 
-    pass(RefusedEvents.REMEMBERED_MS + 100);
+    pass(5100);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(SAVED);
   }
 

@@ -106,6 +106,20 @@ public class MembershipScenarioTest {
     putUntil(() -> scenario.cluster.ownerOf(group).orElse(null) == preferred, 10_000);
   }
 
+  /** Every link lags by 60 ms, so no node is unfit. */
+  @Test
+  void soDoesOneThatIsNoFartherAwayThanTheOthers() {
+    form(3, 3);
+    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 30));
+    scenario.pass(3_000);
+    SimNode preferred = scenario.ownerOf(0);
+    preferred.kill();
+    scenario.pass(1_000);
+    preferred.start();
+
+    putUntil(() -> scenario.cluster.ownerOf(group).orElse(null) == preferred, 10_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {60, 200})
   void aPreferredOwnerThatIsTooFarAwayIsNotTried(int lagMs) {

@@ -19,7 +19,8 @@ import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A slow disk frees its segments more slowly than a buffer with room to spare goes through them.
@@ -27,30 +28,43 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SlowCollectionScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
-  private static final int SEGMENTS = 480;
   private static final int ROUND_EVENTS = 32;
-
-  /** Events must outlive the time for which a slow node puts its copies off. */
-  private static final int BACKLOG_ROUNDS = 120;
-
   private static final int KEEP_ONE_IN = 16;
 
   /** Under the time that makes a node sick. */
   private static final int READ_MS = 2_000;
 
+  enum Backlog {
+    /** Most events are deleted while the slow node puts their copies off. */
+    SHORT(100, 8, 120),
+    /** Events outlive that time, so it runs out of room. */
+    LONG(480, 120, 520);
+
+    final int segments;
+    final int rounds;
+    final int allRounds;
+
+    Backlog(int segments, int rounds, int allRounds) {
+      this.segments = segments;
+      this.rounds = rounds;
+      this.allRounds = allRounds;
+    }
+  }
+
   private Scenario scenario;
   private long nextEvent;
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void oneSlowDiskHoldsUpNoPutAndCatchesUpLater(int nodes) {
-    outrunOneDisk(nodes).disk().delayReadsMs(0);
+  @CsvSource({"3, SHORT", "4, SHORT", "3, LONG", "4, LONG"})
+  void oneSlowDiskHoldsUpNoPutAndCatchesUpLater(int nodes, Backlog backlog) {
+    outrunOneDisk(nodes, backlog).disk().delayReadsMs(0);
     scenario.simulation.awaitFullCopies();
   }
 
-  @Test
-  void theNodeThatWasLeftBehindStandsInForAnotherThoughItStaysSlow() {
-    outrunOneDisk(3);
+  @ParameterizedTest
+  @EnumSource(Backlog.class)
+  void theNodeThatWasLeftBehindStandsInForAnotherThoughItStaysSlow(Backlog backlog) {
+    outrunOneDisk(3, backlog);
     scenario.cluster.nodes().get(0).kill();
 
     for (int group = 0; group < 3; group++, nextEvent++) {
@@ -61,13 +75,13 @@ class SlowCollectionScenarioTest {
     }
   }
 
-  private SimNode outrunOneDisk(int nodes) {
-    start(nodes, SEGMENTS);
+  private SimNode outrunOneDisk(int nodes, Backlog backlog) {
+    start(nodes, backlog.segments, backlog.segments);
     SimNode slow = scenario.cluster.nodes().get(1);
     slow.disk().delayReadsMs(READ_MS);
     scenario.pass(10_000);
 
-    for (int round = 0; round < BACKLOG_ROUNDS + 400; round++) {
+    for (int round = 0; round < backlog.allRounds; round++) {
       long startMs = scenario.simulation.timeline().nowMs();
       List<Pending<PutResult>> puts =
           Stream.generate(() -> scenario.readout.put(Scenario.key(nextEvent++, 0), FRAGMENT))
@@ -75,19 +89,21 @@ class SlowCollectionScenarioTest {
               .toList();
       assertThat(puts).allMatch(put -> scenario.simulation.await(put).answer() == Answer.SAVED);
       assertThat(scenario.simulation.timeline().nowMs() - startMs).isLessThan(1_000);
-      if (round >= BACKLOG_ROUNDS) {
+      if (round >= backlog.rounds) {
         filterOneRound();
       }
       scenario.pass(400);
     }
-    assertThat(scenario.simulation.coverage().count(CoverageMark.APPEND_DROPPED_FOR_ROOM))
-        .isPositive();
+    if (backlog == Backlog.LONG) {
+      assertThat(scenario.simulation.coverage().count(CoverageMark.APPEND_DROPPED_FOR_ROOM))
+          .isPositive();
+    }
     return slow;
   }
 
   @Test
   void aSlowNodeThatIsFullStillCounts() {
-    SimNode small = start(3, 40);
+    SimNode small = start(3, 100, 40);
     small.disk().setSlowestUs(1_000_000);
     scenario.pass(10_000);
 
@@ -100,10 +116,10 @@ class SlowCollectionScenarioTest {
     scenario.simulation.awaitFullCopies();
   }
 
-  /** Returns the first node, which has so many segments. */
-  private SimNode start(int nodes, int segmentsOfFirst) {
+  /** Returns the first node, whose size may differ. */
+  private SimNode start(int nodes, int segments, int segmentsOfFirst) {
     Layout usual = Layout.of(nodes, 1);
-    Layout layout = new Layout(usual.shape(), 1, SEGMENTS, usual.sizes(), usual.indexBytes());
+    Layout layout = new Layout(usual.shape(), 1, segments, usual.sizes(), usual.indexBytes());
     Simulation simulation = new Simulation(1, layout, null);
     simulation
         .cluster()
