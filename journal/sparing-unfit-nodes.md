@@ -25,7 +25,7 @@ A throwaway trial on those machines showed what each half gains by itself. Each 
 That is one constant more. In a backlog a permanently slow node's oldest lacking copy stays at 44.4 to 45.0 s, since it fetches only what is overdue.
 Making it a repair at 45 s would instead bring the node its whole backlog at once.
 
-**Cost.** When a holder dies, the last copy of a recent payload is now copied only as fit nodes have room to spare, until the controller starts the repair. That can leave one copy for up to 45 s.
+**Cost.** These rules left one copy for up to 45 s after a holder's death, so [a last copy is urgent again](bugs/last-copy-waits-for-room.md). It can still wait that long if either end is unfit and has no room to spare.
 
 ## By itself, in the model
 

@@ -70,7 +70,7 @@ public final class PayloadRepair {
     OVERDUE,
     /** A learner's. Its group may be short of a voter until it is done. */
     FILLING,
-    /** A copy is lost, or the members are to change. */
+    /** A copy is lost, only one may be left, or the members are to change. */
     URGENT,
     LATE
   }
@@ -249,9 +249,19 @@ public final class PayloadRepair {
     } else if (replica.members().learners().contains(peers.selfId())) {
       return Need.FILLING;
     }
-    return replica.copyDemand() == CopyDemand.URGENT || replica.payloads().repairing()
-        ? Need.URGENT
-        : Need.LATE;
+    boolean urgent =
+        switch (replica.copyDemand()) {
+          case URGENT -> true;
+          case DUE -> mayHaveOneCopy(replica.members());
+          case LATE -> false;
+        };
+    return urgent || replica.payloads().repairing() ? Need.URGENT : Need.LATE;
+  }
+
+  /** A payload is saved on a majority, which may include every voter that is down. */
+  private boolean mayHaveOneCopy(Membership members) {
+    long down = members.voters().stream().filter(voter -> peers.fitnessOf(voter).down()).count();
+    return members.majority() - down <= 1;
   }
 
   private void fetchMore() {

@@ -20,6 +20,9 @@ public final class Scrubber {
   /** Finding and checking a tiny fragment costs about as much as this many bytes. */
   private static final int MIN_FRAGMENT_BYTES = 1024;
 
+  /** A node that never has room to spare still takes a step this often. */
+  private static final long LONGEST_WAIT_MS = 2000;
+
   private static final int STEP_EVENTS = 256;
   private static final int STEP_BYTES = 512 << 10;
 
@@ -47,10 +50,12 @@ public final class Scrubber {
     }
     if (scan == null) {
       scan = new PayloadScan(replicas, store.reader()::gatherFromDisk, position -> true);
+      pausedUntilMs = clockMs.getAsLong();
     } else if (scan.done()) {
       scan = null;
       pausedUntilMs = clockMs.getAsLong() + PASS_INTERVAL_MS;
-    } else if (store.reader().idle() && load.hasRoomToSpare()) {
+    } else if (store.reader().idle()
+        && (load.hasRoomToSpare() || clockMs.getAsLong() >= pausedUntilMs + LONGEST_WAIT_MS)) {
       scan.step(
           STEP_EVENTS,
           STEP_BYTES,

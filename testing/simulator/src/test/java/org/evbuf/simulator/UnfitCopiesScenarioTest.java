@@ -95,13 +95,15 @@ public class UnfitCopiesScenarioTest {
   }
 
   @Test
-  void aSilentFollowerBringsItNewPayloadsButNoOldOnes() {
+  void aDeadFollowerBringsItOldPayloadsAndNewOnes() {
     starve(spare);
-    chosen.cutPower();
-    saveMore();
-
-    assertThat(holdersOf(EVENTS)).contains(spare);
     assertThat(holdersOf(0)).doesNotContain(spare);
+    chosen.cutPower();
+    scenario.pass(3_000);
+    assertThat(holdersOf(0)).contains(spare);
+
+    saveMore();
+    assertThat(holdersOf(EVENTS)).contains(spare);
     demandAllCopiesInTime();
   }
 
