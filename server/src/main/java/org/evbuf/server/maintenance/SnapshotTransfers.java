@@ -34,6 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotTransfers {
   private static final int MAX_SENDING = 4;
 
+  /**
+   * The pace of states for learners. A repair would otherwise move all of a dead node's at once,
+   * which with small fragments is seconds of work. A voter may be needed for a majority, so its
+   * state never waits.
+   */
+  private static final long LEARNER_BYTES_PER_MS = 16 << 10;
+
   /** How long the receiver gets to checkpoint a state and say so, before it is offered again. */
   private static final long RESEND_MS = 2000;
 
@@ -92,6 +99,8 @@ public final class SnapshotTransfers {
   private final List<Sending> sending = new ArrayList<>();
   private final Map<Route, Long> notBeforeMs = new HashMap<>();
 
+  private long nextLearnerMs = Long.MIN_VALUE;
+
   // By group.
   private final Map<Integer, Offered> offered = new HashMap<>();
   private final Map<Integer, Receiving> receiving = new HashMap<>();
@@ -134,6 +143,7 @@ public final class SnapshotTransfers {
         Route route = new Route(replica.group, to);
         if (!started
             && replica.leads()
+            && (nowMs >= nextLearnerMs || replica.members().voters().contains(to))
             && space.index.fitsCopy(replica.snapshotBytes())
             && notBeforeMs.putIfAbsent(route, Long.MAX_VALUE) == null) {
           started = true;
@@ -194,6 +204,9 @@ public final class SnapshotTransfers {
     Replica replica = replicas.getOrBlank(transfer.route.group);
     if (accepted && replica.leads()) {
       transfer.pieces = piecesOf(replica, transfer.offer.transfer());
+      nextLearnerMs =
+          Math.max(nextLearnerMs, clockMs.getAsLong())
+              + replica.snapshotBytes() / LEARNER_BYTES_PER_MS;
       return send(transfer);
     }
     // At random, or two full nodes might always be offering each other a state at the same time.
