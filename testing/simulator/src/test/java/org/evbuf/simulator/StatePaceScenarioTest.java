@@ -12,8 +12,10 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class StatePaceScenarioTest {
   /** Each state has 200 events of 20 KB, which is a quarter of a second's worth. */
   @Test
