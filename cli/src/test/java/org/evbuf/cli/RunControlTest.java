@@ -67,8 +67,9 @@ class RunControlTest {
 
     assertThat(evbuf("run open 2 --subdetectors 1"))
         .contains("run 2 takes the event spacing 400 from the last long run with 1 subdetector");
+    // Events this small get ranges of 512.
     assertThat(evbuf("run open 2 --subdetectors 1 --json"))
-        .contains("\"range_width\":25600")
+        .contains("\"range_width\":204800")
         .doesNotContain("takes");
     put(2, 2_000, 1_000_000);
     await()
