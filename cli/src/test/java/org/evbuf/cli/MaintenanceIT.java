@@ -76,7 +76,12 @@ class MaintenanceIT {
         load.awaitProgress();
         if (node == 0) {
           assertThat(cluster.evbuf("status").out()).contains("zone node0 is out until");
-          cluster.evbuf("zone out node1 --for 1m --timeout 1s").exits(Exit.FAILED, "majority");
+          // On a busy machine, a new JVM would spend that second on loading its classes.
+          String connect = " --connect " + cluster.shell.environment.get("EVBUF_CONNECT");
+          assertThat(Printed.by("zone out node1 --for 1m --timeout 1s" + connect, ""))
+              .contains("would lose its majority without zone node1")
+              .doesNotContain("\tat ")
+              .endsWith("exit " + Exit.FAILED);
         }
         assertThat(cluster.start()).isOne();
         cluster.evbuf("cluster wait").ok();
