@@ -37,7 +37,7 @@ class FailoverScenarioTest {
   /** It has so many seeds that no luck lets it pass. */
   @Test
   void aFailoverInABurstIsQuick() {
-    assertThat(LongStream.rangeClosed(1, 60).allMatch(FailoverScenarioTest::isQuick)).isTrue();
+    assertThat(LongStream.rangeClosed(1, 60).parallel().filter(seed -> !isQuick(seed))).isEmpty();
   }
 
   /** Haste that costs anything else doesn't count. */
