@@ -32,6 +32,6 @@ Seeds that run empty still count for the old cluster, so a client can take up to
 For a new cluster with other credentials, see [its own file](formed-anew-with-other-credentials.md).
 
 **Cost.** A new client asks all its seeds for the map, not one. A client whose seeds are mostly reused for another cluster now ends in `WRONG_CLUSTER`, as the manual always said.
-A client that calls pings each seed every 1.5 s, unless most seeds answer its other calls, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is, or [if they stay silent](silent-seeds-eat-leases.md).
+A client that calls [pings up to half its seeds](../seed-pings.md) every 1.5 s, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is, or [if they stay silent](silent-seeds-eat-leases.md).
 
 **Tests.** `OneBadNodeTest`, `SeedCheckTest`, `FormedAnewScenarioTest`.

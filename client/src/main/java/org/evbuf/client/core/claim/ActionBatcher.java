@@ -28,11 +28,7 @@ import org.evbuf.protocol.Tokens;
  * one replication round.
  */
 public final class ActionBatcher {
-
-  /**
-   * A multiple of every linger of puts, so that actions and puts wake a node at the same moment.
-   */
-  static final int LINGER_MS = 192;
+  static final int LINGER_MS = ClientContext.BEAT_MS;
 
   /** An action's outcome, and when the action was first sent. */
   record Answered(Outcome outcome, long sentMs) {}
@@ -200,7 +196,7 @@ public final class ActionBatcher {
   }
 
   private long lingerEndMs() {
-    return context.nowMs() + LINGER_MS - Math.floorMod(context.loop.timeOfDayMs(), LINGER_MS);
+    return context.beatBy(context.nowMs() + LINGER_MS);
   }
 
   private void submit(int group) {

@@ -22,6 +22,12 @@ import org.evbuf.protocol.net.BackgroundLogger;
 public final class ClientContext {
   public static final String CLOSED = "the client is closed";
 
+  /**
+   * What can wait is sent when the time of day is a multiple of this, so that all clients wake a
+   * node together. It is a multiple of every linger of puts.
+   */
+  public static final int BEAT_MS = 192;
+
   public final ClientOptions options;
   public final Loop loop;
   public final RandomGenerator random;
@@ -49,6 +55,11 @@ public final class ClientContext {
 
   public long nowMs() {
     return loop.nowMs();
+  }
+
+  /** The last beat at or before this time. */
+  public long beatBy(long ms) {
+    return ms - Math.floorMod(loop.timeOfDayMs() + ms - nowMs(), BEAT_MS);
   }
 
   public long timeoutMs() {

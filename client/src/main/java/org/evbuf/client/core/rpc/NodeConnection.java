@@ -192,8 +192,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   /** A reply's own time proves less, as it may have lain unread while the client was frozen. */
-  boolean answeredRequestSince(long ms) {
-    return heardOnLink && !foreign && lastAnsweredSentMs >= ms;
+  long lastAnsweredSentMs() {
+    return heardOnLink && !foreign ? lastAnsweredSentMs : Long.MIN_VALUE;
   }
 
   boolean uses(Link other) {

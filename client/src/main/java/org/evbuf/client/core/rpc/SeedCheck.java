@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * cut gives no sign. A client that keeps calling asks ahead, so only a call after a pause waits,
  * for one round trip. An idle client asks nothing.
  *
+ * <p>Any answer of a seed counts, and half the seeds are enough. So a client that asks ahead pings
+ * only as many as it lacks, and does so on a beat, when other clients wake those nodes too.
+ *
  * <p>A seed that denies the client can't prove which cluster it is in. So its word stops calls only
  * until the seeds are asked again, while that of a seed which takes the link is final.
  */
@@ -43,16 +46,18 @@ final class SeedCheck implements DeadlineTimer.Task {
   /** A firewall may have forgotten a link during the pause, so its silence proves nothing. */
   private static final int REDIAL_MS = WAIT_MS / 2;
 
-  /** Of more seeds than this, a round that asks ahead tries half first. */
-  private static final int FEW_SEEDS = 5;
-
-  /** The wait for that half leaves a round of all its full time, before any call is held. */
+  /** The wait for the seeds that would make up a half, before all are asked. */
   private static final int HALF_WAIT_MS = 400;
+
+  /** Asking so far ahead leaves both rounds their full time, before any call is held. */
+  private static final int LEAD_MS = HALF_WAIT_MS + WAIT_MS + 50;
 
   private final ClientContext context;
   private final ConnectionPool connections;
   private final Standing standing;
   private final Set<CoalescingTimer> waiters = new LinkedHashSet<>();
+
+  private final CoalescingTimer beat;
 
   /** The seeds that have yet to answer in this round, with the ids of their pings. */
   private final Map<NodeConnection, Long> awaited = new LinkedHashMap<>();
@@ -72,6 +77,7 @@ final class SeedCheck implements DeadlineTimer.Task {
     this.context = context;
     this.connections = connections;
     this.standing = standing;
+    this.beat = new CoalescingTimer(context.loop, this::onBeat);
   }
 
   void setRetiredAddresses(List<String> addresses) {
@@ -97,8 +103,10 @@ final class SeedCheck implements DeadlineTimer.Task {
 
   boolean confirmed(CoalescingTimer waiter) {
     long nowMs = context.nowMs();
-    if (!asking && nowMs >= validUntilMs - validMs / 2) {
+    if (!asking && nowMs >= validUntilMs - LEAD_MS) {
       renew(nowMs);
+    } else if (!asking && nowMs >= validUntilMs - LEAD_MS - 2 * ClientContext.BEAT_MS) {
+      beat.fireBy(context.beatBy(validUntilMs - LEAD_MS));
     }
     if (nowMs >= validUntilMs) {
       waiters.add(waiter);
@@ -131,35 +139,50 @@ final class SeedCheck implements DeadlineTimer.Task {
   @Override
   public void close() {}
 
-  /** Seeds that have just answered other calls need no ping. */
+  private void onBeat() {
+    if (!asking && denial == null && !context.closed()) {
+      renew(context.nowMs());
+    }
+  }
+
   private void renew(long nowMs) {
     denial = null;
-    long sinceMs = nowMs - validMs / 4;
-    if (halfAnsweredSince(sinceMs)) {
-      validUntilMs = sinceMs + validMs;
+    long confirmedMs = halfAnsweredMs();
+    if (confirmedMs > staleMs(nowMs)) {
+      validUntilMs = confirmedMs + validMs;
     } else {
       beginRound(seedsToAskFirst(nowMs));
       context.deadlines.add(this);
     }
   }
 
-  private boolean halfAnsweredSince(long ms) {
-    return !Standing.most(connections.seeds(), seed -> !seed.answeredRequestSince(ms));
+  /** An answer from this time or before would not put off asking until the next beat. */
+  private long staleMs(long nowMs) {
+    return nowMs + ClientContext.BEAT_MS + LEAD_MS - validMs;
   }
 
-  /** A program may list every node as a seed. The half is random, to spread the clients' pings. */
+  /** The latest time since which half the seeds have each answered a request. */
+  private long halfAnsweredMs() {
+    long[] times =
+        connections.seeds().stream()
+            .mapToLong(NodeConnection::lastAnsweredSentMs)
+            .sorted()
+            .toArray();
+    return times[times.length / 2];
+  }
+
+  /** A program may list every node as a seed. The choice is random, to spread the pings. */
   private List<NodeConnection> seedsToAskFirst(long nowMs) {
     List<NodeConnection> seeds = connections.seeds();
-    if (seeds.size() <= FEW_SEEDS || nowMs >= validUntilMs) {
+    if (nowMs >= validUntilMs) {
       return seeds;
     }
-    List<NodeConnection> chosen = new ArrayList<>(seeds);
-    chosen.removeIf(seed -> !seed.linked() || !seed.usable());
-    int half = (seeds.size() + 1) / 2;
-    while (chosen.size() > half) {
-      chosen.remove(context.random.nextInt(chosen.size()));
-    }
-    return chosen.size() == half ? chosen : seeds;
+    List<NodeConnection> stale = new ArrayList<>(seeds);
+    stale.removeIf(seed -> seed.lastAnsweredSentMs() > staleMs(nowMs));
+    int lacking = stale.size() - seeds.size() / 2;
+    stale.removeIf(seed -> !seed.linked() || !seed.usable());
+    context.shuffle(stale);
+    return stale.size() >= lacking ? stale.subList(0, lacking) : seeds;
   }
 
   private void beginRound(List<NodeConnection> seeds) {
@@ -240,8 +263,9 @@ final class SeedCheck implements DeadlineTimer.Task {
     if (!awaited.isEmpty() && context.nowMs() < Math.min(askedMs + HALF_WAIT_MS, validUntilMs)) {
       return;
     }
-    if (halfAnsweredSince(askedMs)) {
-      endRound(askedMs + validMs);
+    long confirmedMs = halfAnsweredMs();
+    if (confirmedMs > staleMs(askedMs)) {
+      endRound(confirmedMs + validMs);
     } else {
       beginRound(connections.seeds());
     }

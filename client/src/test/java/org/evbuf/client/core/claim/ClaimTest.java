@@ -172,8 +172,8 @@ class ClaimTest {
       cluster.loop.await(cluster.loop.await(client.claim(PATIENT)).get(0).delete());
     }
 
-    // The seeds, nodes 0 to 2, are asked about the cluster twice in that time.
-    assertThat(cluster.received(Request.Locate.class)).hasSize(2 * 3);
+    // Two of the seeds, nodes 0 to 2, are asked about the cluster twice in that time.
+    assertThat(cluster.received(Request.Locate.class)).hasSize(2 * 2);
     assertThat(cluster.node(3).received(Request.Locate.class)).isEmpty();
   }
 

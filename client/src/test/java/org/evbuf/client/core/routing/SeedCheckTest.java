@@ -16,6 +16,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
+import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
@@ -136,8 +137,33 @@ class SeedCheckTest {
 
     assertThat(putEvery100Ms(large, client, 150)).containsOnly(Answer.SAVED);
 
-    // A round every 1.5 s.
-    assertThat(large.received(Request.Locate.class).size() - before).isBetween(100, 110);
+    // A round every eight beats.
+    assertThat(large.received(Request.Locate.class).size() - before).isBetween(90, 100);
+  }
+
+  @Test
+  void itPingsOnlyTheSeedsThatItLacksAndOnTheBeat() {
+    FakeCluster large = new FakeCluster(20);
+    EvbufClient client = clientOfAllNodes(large);
+    putEvery100Ms(large, client, 300);
+    List<Long> pingedMs = new ArrayList<>();
+    for (FakeNode node : large.nodes) {
+      var usual = node.script;
+      node.script =
+          request -> {
+            if (request instanceof Request.Locate) {
+              pingedMs.add(large.loop.nowMs());
+            }
+            return usual.apply(request);
+          };
+    }
+
+    for (int i = 0; i < 150; i++) {
+      large.loop.await(client.put(FakeCluster.RUN, large.firstEventOf(1 + i % 8), 0, new byte[1]));
+      large.loop.pass(100);
+    }
+
+    assertThat(pingedMs).hasSizeBetween(18, 30).allMatch(ms -> ms % ClientContext.BEAT_MS < 5);
   }
 
   @ParameterizedTest
