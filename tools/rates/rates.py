@@ -1,0 +1,39 @@
+"""The Python side of tools/library-rates, which describes the commands."""
+
+import sys
+import threading
+import time
+
+import evbuf
+
+
+def put(client, run, events, fragments, size):
+    value = b"x" * size
+    with client.writer(run) as writer:
+        for event in range(events):
+            for subdetector in range(fragments):
+                writer.put(event, subdetector, value)
+    return 0
+
+
+def work(client, run, events, fragments, handler_ms):
+    busy_s, all_handled = [], threading.Event()
+
+    def handle(claim):
+        start = time.monotonic()
+        assert len(claim.fragments) == fragments
+        if handler_ms:
+            time.sleep(handler_ms / 1000)
+        busy_s.append(time.monotonic() - start)
+        if len(busy_s) >= events:
+            all_handled.set()
+        return evbuf.Action.delete(claim)
+
+    with client.work(handle, 32):
+        all_handled.wait()
+    return sum(busy_s)
+
+
+with evbuf.Client.from_environment() as connected:
+    for command, *numbers in map(str.split, sys.stdin):
+        print({"put": put, "work": work}[command](connected, *map(int, numbers)), flush=True)
