@@ -60,6 +60,12 @@ final class ClaimedEvents {
     return gathered.thenApply(all -> this);
   }
 
+  /** Takes over the events of a later batch, so that one reply carries both. */
+  void append(ClaimedEvents later) {
+    grants.addAll(later.grants);
+    sections.addAll(later.sections);
+  }
+
   static long bytesOf(Grant grant) {
     long absent = (long) grant.missing().length + grant.leftOut().length;
     return CLAIM_BYTES + Integer.BYTES * absent + grant.result().length;

@@ -189,6 +189,9 @@ final class RelayedLoop implements RemoteLoop.Relay {
         out.array(0);
       };
     }
-    return batches.remove().reply(opening);
+    ClaimedEvents all = batches.remove();
+    batches.forEach(all::append);
+    batches.clear();
+    return all.reply(opening);
   }
 }

@@ -49,6 +49,9 @@ public final class FakeCluster {
       Comparator.comparing(Fragment::event, Long::compareUnsigned)
           .thenComparing(Fragment::subdetector);
 
+  /** The events that are granted as ones that a worker has failed on. */
+  public final Set<Long> failed = new HashSet<>();
+
   /** The events that are granted as suspects. */
   public final Set<Long> suspects = new HashSet<>();
 
@@ -287,7 +290,7 @@ public final class FakeCluster {
               none,
               false,
               Optional.empty(),
-              List.of(),
+              failed.contains(event) ? List.of(1L) : List.of(),
               suspects.contains(event),
               0,
               true,

@@ -34,6 +34,9 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   private static final Comparator<PendingClaim> SUSPECT_TAKERS_FIRST =
       Comparator.comparing(call -> !call.takesSuspect.getAsBoolean());
 
+  /** An idle worker would have claimed an event that has been ready for so long. */
+  private static final int BACKLOG_MS = 100;
+
   /** Run when the client closes. */
   final Set<Runnable> closing = new LinkedHashSet<>();
 
@@ -145,6 +148,11 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
         && context.nowMs() - lastCallMs > 2 * context.timeoutMs();
   }
 
+  boolean seesBacklog() {
+    NodeOffer node = offers.oldest(context.nowMs());
+    return node != null && context.nowMs() - node.oldestReadyAtMs >= BACKLOG_MS;
+  }
+
   void wake() {
     if (!calls.isEmpty()) {
       timer.fireSoon();
@@ -153,7 +161,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
 
   /** Sends the waiting calls to nodes that offer events, and looks for offers for the rest. */
   private void advance() {
-    calls.stream().filter(call -> call.withdrawn).toList().forEach(this::withdraw);
+    calls.stream().filter(call -> call.withdrawn || (call.needsBacklog && !seesBacklog())).toList().forEach(this::withdraw);
     calls.removeIf(call -> call.result.isDone());
     Reply.Refused replaced = connections.replaced();
     if (replaced != null) {

@@ -21,9 +21,6 @@ final class Lease implements Claim {
   /** When the claim was sent: the owner's timer can't have started sooner. */
   final long claimedMs;
 
-  /** When a worker loop got it. */
-  long heldSinceMs;
-
   /** When the claim, or its last accepted renewal, was sent. */
   long runsFromMs;
 
@@ -89,6 +86,11 @@ final class Lease implements Claim {
   public CompletableFuture<List<Fragment>> fragments() {
     List<Fragment> here = carried;
     return here == null ? read(selection) : CompletableFuture.completedFuture(here);
+  }
+
+  long carriedBytes() {
+    List<Fragment> here = carried;
+    return here == null ? 0 : here.stream().mapToLong(each -> each.value().length).sum();
   }
 
   /** Frees the fragments, which would otherwise stay until the verdict is answered. */

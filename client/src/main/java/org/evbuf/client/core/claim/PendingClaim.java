@@ -37,6 +37,9 @@ public final class PendingClaim {
   /** See {@link Request.Claim#takesSuspect}. It may change while the call waits. */
   BooleanSupplier takesSuspect = () -> true;
 
+  /** It asks for events that can't begin at once, so it ends as soon as the backlog does. */
+  boolean needsBacklog;
+
   /** Whether its latest reply brought events whose lease may have run out. */
   boolean grantedTooLate;
 

@@ -217,7 +217,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
         () -> {
           abandoned = true;
           slots.abandon();
-          // The others are given back as they begin.
+          // The others are given back.
           holds.values().stream()
               .filter(hold -> hold.begun)
               .toList()
@@ -246,6 +246,11 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
       relay.onClaims(List.copyOf(leases));
       leases.forEach(Lease::dropFragments);
     }
+  }
+
+  @Override
+  public void cancel(Lease lease) {
+    holds.remove(lease.token());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.evbuf.client.core.claim;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A claim is held until its verdict has been answered and the worker has dealt with that answer.
  * It takes a slot only until the verdict is given.
+ *
+ * <p>In a backlog the loop also claims for the slots that are about to fall free. Those events wait
+ * here and not with the handlers, so that they can be given back whatever the handlers do.
  */
 final class SlotScheduler {
   /** The side of the loop that runs the handlers. */
@@ -34,11 +38,16 @@ final class SlotScheduler {
     /** Each is owed a {@link #decide}, and then a {@link #forget}. */
     void begin(List<Lease> leases);
 
+    /** The claim was prepared, but will never begin. */
+    default void cancel(Lease lease) {}
+
     /** The last news of the claim. A verdict without an action gets none. */
     void onAnswer(Lease lease, Action.Kind kind, ActionBatcher.Answered answered);
 
     void onClaimFailure(EvbufException failure);
   }
+
+  private record Waiting(Lease lease, long bytes, long untilMs) {}
 
   /** With fewer, slots would idle while verdicts are gathered. */
   private static final int HOLDS_PER_SLOT = 3;
@@ -50,6 +59,15 @@ final class SlotScheduler {
   private static final int REFILL_FRACTION = 4;
 
   private static final int LINGER_MS = 100;
+
+  /** An event that has found no slot by then is given back, as another worker may have one. */
+  private static final int MAX_SLOT_WAIT_MS = 100;
+
+  /** For all of a client's loops: what its thread can bring in 15 ms. */
+  private static final int MAX_WAITING_BYTES = 12 << 20;
+
+  /** After an event found no slot, only free slots are claimed for, so that it finds one next. */
+  private static final int AHEAD_PAUSE_MS = 100;
 
   private static final int MAX_PATIENCE_MS = 16;
   private static final int RETRY_MS = 250;
@@ -73,9 +91,15 @@ final class SlotScheduler {
   private final Set<Lease> held = new LinkedHashSet<>();
   private final Set<PendingVerdict> verdicts = new LinkedHashSet<>();
 
-  /** The held claims that have no verdict yet. */
-  private int undecided;
+  private final Slots slots;
 
+  /** The held claims that have no slot yet, oldest first. */
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+
+  /** How many events it may have beyond its slots. */
+  private int ahead;
+
+  private long aheadFromMs = Long.MIN_VALUE;
   private int givingBack;
 
   /** It begins once no other suspect can be in this loop's hands, or on its way to it. */
@@ -107,6 +131,7 @@ final class SlotScheduler {
     this.name = name;
     this.patienceMs = patienceMs;
     this.handlers = handlers;
+    this.slots = new Slots(options.slots());
     this.leaseLength = new LeaseLength(options);
     this.timer = new CoalescingTimer(context.loop, this::advance);
   }
@@ -164,6 +189,7 @@ final class SlotScheduler {
   void adopt(Lease lease) {
     noteSuspect(lease);
     hold(lease);
+    slots.take(lease, context.nowMs());
     shared.leases.hold(lease, PendingClaim.ms(options.longestHold()));
   }
 
@@ -172,12 +198,8 @@ final class SlotScheduler {
    */
   void decide(Lease lease, Verdict verdict, boolean inDoubt) {
     lease.dropFragments();
-    claimPatienceMs =
-        (int)
-            Math.min(
-                MAX_PATIENCE_MS,
-                (context.nowMs() - lease.heldSinceMs) / Limits.HANDLER_PER_PATIENCE);
-    undecided--;
+    long tookMs = slots.vacate(lease, context.nowMs());
+    claimPatienceMs = (int) Math.min(MAX_PATIENCE_MS, tookMs / Limits.HANDLER_PER_PATIENCE);
     timer.fireSoon();
     Action.Kind kind = verdict.kind();
     if (kind == null) {
@@ -213,9 +235,7 @@ final class SlotScheduler {
   }
 
   private void hold(Lease lease) {
-    lease.heldSinceMs = context.nowMs();
     held.add(lease);
-    undecided++;
     handlers.prepare(lease);
   }
 
@@ -241,12 +261,14 @@ final class SlotScheduler {
       onClientClosed();
       return;
     }
+    beginWaiting(new ArrayList<>());
     boolean quiet = calls.isEmpty() && givingBack == 0;
     Lease suspect = waitingSuspect;
     if (suspect != null && quiet) {
       waitingSuspect = null;
       handlers.begin(List.of(suspect));
     }
+    lookAhead();
     hurryIfCrowded();
     if (!stopping) {
       refill();
@@ -260,12 +282,43 @@ final class SlotScheduler {
     }
   }
 
+  /** Begins these claims, which have their slots, and as many waiting ones as find one. */
+  private void beginWaiting(List<Lease> beginning) {
+    long nowMs = context.nowMs();
+    while (!waiting.isEmpty()) {
+      Waiting first = waiting.element();
+      if (stopping || nowMs >= first.untilMs) {
+        handlers.cancel(first.lease);
+        giveBack(first.lease);
+      } else if (slots.free() > 0) {
+        slots.take(first.lease, nowMs);
+        beginning.add(first.lease);
+      } else {
+        timer.fireBy(first.untilMs);
+        break;
+      }
+      shared.waitingBytes -= waiting.remove().bytes;
+    }
+    if (!beginning.isEmpty()) {
+      handlers.begin(beginning);
+    }
+  }
+
+  /** No event is made to wait beside a suspect, which may well kill the worker. */
+  private void lookAhead() {
+    long nowMs = context.nowMs();
+    boolean wanted = nowMs >= aheadFromMs && takesSuspect() && scheduler().seesBacklog();
+    Slots.Forecast forecast = wanted ? slots.forecast(nowMs, MAX_SLOT_WAIT_MS) : Slots.Forecast.NONE;
+    ahead = forecast.ending();
+    timer.fireBy(forecast.growsAtMs());
+  }
+
   /**
    * Quick handlers would use up the holds before the next beat. If it is the cluster that is slow,
    * verdicts go on being gathered, which spares it.
    */
   private void hurryIfCrowded() {
-    if (2L * verdicts.size() > (long) HOLDS_PER_SLOT * options.slots()) {
+    if (2L * (verdicts.size() + ahead) > (long) HOLDS_PER_SLOT * options.slots()) {
       List<PendingVerdict> lingering = verdicts.stream().filter(PendingVerdict::lingers).toList();
       if (2 * lingering.size() >= verdicts.size()) {
         lingering.forEach(PendingVerdict::hurry);
@@ -276,7 +329,7 @@ final class SlotScheduler {
   /** How many more events it may ask for. */
   private int room() {
     long holds = (long) HOLDS_PER_SLOT * options.slots() - held.size();
-    int room = (int) Math.min(options.slots() - undecided, holds);
+    int room = (int) Math.min(slots.free() + ahead - waiting.size(), holds);
     return Math.max(0, room - calls.stream().mapToInt(call -> call.max).sum());
   }
 
@@ -284,6 +337,7 @@ final class SlotScheduler {
     // A call that waits takes the slots that fall free meanwhile.
     for (PendingClaim call : calls) {
       call.max += call.requested ? 0 : Math.min(room(), SLOTS_PER_CLAIM - call.max);
+      call.needsBacklog |= ahead > 0;
     }
     long nowMs = context.nowMs();
     while (claiming && !stopping && waitingSuspect == null && room() > 0 && mayAddCall()) {
@@ -328,6 +382,7 @@ final class SlotScheduler {
       return;
     }
     call.patienceMs = claimPatienceMs;
+    call.needsBacklog = ahead > 0;
     call.takesSuspect = this::takesSuspect;
     calls.add(call);
     ClientContext.when(
@@ -341,21 +396,36 @@ final class SlotScheduler {
 
   private void onClaims(PendingClaim call, List<Claim> claims) {
     calls.remove(call);
-    List<Lease> ordinary = new ArrayList<>();
+    List<Lease> beginning = new ArrayList<>();
     for (Claim claim : claims) {
       Lease lease = (Lease) claim;
-      if (lease.grant().suspect()) {
+      // A crash counts against waiting events too, and only an event's first failure is harmless.
+      if (lease.grant().failedWorkers().isEmpty() && !lease.grant().suspect() && !stopping) {
+        enqueue(lease);
+      } else if (slots.free() <= 0) {
+        giveBack(lease);
+      } else if (lease.grant().suspect()) {
         onSuspect(lease);
       } else {
         hold(lease);
-        ordinary.add(lease);
+        slots.take(lease, context.nowMs());
+        beginning.add(lease);
       }
     }
-    if (!ordinary.isEmpty()) {
-      handlers.begin(ordinary);
-    }
+    beginWaiting(beginning);
     // After the verdicts of handlers that ended at once, so that one claim fills all their slots.
     timer.fireSoon();
+  }
+
+  private void enqueue(Lease lease) {
+    long bytes = waiting.size() < slots.free() ? 0 : lease.carriedBytes();
+    if (shared.waitingBytes + bytes > MAX_WAITING_BYTES) {
+      giveBack(lease);
+    } else {
+      hold(lease);
+      shared.waitingBytes += bytes;
+      waiting.add(new Waiting(lease, bytes, context.nowMs() + MAX_SLOT_WAIT_MS));
+    }
   }
 
   /**
@@ -367,6 +437,7 @@ final class SlotScheduler {
       shared.suspects.remove(worker);
       noteSuspect(lease);
       hold(lease);
+      slots.take(lease, context.nowMs());
       waitingSuspect = lease;
     } else {
       giveBack(lease);
@@ -389,11 +460,13 @@ final class SlotScheduler {
 
   private void giveBack(Lease lease) {
     givingBack++;
+    aheadFromMs = context.nowMs() + AHEAD_PAUSE_MS;
     ClientContext.when(
         lease.giveBack(),
         outcome -> {
           givingBack--;
-          timer.fireSoon();
+          letGo(lease);
+          forget(lease);
         },
         ended::completeExceptionally);
   }

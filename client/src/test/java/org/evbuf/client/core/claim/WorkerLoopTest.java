@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,6 +31,8 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times here are the fake loop's. */
 class WorkerLoopTest implements WorkerLoop.Listener {
@@ -85,6 +89,82 @@ class WorkerLoopTest implements WorkerLoop.Listener {
     assertThat(cluster.received(Request.Act.class))
         .hasSizeLessThan(50)
         .noneMatch(Request.Act::awaited);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 20, 0", "32, 20, 15", "32, 250, 200", "1, 20, 0", "256, 50, 40"})
+  void inABacklogItsSlotsStayBusyWithinItsBounds(int slots, int handlerMs, int spreadMs) {
+    int events = 60 * slots;
+    cluster.node(1).oldestAgeMs = 1_000;
+    cluster.node(1).commitMs = 4;
+    LongStream.range(0, events).forEach(cluster.node(1)::offer);
+    Random random = new Random(1);
+    client.workAsync(
+        WorkOptions.of(Queue.READY, slots).withListener(this),
+        claim -> {
+          CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+          running.add(verdict);
+          cluster.loop.schedule(
+              handlerMs + random.nextInt(-spreadMs, spreadMs + 1),
+              () -> running.remove(running.indexOf(verdict)).complete(Verdict.DELETE));
+          return verdict;
+        });
+    IntSummaryStatistics busy = new IntSummaryStatistics();
+    while (!cluster.node(1).ready.isEmpty()) {
+      cluster.loop.pass(1);
+      busy.accept(running.size());
+      long answered = heard.stream().filter(line -> line.startsWith("DELETE")).count();
+      assertThat(events - cluster.node(1).ready.size() - answered).isLessThanOrEqualTo(3L * slots);
+    }
+    assertThat(busy.getMax()).isEqualTo(slots);
+    assertThat(busy.getAverage() / slots).isGreaterThan(0.95);
+    assertThat(sent(Action.Kind.GIVE_BACK)).isEmpty();
+  }
+
+  /** Handlers have ended events 0 to 31 and begun 32 to 63, and 64 to 95 were claimed ahead. */
+  private WorkerLoop startInABacklog(int events) {
+    cluster.node(1).oldestAgeMs = 1_000;
+    WorkerLoop loop = start(options, events);
+    finish(32);
+    cluster.loop.pass(20);
+    assertThat(running).hasSize(32);
+    return loop;
+  }
+
+  @Test
+  void eventsThatWaitBehindHungHandlersAreGivenBackAndNoMoreAreClaimed() {
+    startInABacklog(200);
+    cluster.loop.pass(100);
+    assertThat(sent(Action.Kind.GIVE_BACK)).hasSize(32).allMatch(event -> event >= 64);
+    cluster.loop.pass(5_000);
+    assertThat(cluster.node(1).ready).hasSize(200 - 96);
+  }
+
+  @Test
+  void aStopGivesBackTheWaitingEventsAtOnce() {
+    CompletableFuture<Void> ended = startInABacklog(200).stop();
+    cluster.loop.pass(5);
+    assertThat(sent(Action.Kind.GIVE_BACK)).hasSize(32);
+    finish(32);
+    cluster.loop.await(ended);
+    assertThat(running).isEmpty();
+  }
+
+  @Test
+  void anEventThatHasFailedNeverWaitsForASlot() {
+    cluster.failed.add(70L);
+    cluster.suspects.add(71L);
+    startInABacklog(200);
+    assertThat(sent(Action.Kind.GIVE_BACK)).containsExactly(70L, 71L);
+  }
+
+  @Test
+  void onceTheBacklogIsOverNewEventsAreLeftToOthers() {
+    startInABacklog(70);
+    cluster.node(1).oldestAgeMs = 0;
+    cluster.node(1).offer(70);
+    cluster.loop.pass(50);
+    assertThat(cluster.node(1).ready).containsExactly(70L);
   }
 
   @Test
