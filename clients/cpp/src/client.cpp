@@ -126,12 +126,14 @@ const Command& with_settings(Command& command, const RunChange& given) {
 
 Options Options::from_environment() {
   Options options;
-  if (const char* value = std::getenv("EVBUF_GATEWAY")) {
+  if (const char* value = std::getenv("EVBUF_GATEWAY"); value && is_path(value)) {
+    options.host = value;
+  } else if (value) {
     std::string address = value;
     std::size_t colon = address.rfind(':');
     auto port = parse<std::uint16_t>(address.substr(colon + 1));
     if (colon == std::string::npos || colon == 0 || !port) {
-      throw std::invalid_argument("EVBUF_GATEWAY must be HOST:PORT, not '" + address + "'");
+      throw std::invalid_argument("EVBUF_GATEWAY must be HOST:PORT or /PATH, not '" + address + "'");
     }
     options.host = address[0] == '[' ? address.substr(1, colon - 2) : address.substr(0, colon);
     options.port = *port;

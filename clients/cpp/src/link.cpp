@@ -233,8 +233,8 @@ void Link::disconnect() {
 }
 
 ConnectionError Link::failure(const std::string& reason) const {
-  return ConnectionError("the gateway at " + options_.host + ":" + std::to_string(options_.port) +
-                         ": " + reason);
+  const std::string port = is_path(options_.host) ? "" : ":" + std::to_string(options_.port);
+  return ConnectionError("the gateway at " + options_.host + port + ": " + reason);
 }
 
 }  // namespace evbuf

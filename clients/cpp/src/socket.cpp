@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -19,6 +20,9 @@ namespace {
 
 constexpr std::size_t kReadBytes = 64 << 10;
 constexpr std::size_t kMostWriteBytes = 1 << 20;
+
+// A Unix socket's buffer doesn't grow as TCP's does.
+constexpr int kUnixSendBytes = 1 << 20;
 
 using Addresses = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
@@ -128,9 +132,14 @@ Socket::Socket(const Options& options, std::chrono::milliseconds silence, const 
     : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes), silence_(silence) {
   if (!reader_) throw std::bad_alloc();
   reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
-  connect(options, limit);
-  const int on = 1;
-  setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  if (is_path(options.host)) {
+    silence_ = {};
+    connect_to_path(options.host);
+  } else {
+    connect(options, limit);
+    const int on = 1;
+    setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  }
   if (!options.ca_file.empty()) start_tls(options, limit);
 }
 
@@ -193,6 +202,19 @@ void Socket::connect(const Options& options, const Limit& limit) {
   throw ConnectionError(std::generic_category().message(error));
 }
 
+void Socket::connect_to_path(const std::string& path) {
+  sockaddr_un address{};
+  address.sun_family = AF_UNIX;
+  if (path.size() >= sizeof address.sun_path) throw ConnectionError("the path is too long");
+  path.copy(address.sun_path, path.size());
+  descriptor_.reset(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (descriptor_.number < 0 ||
+      ::connect(descriptor_.number, reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+    throw ConnectionError(std::generic_category().message(errno));
+  }
+  setsockopt(descriptor_.number, SOL_SOCKET, SO_SNDBUF, &kUnixSendBytes, sizeof kUnixSendBytes);
+}
+
 // Only the authorities in ca_file are trusted, not the system's.
 void Socket::start_tls(const Options& options, const Limit& limit) {
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
@@ -204,7 +226,7 @@ void Socket::start_tls(const Options& options, const Limit& limit) {
   SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
   X509_VERIFY_PARAM* expected = SSL_CTX_get0_param(settings.get());
-  const std::string& host = options.host;
+  const std::string host = is_path(options.host) ? "localhost" : options.host;
   if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1 &&
       X509_VERIFY_PARAM_set1_host(expected, host.c_str(), host.size()) != 1) {
     throw ConnectionError("the host's name can't be checked");

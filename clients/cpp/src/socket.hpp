@@ -18,6 +18,9 @@ inline Deadline deadline_in(std::chrono::milliseconds time) {
   return Clock::now() + std::min<std::chrono::milliseconds>(time, std::chrono::hours(1'000'000));
 }
 
+// Whether it names a Unix socket.
+inline bool is_path(std::string_view host) { return host.rfind('/', 0) == 0; }
+
 // When a call must end, which another thread may bring forward while it waits.
 class Limit {
  public:
@@ -77,6 +80,7 @@ class Socket {
   };
 
   void connect(const Options& options, const Limit& limit);
+  void connect_to_path(const std::string& path);
   void start_tls(const Options& options, const Limit& limit);
   bool take_in();
   bool wait_for(short events, const Limit& limit) const;

@@ -12,7 +12,7 @@
 namespace evbuf {
 
 struct Options {
-  std::string host = "127.0.0.1";
+  std::string host = "127.0.0.1";  // Or the path of a Unix socket, which starts with a slash.
   int port = 7480;
   std::string password;                       // Needs a ca_file.
   std::string ca_file;                        // Turns TLS on.
@@ -28,7 +28,7 @@ struct Options {
   // What the status calls this readout or worker. If empty, host:pid.
   std::string name{};
 
-  // Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE, EVBUF_CA_FILE and EVBUF_NAME, if set.
+  // Reads EVBUF_GATEWAY, EVBUF_PASSWORD_FILE, EVBUF_CA_FILE and EVBUF_NAME, if set.
   static Options from_environment();
 };
 

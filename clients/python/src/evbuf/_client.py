@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 from evbuf._busy_watch import BusyWatch, ask_busy
 from evbuf._link import Link, PasswordFile, checked
 from evbuf._resp import outcome_of, outcomes_of, put_command
+from evbuf._socket import is_path
 from evbuf._values import (
     Action,
     BusySignal,
@@ -63,6 +64,7 @@ class Client:
     ) -> None:
         """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait.
 
+        A `host` that starts with a slash is the path of a Unix socket.
         A `Path` as the password names its file, which each new connection reads again.
         `name` is what the status calls this readout or worker, by default host:pid.
         """
@@ -73,11 +75,11 @@ class Client:
     def from_environment(
         cls, *, timeout_s: float = DEFAULT_TIMEOUT_S, name: str | None = None
     ) -> Client:
-        """Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE, EVBUF_CA_FILE and EVBUF_NAME."""
+        """Reads EVBUF_GATEWAY, EVBUF_PASSWORD_FILE, EVBUF_CA_FILE and EVBUF_NAME."""
         address = os.environ.get("EVBUF_GATEWAY", f"127.0.0.1:{DEFAULT_PORT}")
-        host, _, port = address.rpartition(":")
+        host, _, port = (address, "", "0") if is_path(address) else address.rpartition(":")
         if not host or not port.isdecimal():
-            raise ValueError(f"EVBUF_GATEWAY must be HOST:PORT, not {address!r}")
+            raise ValueError(f"EVBUF_GATEWAY must be HOST:PORT or /PATH, not {address!r}")
         password_file = os.environ.get("EVBUF_PASSWORD_FILE")
         return cls(
             host.strip("[]"),

@@ -17,7 +17,7 @@ from socket import gethostname
 from typing import Any
 
 from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
-from evbuf._socket import Socket, without_sigpipe
+from evbuf._socket import Socket, is_path, without_sigpipe
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
 _LONGEST_TIMEOUT_S = 1e9  # Locks and sockets take no endless one.
@@ -256,7 +256,8 @@ class Link:
             socket.close()
 
     def _failure(self, reason: object) -> ConnectionError:
-        return ConnectionError(f"the gateway at {self._host}:{self._port}: {reason}")
+        where = self._host if is_path(self._host) else f"{self._host}:{self._port}"
+        return ConnectionError(f"the gateway at {where}: {reason}")
 
 
 _LINKS: weakref.WeakSet[Link] = weakref.WeakSet()

@@ -21,6 +21,13 @@ from evbuf._threads import start_daemon
 # Of Linux's `tcp_info`: unanswered probes, unacknowledged segments, and ms since the last answer.
 _TCP_INFO = struct.Struct("=3xB20xI28xI")
 _CHUNK_BYTES = 256 << 10
+# A Unix socket's buffer doesn't grow as TCP's does.
+_UNIX_SEND_BYTES = 1 << 20
+
+
+def is_path(host: str) -> bool:
+    """Whether it names a Unix socket."""
+    return host.startswith("/")
 
 
 def seconds_until(deadline: float) -> float:
@@ -58,14 +65,20 @@ class Socket:
         deadline: float,
         silence_s: float | None,
     ) -> None:
-        self._socket = _connect(host, port, deadline, silence_s or math.inf)
+        self._unix = is_path(host)
+        if self._unix:
+            self._socket = _connect_to_path(host, deadline)
+            host, silence_s = "localhost", None
+        else:
+            self._socket = _connect(host, port, deadline, silence_s or math.inf)
         self.received = bytearray()
         # `recv` would map and unmap this much memory at every call.
         self._chunk = memoryview(bytearray(_CHUNK_BYTES))
         self._may_lack_tls = ca_file is None
         self._silence_s = silence_s if silence_s and sys.platform == "linux" else math.inf
         try:
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if not self._unix:
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._silence_s < math.inf:
                 _send_probes(self._socket)
             self._socket.setblocking(False)
@@ -104,7 +117,7 @@ class Socket:
 
     def is_delivered(self) -> bool:
         """Whether the other machine is known to have acknowledged all that was sent."""
-        return sys.platform == "linux" and not self._tcp_info()[1]
+        return self._unix or (sys.platform == "linux" and not self._tcp_info()[1])
 
     def receive(self, deadline: float) -> None:
         """Adds more to `received`, from whose front the caller deletes what it has read."""
@@ -182,6 +195,18 @@ def _connect(host: str, port: int, deadline: float, silence_s: float) -> socket.
         except OSError as error:
             failure = error
     raise failure
+
+
+def _connect_to_path(path: str, deadline: float) -> socket.socket:
+    connection = socket.socket(socket.AF_UNIX)
+    try:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _UNIX_SEND_BYTES)
+        connection.settimeout(seconds_until(deadline))
+        connection.connect(path)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
 
 
 def _resolve(host: str, port: int, deadline: float) -> list[Any]:

@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -26,6 +27,9 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Further ones are refused. Default: ${DEFAULT-VALUE}.")
   int maxConnections = GatewayOptions.DEFAULT_MAX_CONNECTIONS;
 
+  @Option(names = "--socket", paramLabel = "FILE", description = "Listen on this Unix socket too.")
+  Optional<Path> socket = Optional.empty();
+
   @Mixin final MetricsPort metricsPort = new MetricsPort();
 
   private volatile boolean warm;
@@ -42,6 +46,7 @@ final class GatewayCommand implements Callable<Integer> {
         GatewayOptions.of(cluster, 0)
             .withAddress(listening.address(cluster.credentials()))
             .withMaxConnections(maxConnections);
+    options = socket.map(options::withSocket).orElse(options);
     try (Gateway gateway = Gateway.start(options);
         MetricsEndpoint metrics = metricsPort.given() ? serveMetrics(gateway, options) : null) {
       // The client's own hook waits for the puts under way, and reports the last refusals.

@@ -13,11 +13,15 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,13 +41,19 @@ import org.evbuf.protocol.net.HostCertificate;
 import org.evbuf.protocol.net.Transport;
 
 /**
- * Serves the Redis protocol in front of one {@link EvbufClient}, so that programs in any language
+ * Serves the Redis protocol in front of {@link EvbufClient}s, so that programs in any language
  * get its routing, batching and retries. It keeps no state that a restart could lose: a claim is
  * its token, and works through any gateway. {@link Verb} lists the commands.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its future.
 public final class Gateway implements AutoCloseable {
   private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  /** Each has links of its own to the nodes, and needs a core beside that of its connections. */
+  static final int CLIENTS = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+
+  /** The default for a Unix socket is under three events, and doesn't grow as TCP's does. */
+  private static final int UNIX_SEND_BYTES = 1 << 20;
 
   /** What a channel takes of its connection's replies at a time. */
   private static final WriteBufferWaterMark WRITE_BYTES =
@@ -60,8 +70,8 @@ public final class Gateway implements AutoCloseable {
 
   private final GatewayOptions options;
   private final Optional<HostCertificate> tls;
-  private final ClientThreads clientThread = new ClientThreads(1);
-  private final ClusterFollower cluster;
+  private final ClientThreads clientThreads = new ClientThreads(CLIENTS);
+  private final ClientPool clients;
   final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
   private final Map<Long, RelayedLoop> workerLoops = new ConcurrentHashMap<>();
@@ -83,20 +93,23 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     this.options = options;
     this.tls = tls;
-    cluster = new ClusterFollower(() -> connect.apply(clientThread));
+    clients = new ClientPool(CLIENTS, () -> connect.apply(clientThreads));
     connections = new Semaphore(options.maxConnections());
     memory = new MemoryBudget(options.memoryBytes());
-    ChannelFuture bound = bootstrap().bind(options.address()).awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      close();
+    try {
       String where = NetUtil.toSocketAddressString(options.address());
-      throw new IOException(
-          "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
+      address = (InetSocketAddress) listen(overTcp(), options.address(), where);
+      if (options.socket().isPresent()) {
+        Path path = options.socket().get();
+        SocketFile.removeIfAbandoned(path);
+        listen(overUnix(), UnixDomainSocketAddress.of(path), path.toString());
+      }
+    } catch (IOException e) {
+      close();
+      throw e;
     }
-    address = (InetSocketAddress) bound.channel().localAddress();
-    bound.channel().closeFuture().addListener(closed -> broken.countDown());
     loops.forEach(loop -> loop.terminationFuture().addListener(ended -> broken.countDown()));
-    clientThread.anyEnded().thenRun(broken::countDown);
+    clientThreads.anyEnded().thenRun(broken::countDown);
   }
 
   /** Returns once it listens. The cluster need not be up yet. */
@@ -124,6 +137,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Fails if the cluster doesn't answer. Like a new connection, it moves on to one formed anew. */
   public CompletableFuture<?> askCluster() {
+    ClusterFollower cluster = clients.first();
     EvbufClient asked = cluster.current();
     return asked
         .busy()
@@ -175,21 +189,31 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     closing = true;
     loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
-    cluster.close();
-    clientThread.close();
+    clients.close();
+    clientThreads.close();
   }
 
-  private ServerBootstrap bootstrap() {
+  private static ServerBootstrap overUnix() {
     return new ServerBootstrap()
-        .group(loops)
+        .channel(NioServerDomainSocketChannel.class)
+        .childOption(ChannelOption.SO_SNDBUF, UNIX_SEND_BYTES);
+  }
+
+  private static ServerBootstrap overTcp() {
+    return new ServerBootstrap()
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BYTES)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_S)
         .childOption(
             NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_S)
-        .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES)
+        .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES);
+  }
+
+  private SocketAddress listen(ServerBootstrap server, SocketAddress at, String where) throws IOException {
+    server
+        .group(loops)
+        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BYTES)
         .childOption(ChannelOption.RECVBUF_ALLOCATOR, Inlet.readBuffers(memory))
         .childHandler(
             new ChannelInitializer<>() {
@@ -198,6 +222,13 @@ public final class Gateway implements AutoCloseable {
                 accept(channel);
               }
             });
+    ChannelFuture bound = server.bind(at).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    bound.channel().closeFuture().addListener(closed -> broken.countDown());
+    return bound.channel().localAddress();
   }
 
   private void accept(Channel channel) {
@@ -212,10 +243,10 @@ public final class Gateway implements AutoCloseable {
     }
     Session session =
         new Session(
-            cluster,
+            clients,
             channel.eventLoop(),
             new OpenConnection(channel),
-            ((InetSocketAddress) channel.remoteAddress()).getHostString(),
+            channel.remoteAddress() instanceof InetSocketAddress from ? from.getHostString() : "localhost",
             credentials,
             memory,
             workerLoops);

@@ -2,7 +2,9 @@ package org.evbuf.gateway;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.evbuf.client.ClientOptions;
 
 /**
@@ -14,13 +16,15 @@ import org.evbuf.client.ClientOptions;
  *     {@code FULL}, and small commands have 32 MiB more
  * @param patience how long a connection may go without authenticating, finishing the command that
  *     it began, or reading its replies
+ * @param socket a Unix socket on which it listens too, with the same TLS and passwords
  */
 public record GatewayOptions(
     ClientOptions cluster,
     InetSocketAddress address,
     int maxConnections,
     int memoryBytes,
-    Duration patience) {
+    Duration patience,
+    Optional<Path> socket) {
   public static final int DEFAULT_PORT = 7480;
   public static final int DEFAULT_MAX_CONNECTIONS = 4096;
 
@@ -44,22 +48,27 @@ public record GatewayOptions(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
         DEFAULT_MAX_CONNECTIONS,
         128 << 20,
-        Duration.ofSeconds(30));
+        Duration.ofSeconds(30),
+ Optional.empty());
   }
 
   public GatewayOptions withAddress(InetSocketAddress address) {
-    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience, socket);
+  }
+
+  public GatewayOptions withSocket(Path socket) {
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience, Optional.of(socket));
   }
 
   public GatewayOptions withMaxConnections(int maxConnections) {
-    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience, socket);
   }
 
   public GatewayOptions withMemoryBytes(int memoryBytes) {
-    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience, socket);
   }
 
   public GatewayOptions withPatience(Duration patience) {
-    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience, socket);
   }
 }

@@ -39,7 +39,12 @@ final class Session {
   private boolean tiedToCluster;
 
   final MemoryBudget memory;
-  private final ClusterFollower cluster;
+  private final ClientPool pool;
+  private ClusterFollower cluster;
+
+  /** The name that it had at its first command for the cluster, which chose its client. */
+  private @Nullable String joinedAs;
+
   final ScheduledExecutorService thread;
   final Requester connection;
   private final Credentials credentials;
@@ -71,7 +76,7 @@ final class Session {
   private @Nullable OrderDialogue dialogue;
 
   Session(
-      ClusterFollower cluster,
+      ClientPool pool,
       ScheduledExecutorService thread,
       Requester connection,
       String host,
@@ -81,7 +86,8 @@ final class Session {
     this.loops = loops;
     this.host = host;
     this.memory = memory;
-    this.cluster = cluster;
+    this.pool = pool;
+    this.cluster = pool.first();
     this.thread = thread;
     this.connection = connection;
     this.client = cluster.current();
@@ -145,6 +151,9 @@ final class Session {
     longWait.cancel(false);
     closeLoop();
     abandonOrder();
+    if (joinedAs != null) {
+      pool.leave(joinedAs);
+    }
   }
 
   private void abandonOrder() {
@@ -204,6 +213,11 @@ final class Session {
       String who = role.name().toLowerCase(Locale.ROOT);
       return completedFuture(
           Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
+    }
+    if (joinedAs == null && verb.asksCluster()) {
+      joinedAs = name();
+      cluster = pool.join(joinedAs);
+      client = cluster.current();
     }
     return tiedToCluster || !verb.asksCluster()
         ? run(verb, command)

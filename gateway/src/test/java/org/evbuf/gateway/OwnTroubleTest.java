@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.evbuf.client.ClientThreads;
-import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
@@ -208,7 +207,7 @@ class OwnTroubleTest {
 
   @Test
   void aSessionDoesNotKeepItsLastClaimAlive() throws Exception {
-    try (ClusterFollower cluster = new ClusterFollower(() -> new Script().client())) {
+    try (ClientPool cluster = new ClientPool(1, () -> new Script().client())) {
       Session session =
           new Session(
               cluster,

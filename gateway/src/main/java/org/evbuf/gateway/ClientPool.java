@@ -1,0 +1,73 @@
+package org.evbuf.gateway;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.evbuf.client.ClusterFollower;
+import org.evbuf.client.EvbufClient;
+
+/**
+ * A gateway's clients of the cluster, each on a thread of its own. Connections of one name share
+ * one, as a client keeps a program's prepared links, the order of its actions, and its suspects.
+ * Any thread may call it.
+ */
+final class ClientPool implements AutoCloseable {
+  private static final class Member {
+    final ClusterFollower cluster;
+    int names;
+
+    Member(Supplier<EvbufClient> connect) {
+      cluster = new ClusterFollower(connect);
+    }
+  }
+
+  private static final class Share {
+    final Member member;
+    int connections;
+
+    Share(Member member) {
+      this.member = member;
+    }
+  }
+
+  private final List<Member> members;
+  private final Map<String, Share> shares = new HashMap<>();
+
+  ClientPool(int size, Supplier<EvbufClient> connect) {
+    members = Stream.generate(() -> new Member(connect)).limit(size).toList();
+  }
+
+  /** For calls that are no program's. */
+  ClusterFollower first() {
+    return members.get(0).cluster;
+  }
+
+  /** A new name gets the client with the fewest. Each call is owed a {@link #leave}. */
+  synchronized ClusterFollower join(String name) {
+    Share share = shares.get(name);
+    if (share == null) {
+      share = new Share(members.stream().min(Comparator.comparingInt(each -> each.names)).orElseThrow());
+      share.member.names++;
+      shares.put(name, share);
+    }
+    share.connections++;
+    return share.member.cluster;
+  }
+
+  synchronized void leave(String name) {
+    Share share = Objects.requireNonNull(shares.get(name));
+    if (--share.connections == 0) {
+      shares.remove(name);
+      share.member.names--;
+    }
+  }
+
+  @Override
+  public void close() {
+    members.forEach(member -> member.cluster.close());
+  }
+}
