@@ -59,7 +59,7 @@ std::string open_command(const WorkerOptions& options, std::int64_t worker,
   const std::vector<std::string> words =
       words_for({1, options.lease, {}, options.subdetectors, options.kept, options.runs}, worker);
   // The rest of the timeout is for the gateway's last try.
-  Command command("EV.WORK", options.slots, "HOLD", options.longest_hold.count(), "PATIENCE",
+  Command command("EV.WORK", options.slots, "AHEAD", "HOLD", options.longest_hold.count(), "PATIENCE",
                   timeout.count() / 2);
   for (const std::string& word : words) command.add(word);
   return command.encoded();
@@ -199,6 +199,7 @@ class Worker::Loop {
       commands += Command("EV.HOLDS", hold.run, hold.event, token).encoded();
       if (hold.verdict) tell(*hold.verdict);
     }
+    give_back_surplus();
     tell(stopping_ ? "STOP" : "ALIVE");
     lock.unlock();
     const std::vector<Reply> replies = news_link_.call_many(commands, count);
@@ -217,7 +218,8 @@ class Worker::Loop {
   void take(const Reply& news) {
     note_trouble(std::string(text_of(at(*news, 0))));
     const redisReply& outcomes = at(*news, 1);
-    std::vector<Claim> claims = claims_of(at(*news, 2), news);
+    const bool recalled = text_of(at(*news, 2)) == "RECALL";
+    std::vector<Claim> claims = claims_of(at(*news, recalled ? 3 : 2), news);
     const std::lock_guard lock(mutex_);
     for (std::size_t i = 0; i < outcomes.elements; i += 2) {
       answer(at(outcomes, i).integer, outcome_of(at(outcomes, i + 1)));
@@ -227,6 +229,7 @@ class Worker::Loop {
       unstarted_.push_back(std::move(claim));
       event_came_.notify_one();
     }
+    if (recalled) give_back_surplus();
   }
 
   void end() {
@@ -244,9 +247,11 @@ class Worker::Loop {
     if (unstarted_.empty()) return false;
     const Claim claim = std::move(unstarted_.front());
     unstarted_.pop_front();
+    running_++;
     lock.unlock();
     std::optional<Action> verdict = decide(claim);
     lock.lock();
+    running_--;
     if (verdict) {
       tell(*verdict);
       holds_.at(claim.token).verdict = std::move(verdict);
@@ -344,7 +349,14 @@ class Worker::Loop {
     return outcomes;
   }
 
-  // These five need the mutex held.
+  // These six need the mutex held.
+
+  void give_back_surplus() {
+    for (; running_ + unstarted_.size() > options_.slots; unstarted_.pop_back()) {
+      tell(Action(Action::Kind::give_back, unstarted_.back()));
+      forget(unstarted_.back().token);
+    }
+  }
 
   // For the next loop, as a long stall also times out the connection of the one that saw it.
   void note_stall() {
@@ -393,6 +405,7 @@ class Worker::Loop {
   Wakeup more_to_tell_;
   std::map<Token, Hold> holds_;
   std::deque<Claim> unstarted_;
+  std::size_t running_ = 0;
   std::deque<std::pair<Action, Outcome>> unreported_;
   std::vector<News> untold_;
   std::atomic<std::int64_t> loop_{0};  // The gateway's number for it, or 0 while none is open.

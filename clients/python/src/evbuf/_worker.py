@@ -73,7 +73,7 @@ class Worker:
         self._timeout_s = self._news_link.timeout_s
         # The rest of the timeout is for the gateway's last try.
         patience_ms = int(self._timeout_s * 1000 / 2)
-        self._open_command = ("EV.WORK", slots, *options, "PATIENCE", patience_ms)
+        self._open_command = ("EV.WORK", slots, "AHEAD", *options, "PATIENCE", patience_ms)
         self._claim_of, self._handler = claim_of, handler
         self._on_outcome, self._on_error = on_outcome, on_error
         self._slots = slots
@@ -199,6 +199,7 @@ class Worker:
             self._untold += [h.verdict.words for h in self._holds.values() if h.verdict]
             self._untold.append(("STOP",) if self._stopping else ("ALIVE",))
             self._done.clear()
+            self._give_back_surplus()
         replies = self._news_link.call_many([self._open_command, *held])
         (loop, heartbeat_ms), *_ = [checked(reply) for reply in replies]
         # Claims may be under way on it. From now on the other link finds out if the loop is gone.
@@ -215,7 +216,8 @@ class Worker:
         if self._holds and silence_s > _HEARTBEATS_PER_STALL * (self._heartbeat_s or math.inf):
             self._stall_s, self._stalled_at = silence_s, now
 
-    def _take(self, trouble: bytes, outcomes: list[Any], replies: list[Any]) -> None:
+    def _take(self, trouble: bytes, outcomes: list[Any], *rest: Any) -> None:
+        *recall, replies = rest
         self._warn(trouble.decode())
         claims = [self._claim_of(reply) for reply in replies]
         with self._lock:
@@ -225,7 +227,16 @@ class Worker:
                 self._holds[claim.token] = _Hold(claim.run, claim.event, claim.token)
             self._unstarted.extend(claims)
             self._undecided += len(claims)
+            if recall:
+                self._give_back_surplus()
             self._wake_handler()
+
+    def _give_back_surplus(self) -> None:
+        while self._undecided > self._slots:
+            claim = self._unstarted.pop()
+            self._undecided -= 1
+            self._tell(Action.give_back(claim).words)
+            self._forget(claim.token)
 
     def _wake_handler(self) -> None:
         """One at a time, as a quick handler takes all the events before the others could run."""
@@ -250,7 +261,7 @@ class Worker:
     def _forget(self, token: int) -> None:
         del self._holds[token]
         self._done.append(token)
-        # With every slot taken the gateway has no use for the room, so this waits for a verdict.
+        # With every slot taken the room is not urgent, so this waits for a verdict.
         if self._undecided < self._slots:
             self._more_to_tell.notify()
         if self._ended:

@@ -15,6 +15,14 @@ public interface RemoteLoop {
     /** The fragments that came with the claims are dropped when this returns. */
     void onClaims(List<Claim> claims);
 
+    /** Whether the worker can queue claims beyond its slots, and heeds {@link #onRecall}. */
+    default boolean queues() {
+      return false;
+    }
+
+    /** The worker should give back the claims for which it has no slot. */
+    default void onRecall() {}
+
     /** The final answer to a verdict. The claim counts as held until it is {@link #done}. */
     void onOutcome(long token, Outcome outcome);
 

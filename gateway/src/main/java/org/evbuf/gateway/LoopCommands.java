@@ -27,9 +27,11 @@ final class LoopCommands {
     int slots = (int) arguments.number("slots", 1, MAX_SLOTS);
     ClaimOptions claim = ClaimCommands.defaults(session);
     Duration patience = DEFAULT_PATIENCE;
+    boolean queues = false;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
+        case "AHEAD" -> queues = true;
         case "HOLD" -> claim = claim.withLongestHold(duration(keyword, arguments));
         case "PATIENCE" -> patience = duration(keyword, arguments);
         default -> claim = ClaimCommands.withOption(claim, keyword, arguments);
@@ -46,7 +48,7 @@ final class LoopCommands {
             claim.runs());
     RelayedLoop opened =
         new RelayedLoop(
-            session.client, session.memory, options, claim.worker(), claim.name(), patience);
+            session.client, session.memory, options, claim.worker(), claim.name(), patience, queues);
     long id = session.open(opened);
     // Asking any node shows whether the cluster has been replaced, before the session is tied to
     // it.

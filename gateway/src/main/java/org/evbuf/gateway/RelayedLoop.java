@@ -44,7 +44,12 @@ final class RelayedLoop implements RemoteLoop.Relay {
   /** What each claim that the loop holds has taken of the gateway's memory, by its token. */
   private final Map<Long, Long> heldBytes = new HashMap<>();
 
+  private final boolean queues;
   private String trouble = "";
+  private boolean recalled;
+
+  /** A recall waits for these batches, since it may be about their events. */
+  private int gathering;
 
   /** The reply once the loop has ended. */
   private @Nullable Result end;
@@ -58,7 +63,9 @@ final class RelayedLoop implements RemoteLoop.Relay {
       WorkOptions options,
       long worker,
       String name,
-      Duration patience) {
+      Duration patience,
+ boolean queues) {
+ this.queues = queues;
     this.client = client;
     this.memory = memory;
     this.options = options;
@@ -68,7 +75,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
 
   /** Completes as soon as there is news, or after a second. */
   synchronized CompletableFuture<Result> next(ScheduledExecutorService thread) {
-    if (end != null || !batches.isEmpty() || !outcomes.isEmpty() || !trouble.isEmpty()) {
+    if (end != null || !batches.isEmpty() || !outcomes.isEmpty() || !trouble.isEmpty() || recallIsDue()) {
       return completedFuture(take());
     }
     CompletableFuture<?> awaited = new CompletableFuture<>();
@@ -114,11 +121,27 @@ final class RelayedLoop implements RemoteLoop.Relay {
   }
 
   @Override
-  public void onClaims(List<Claim> claims) {
+  public synchronized void onClaims(List<Claim> claims) {
+    gathering++;
     claims.forEach(claim -> count(claim.token(), ClaimedEvents.bytesOf(claim.grant())));
     new ClaimedEvents(client, memory, options.selection(), this::putBack)
         .gather(claims)
         .thenAccept(this::onGathered);
+  }
+
+  @Override
+  public boolean queues() {
+    return queues;
+  }
+
+  @Override
+  public synchronized void onRecall() {
+    recalled = true;
+    news.complete(null);
+  }
+
+  private boolean recallIsDue() {
+    return recalled && gathering == 0;
   }
 
   @Override
@@ -150,6 +173,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
   }
 
   private synchronized void onGathered(ClaimedEvents batch) {
+    gathering--;
     Throwable unreadable = batch.failure();
     if (unreadable != null) {
       onClaimFailure(EvbufException.of(unreadable));
@@ -175,12 +199,17 @@ final class RelayedLoop implements RemoteLoop.Relay {
     List<Answered> answered = List.copyOf(outcomes);
     trouble = "";
     outcomes.clear();
+    boolean recall = recallIsDue();
+    recalled &= !recall;
     Result opening =
         out -> {
-          out.array(3).text(said).map(answered.size());
+          out.array(recall ? 4 : 3).text(said).map(answered.size());
           for (Answered each : answered) {
             out.integer(each.token);
             Result.of(each.outcome.answer(), each.outcome.message()).writeTo(out);
+          }
+          if (recall) {
+            out.status("RECALL");
           }
         };
     if (batches.isEmpty()) {

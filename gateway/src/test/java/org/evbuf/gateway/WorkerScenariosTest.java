@@ -94,6 +94,22 @@ class WorkerScenariosTest {
 
   @ParameterizedTest
   @EnumSource
+  void eventsThatWereClaimedAheadOfHungHandlersGoToOthers(Language language) throws Exception {
+    put(20, "sleep=5");
+    put(10, "wait");
+    Thread.sleep(200); // Until they are a backlog.
+    try (Driver worker = worker(language, 2, 60_000, HOLD_MS)) {
+      worker.await("outcome", 20);
+      worker.await("begin", 22);
+      assertThat(claim(Queue.READY, 8)).allMatch(claim -> claim.grant().failedWorkers().isEmpty());
+      worker.send("go");
+      assertThat(worker.finish()).isZero();
+      assertThat(worker.lines("outcome")).hasSize(22).allMatch(line -> line.endsWith(" OK"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aFailedHandlerOrVerdictReleasesAndNoVerdictLetsTheLeaseEnd(Language language)
       throws Exception {
     put(1, "wait throw");

@@ -88,11 +88,6 @@ final class Lease implements Claim {
     return here == null ? read(selection) : CompletableFuture.completedFuture(here);
   }
 
-  long carriedBytes() {
-    List<Fragment> here = carried;
-    return here == null ? 0 : here.stream().mapToLong(each -> each.value().length).sum();
-  }
-
   /** Frees the fragments, which would otherwise stay until the verdict is answered. */
   void dropFragments() {
     carried = null;

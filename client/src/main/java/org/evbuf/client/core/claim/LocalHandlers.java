@@ -85,6 +85,11 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
   }
 
   @Override
+  public boolean takesAhead() {
+    return true;
+  }
+
+  @Override
   public void onAnswer(Lease lease, Action.Kind kind, Answered answered) {
     tell(outcomeOf(lease, kind, answered), () -> slots.post(() -> slots.forget(lease)));
   }

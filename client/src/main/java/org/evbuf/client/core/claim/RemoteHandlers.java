@@ -239,18 +239,35 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
 
   @Override
   public void begin(List<Lease> leases) {
+    List<Lease> unsent = leases.stream().filter(lease -> !holdOf(lease).begun).toList();
     if (slots.stopping || context.nowMs() > heardMs + slots.leaseLength.stallMs()) {
-      leases.forEach(lease -> drop(lease.token(), Verdict.GIVE_BACK));
-    } else {
-      leases.forEach(lease -> holdOf(lease).begun = true);
-      relay.onClaims(List.copyOf(leases));
-      leases.forEach(Lease::dropFragments);
+      unsent.forEach(lease -> drop(lease.token(), Verdict.GIVE_BACK));
+    } else if (!unsent.isEmpty()) {
+      unsent.forEach(lease -> holdOf(lease).begun = true);
+      relay.onClaims(List.copyOf(unsent));
+      unsent.forEach(Lease::dropFragments);
     }
   }
 
   @Override
-  public void cancel(Lease lease) {
+  public boolean takesAhead() {
+    return relay.queues();
+  }
+
+  /** They wait at the worker, or each slot would idle for a round trip to it. */
+  @Override
+  public void onWaiting(List<Lease> leases) {
+    begin(leases);
+  }
+
+  @Override
+  public boolean recall(Lease lease) {
+    if (holdOf(lease).begun) {
+      relay.onRecall();
+      return false;
+    }
     holds.remove(lease.token());
+    return true;
   }
 
   @Override

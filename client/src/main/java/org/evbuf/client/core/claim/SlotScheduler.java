@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A claim is held until its verdict has been answered and the worker has dealt with that answer.
  * It takes a slot only until the verdict is given.
  *
- * <p>In a backlog the loop also claims for the slots that are about to fall free. Those events wait
- * here and not with the handlers, so that they can be given back whatever the handlers do.
+ * <p>In a backlog the loop also claims for the slots that are about to fall free. Such an event waits
+ * for its slot, and is given back if none comes.
  */
 final class SlotScheduler {
   /** The side of the loop that runs the handlers. */
@@ -38,8 +39,16 @@ final class SlotScheduler {
     /** Each is owed a {@link #decide}, and then a {@link #forget}. */
     void begin(List<Lease> leases);
 
-    /** The claim was prepared, but will never begin. */
-    default void cancel(Lease lease) {}
+    /** Whether events may be claimed before they have slots. */
+    boolean takesAhead();
+
+    /** All that wait for slots. One may get its verdict without a {@link #begin}. */
+    default void onWaiting(List<Lease> leases) {}
+
+    /** Ends a claim's wait. Returns false if the worker has it already, and so owes a verdict. */
+    default boolean recall(Lease lease) {
+      return true;
+    }
 
     /** The last news of the claim. A verdict without an action gets none. */
     void onAnswer(Lease lease, Action.Kind kind, ActionBatcher.Answered answered);
@@ -47,7 +56,7 @@ final class SlotScheduler {
     void onClaimFailure(EvbufException failure);
   }
 
-  private record Waiting(Lease lease, long bytes, long untilMs) {}
+  private record Waiting(Lease lease, long untilMs) {}
 
   /** With fewer, slots would idle while verdicts are gathered. */
   private static final int HOLDS_PER_SLOT = 3;
@@ -62,9 +71,6 @@ final class SlotScheduler {
 
   /** An event that has found no slot by then is given back, as another worker may have one. */
   private static final int MAX_SLOT_WAIT_MS = 100;
-
-  /** For all of a client's loops: what its thread can bring in 15 ms. */
-  private static final int MAX_WAITING_BYTES = 12 << 20;
 
   /** After an event found no slot, only free slots are claimed for, so that it finds one next. */
   private static final int AHEAD_PAUSE_MS = 100;
@@ -198,8 +204,13 @@ final class SlotScheduler {
    */
   void decide(Lease lease, Verdict verdict, boolean inDoubt) {
     lease.dropFragments();
-    long tookMs = slots.vacate(lease, context.nowMs());
-    claimPatienceMs = (int) Math.min(MAX_PATIENCE_MS, tookMs / Limits.HANDLER_PER_PATIENCE);
+    OptionalLong tookMs = slots.vacate(lease, context.nowMs());
+    if (tookMs.isEmpty()) {
+      waiting.removeIf(each -> each.lease.equals(lease));
+    } else if (verdict.kind() != Action.Kind.GIVE_BACK) {
+      slots.onHandled(tookMs.getAsLong());
+      claimPatienceMs = (int) Math.min(MAX_PATIENCE_MS, tookMs.getAsLong() / Limits.HANDLER_PER_PATIENCE);
+    }
     timer.fireSoon();
     Action.Kind kind = verdict.kind();
     if (kind == null) {
@@ -288,8 +299,7 @@ final class SlotScheduler {
     while (!waiting.isEmpty()) {
       Waiting first = waiting.element();
       if (stopping || nowMs >= first.untilMs) {
-        handlers.cancel(first.lease);
-        giveBack(first.lease);
+        recall(first.lease);
       } else if (slots.free() > 0) {
         slots.take(first.lease, nowMs);
         beginning.add(first.lease);
@@ -297,11 +307,24 @@ final class SlotScheduler {
         timer.fireBy(first.untilMs);
         break;
       }
-      shared.waitingBytes -= waiting.remove().bytes;
+      waiting.remove();
     }
     if (!beginning.isEmpty()) {
       handlers.begin(beginning);
     }
+  }
+
+  private void recall(Lease lease) {
+    pauseAhead();
+    if (handlers.recall(lease)) {
+      giveBack(lease);
+    } else {
+      slots.take(lease, context.nowMs());
+    }
+  }
+
+  private void pauseAhead() {
+    aheadFromMs = context.nowMs() + AHEAD_PAUSE_MS;
   }
 
   /** No event is made to wait beside a suspect, which may well kill the worker. */
@@ -401,7 +424,8 @@ final class SlotScheduler {
       Lease lease = (Lease) claim;
       // A crash counts against waiting events too, and only an event's first failure is harmless.
       if (lease.grant().failedWorkers().isEmpty() && !lease.grant().suspect() && !stopping) {
-        enqueue(lease);
+        hold(lease);
+        waiting.add(new Waiting(lease, context.nowMs() + MAX_SLOT_WAIT_MS));
       } else if (slots.free() <= 0) {
         giveBack(lease);
       } else if (lease.grant().suspect()) {
@@ -413,19 +437,9 @@ final class SlotScheduler {
       }
     }
     beginWaiting(beginning);
+    handlers.onWaiting(waiting.stream().map(Waiting::lease).toList());
     // After the verdicts of handlers that ended at once, so that one claim fills all their slots.
     timer.fireSoon();
-  }
-
-  private void enqueue(Lease lease) {
-    long bytes = waiting.size() < slots.free() ? 0 : lease.carriedBytes();
-    if (shared.waitingBytes + bytes > MAX_WAITING_BYTES) {
-      giveBack(lease);
-    } else {
-      hold(lease);
-      shared.waitingBytes += bytes;
-      waiting.add(new Waiting(lease, bytes, context.nowMs() + MAX_SLOT_WAIT_MS));
-    }
   }
 
   /**
@@ -460,7 +474,7 @@ final class SlotScheduler {
 
   private void giveBack(Lease lease) {
     givingBack++;
-    aheadFromMs = context.nowMs() + AHEAD_PAUSE_MS;
+    pauseAhead();
     ClientContext.when(
         lease.giveBack(),
         outcome -> {

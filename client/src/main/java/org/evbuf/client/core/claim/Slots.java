@@ -2,7 +2,7 @@ package org.evbuf.client.core.claim;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.OptionalLong;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 
 /** Which claims take a worker loop's slots, and how many of those are about to fall free. */
@@ -30,7 +30,7 @@ final class Slots {
     this.count = count;
   }
 
-  /** Below zero if the loop has adopted more claims than it has slots. */
+  /** Below zero if a worker has yet to give back claims beyond its slots. */
   int free() {
     return count - takenAtMs.size();
   }
@@ -39,12 +39,15 @@ final class Slots {
     takenAtMs.put(lease, nowMs);
   }
 
-  /** Returns how long the claim had its slot. */
-  long vacate(Lease lease, long nowMs) {
-    long tookMs = nowMs - Objects.requireNonNull(takenAtMs.remove(lease));
+  /** Returns how long the claim had its slot, or nothing if it had none. */
+  OptionalLong vacate(Lease lease, long nowMs) {
+    Long sinceMs = takenAtMs.remove(lease);
+    return sinceMs == null ? OptionalLong.empty() : OptionalLong.of(nowMs - sinceMs);
+  }
+
+  void onHandled(long tookMs) {
     samples = Math.min(SMOOTHING, samples + 1);
     usualMs += (tookMs - usualMs) / samples;
-    return tookMs;
   }
 
   /**

@@ -22,9 +22,6 @@ public final class WorkerLoops {
   /** The suspects that a worker holds, in all its loops: one, unless it has adopted claims. */
   final Map<Long, Set<Lease>> suspects = new HashMap<>();
 
-  /** The fragments of the claims that wait for slots. */
-  long waitingBytes;
-
   public WorkerLoops(
       ClientContext context,
       ClaimSchedulers schedulers,

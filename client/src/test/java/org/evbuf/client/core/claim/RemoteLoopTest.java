@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
@@ -15,6 +16,8 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times here are the fake loop's. */
 class RemoteLoopTest implements RemoteLoop.Relay {
@@ -23,6 +26,8 @@ class RemoteLoopTest implements RemoteLoop.Relay {
 
   private final FakeCluster cluster = new FakeCluster(5);
   private final List<Claim> begun = new ArrayList<>();
+  private boolean queues;
+  private boolean recalled;
   private final RemoteLoop loop =
       cluster
           .client()
@@ -46,6 +51,34 @@ class RemoteLoopTest implements RemoteLoop.Relay {
 
   @Override
   public void onSilence() {}
+
+  @Override
+  public boolean queues() {
+    return queues;
+  }
+
+  @Override
+  public void onRecall() {
+    recalled = true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAWorkerThatQueuesGetsEventsAheadAndTheyAreRecalled(boolean queues) {
+    this.queues = queues;
+    cluster.node(1).oldestAgeMs = 1_000;
+    LongStream.range(0, 100).forEach(cluster.node(1)::offer);
+    loop.heard();
+    cluster.loop.pass(20);
+    begun.forEach(claim -> loop.done(claim.token()));
+    begun.clear();
+    cluster.loop.pass(50);
+    assertThat(recalled).isFalse();
+    cluster.loop.pass(100);
+    assertThat(begun).hasSize(queues ? 8 : 4);
+    assertThat(recalled).isEqualTo(queues);
+    assertThat(cluster.actions).as("only the worker knows which have begun").isEmpty();
+  }
 
   @Test
   void fourFifthsOfALeaseAreLeftWheneverTheRelayDies() {
