@@ -14,10 +14,6 @@
       <artifactId>evbuf-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-redis</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-testkit</artifactId>
       <scope>test</scope>

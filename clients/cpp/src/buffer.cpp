@@ -8,13 +8,42 @@ namespace {
 // Room is made for this fraction of the buffer more, so that few puts wait.
 constexpr std::size_t kSpareDivisor = 64;
 
+// This fraction of the buffer may end before callers have used up the spares from before.
+constexpr std::size_t kEndedDivisor = 4;
+
+void free_list(Entry* entry) {
+  while (entry) delete std::exchange(entry, entry->next);
+}
+
 }  // namespace
 
-Buffer::~Buffer() { free_ended(); }
+Buffer::~Buffer() {
+  free_list(spares_);
+  free_list(ended_);
+}
 
-void Buffer::free_ended() {
-  if (ended_ == nullptr) return;
-  for (Entry* entry = ended_.exchange(nullptr); entry;) delete std::exchange(entry, entry->next);
+std::unique_ptr<Entry> Buffer::make_entry(const Fragment& fragment, std::uint64_t thread) {
+  std::unique_ptr<Entry> entry = take_spare();
+  if (!entry) entry = std::make_unique<Entry>();
+  *entry = {fragment.event, fragment.subdetector, fragment.bytes.size(), std::move(entry->words),
+            thread};
+  encode_words(fragment, entry->words);
+  return entry;
+}
+
+// It never waits for another caller. Spares are uncounted, so they go once others have ended.
+std::unique_ptr<Entry> Buffer::take_spare() {
+  if (taking_spare_.exchange(true, std::memory_order_acquire)) return nullptr;
+  Entry* surplus = nullptr;
+  if (!spares_ || ended_bytes_ > capacity_bytes_ / kEndedDivisor) {
+    ended_bytes_ = 0;
+    surplus = std::exchange(spares_, ended_.exchange(nullptr));
+  }
+  std::unique_ptr<Entry> spare(spares_);
+  if (spare) spares_ = spare->next;
+  taking_spare_.store(false, std::memory_order_release);
+  free_list(surplus);
+  return spare;
 }
 
 bool Buffer::reserve(std::size_t bytes, std::chrono::milliseconds timeout) {
@@ -75,6 +104,7 @@ void Buffer::give_back(const std::vector<Entry*>& ended) {
     entry->next = ended_;
     while (!ended_.compare_exchange_weak(entry->next, entry)) continue;
   }
+  ended_bytes_ += bytes;
   held_bytes_ -= bytes;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <evbuf/values.hpp>
 
+#include "resp.hpp"
 #include "wakeup.hpp"
 
 namespace evbuf {
@@ -11,10 +12,11 @@ namespace evbuf {
 struct Entry {
   static constexpr std::size_t kOverheadBytes = 128;  // So that empty fragments count too.
 
-  Event event;
-  Subdetector subdetector;
-  std::string bytes;
-  std::uint64_t thread;  // The one that put it.
+  Event event = 0;
+  Subdetector subdetector = 0;
+  std::size_t size = 0;
+  std::string words{};       // Its key and bytes, as they are sent.
+  std::uint64_t thread = 0;  // The one that put it.
   Entry* next = nullptr;
 
   // The sending thread's own.
@@ -22,8 +24,8 @@ struct Entry {
   bool in_doubt = false;
   std::optional<int> group = std::nullopt;  // What it waits for, once it was handed back.
 
-  Fragment fragment() const { return {event, subdetector, bytes}; }
-  std::size_t cost() const { return bytes.size() + kOverheadBytes; }
+  Fragment fragment() const { return {event, subdetector, last_word(words, size)}; }
+  std::size_t cost() const { return size + kOverheadBytes; }
 };
 
 // Passes entries from callers to the sending thread and back, and bounds their bytes.
@@ -35,8 +37,8 @@ class Buffer {
   explicit Buffer(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
   ~Buffer();
 
-  // For callers. Frees the entries that have ended.
-  void free_ended();
+  // For callers. Copies the fragment, into the memory of one that has ended if there is any.
+  std::unique_ptr<Entry> make_entry(const Fragment& fragment, std::uint64_t thread);
 
   // Counts the bytes, if there is room by the timeout. It leaves room for a put that waits already,
   // which smaller ones so can't starve.
@@ -60,17 +62,21 @@ class Buffer {
   Wakeup progress;  // For callers.
 
  private:
+  std::unique_ptr<Entry> take_spare();
   bool try_reserve(std::size_t bytes, std::size_t left_for_other);
   Entry* sealed() { return &seal_; }
 
   const std::size_t capacity_bytes_;
   std::atomic<std::size_t> held_bytes_{0};
+  std::atomic<std::size_t> ended_bytes_{0};
   std::atomic<std::size_t> wanted_bytes_{0};  // By all puts that wait.
   std::atomic<std::size_t> first_bytes_{0};   // By the one of them that goes first.
 
   // Lists by Entry::next, newest first.
   std::atomic<Entry*> added_{nullptr};
   std::atomic<Entry*> ended_{nullptr};
+  Entry* spares_ = nullptr;  // Only for the caller that has set the flag.
+  std::atomic<bool> taking_spare_{false};
   Entry seal_{};
 };
 

@@ -133,7 +133,8 @@ Options Options::from_environment() {
     std::size_t colon = address.rfind(':');
     auto port = parse<std::uint16_t>(address.substr(colon + 1));
     if (colon == std::string::npos || colon == 0 || !port) {
-      throw std::invalid_argument("EVBUF_GATEWAY must be HOST:PORT or /PATH, not '" + address + "'");
+      throw std::invalid_argument("EVBUF_GATEWAY must be HOST:PORT or /PATH, not '" + address +
+                                  "'");
     }
     options.host = address[0] == '[' ? address.substr(1, colon - 2) : address.substr(0, colon);
     options.port = *port;
@@ -171,7 +172,7 @@ std::vector<Outcome> Client::put_many(Run run, const std::vector<Fragment>& frag
 }
 
 void Client::send_batch(Run run, const std::vector<Fragment>& fragments) {
-  link_->send_batch(put_command(run, fragments), fragments.size());
+  link_->send_batch({put_command(run, fragments)}, fragments.size());
 }
 
 std::vector<Outcome> Client::receive_outcomes() { return link_->receive_outcomes(); }

@@ -133,7 +133,7 @@ void Link::greet(const Command& command) {
   });
 }
 
-void Link::send_batch(std::string_view command, std::size_t size) {
+void Link::send_batch(const std::vector<std::string_view>& command, std::size_t size) {
   const Deadline deadline = deadline_in(options_.timeout);
   const auto turn = take_turn(deadline);
   connected(deadline, [&](Socket& socket, const Limit& limit) {

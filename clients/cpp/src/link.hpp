@@ -41,7 +41,7 @@ class Link {
   // Only batches and other greetings may follow.
   void greet(const Command& command);
 
-  void send_batch(std::string_view command, std::size_t size);
+  void send_batch(const std::vector<std::string_view>& command, std::size_t size);
   std::vector<Outcome> receive_outcomes();
   std::size_t batches_in_flight() const { return batches_in_flight_; }
 

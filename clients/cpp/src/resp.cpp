@@ -1,8 +1,29 @@
 #include "resp.hpp"
 
+#include <algorithm>
+#include <charconv>
 #include <numeric>
 
 namespace evbuf {
+namespace {
+
+constexpr std::size_t kMostDigits = 20;
+
+// These write at `out`, and return the end.
+
+char* write_length(char* out, std::size_t length) {
+  *out++ = '$';
+  return std::copy_n("\r\n", 2, std::to_chars(out, out + kMostDigits, length).ptr);
+}
+
+char* write_number(char* out, std::uint64_t number) {
+  char digits[kMostDigits];
+  char* end = std::to_chars(digits, digits + kMostDigits, number).ptr;
+  out = write_length(out, static_cast<std::size_t>(end - digits));
+  return std::copy_n("\r\n", 2, std::copy(digits, end, out));
+}
+
+}  // namespace
 
 void malformed() { throw ConnectionError("the reply is not an evbuf gateway's"); }
 
@@ -43,22 +64,30 @@ std::vector<Outcome> outcomes_of(const redisReply& reply, std::size_t size) {
   return outcomes;
 }
 
-std::string Command::encoded() const {
-  std::string out;
-  encode(out);
-  return out;
-}
-
-void Command::encode(std::string& out) const {
+std::string Command::encoded(std::size_t further_words) const {
   constexpr std::size_t kFrameBytes = 16;  // More than a word's length and two line ends take.
-  out.clear();
+  std::string out;
   out.reserve(
       std::accumulate(lengths_.begin(), lengths_.end(), kFrameBytes * (lengths_.size() + 1)));
-  out.append("*").append(std::to_string(lengths_.size())).append("\r\n");
+  out.append("*").append(std::to_string(lengths_.size() + further_words)).append("\r\n");
   for (std::size_t i = 0; i < lengths_.size(); i++) {
     out.append("$").append(std::to_string(lengths_[i])).append("\r\n");
     out.append(starts_[i], lengths_[i]).append("\r\n");
   }
+  return out;
+}
+
+void encode_words(const Fragment& fragment, std::string& out) {
+  char start[8 * kMostDigits];
+  char* end = write_number(write_number(start, fragment.event), fragment.subdetector);
+  const auto start_size =
+      static_cast<std::size_t>(write_length(end, fragment.bytes.size()) - start);
+  const std::size_t size = start_size + fragment.bytes.size() + 2;
+  if (out.capacity() < size || out.capacity() > size + size / 4 + kMostDigits) {
+    std::string().swap(out);
+    out.reserve(size + size / 16);
+  }
+  out.assign(start, start_size).append(fragment.bytes).append("\r\n");
 }
 
 std::string put_command(Run run, const std::vector<Fragment>& fragments) {

@@ -39,10 +39,8 @@ class Command {
     (add_one(words), ...);
   }
 
-  std::string encoded() const;
-
-  // The same, in memory that the caller uses again: fresh megabytes cost more than the copy.
-  void encode(std::string& out) const;
+  // The caller sends so many more words of the command after this.
+  std::string encoded(std::size_t further_words = 0) const;
 
  private:
   template <typename Word>
@@ -61,6 +59,16 @@ class Command {
   std::vector<const char*> starts_;
   std::vector<std::size_t> lengths_;
 };
+
+constexpr std::size_t kWordsPerFragment = 3;
+
+// A fragment's part of a put. It uses the memory of `out` again, if that is about the right size.
+void encode_words(const Fragment& fragment, std::string& out);
+
+// The bytes of the last of these encoded words, which has this size.
+inline std::string_view last_word(std::string_view words, std::size_t size) {
+  return words.substr(words.size() - size - 2, size);
+}
 
 // An encoded EV.MPUT.
 std::string put_command(Run run, const std::vector<Fragment>& fragments);

@@ -11,9 +11,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::size_t kBatchFragments = 512;
-constexpr std::size_t kBatchBytes = 2 << 20;
-constexpr std::size_t kBatchesInFlight = 8;
+// A batch stays in the gateway's processor cache until it is hashed.
+constexpr std::size_t kBatchFragments = 128;
+constexpr std::size_t kBatchBytes = 512 << 10;
+constexpr std::size_t kBatchesInFlight = 32;
 constexpr int kDialsPerTimeout = 3;
 constexpr milliseconds kFirstPause{20};
 constexpr milliseconds kLongestPause{1000};
@@ -204,10 +205,11 @@ void Sender::sign_off() {
 }
 
 void Sender::offer(const Batch& batch) {
-  Command command("EV.OFFER", run_, given_up_, given_up_in_doubt_);
-  for (const Entry* entry : batch) command.add(entry->event, entry->subdetector, entry->bytes);
-  command.encode(encoded_);
-  link_.send_batch(encoded_, batch.size());
+  const std::string start = Command("EV.OFFER", run_, given_up_, given_up_in_doubt_)
+                                .encoded(kWordsPerFragment * batch.size());
+  std::vector<std::string_view> pieces{start};
+  for (const Entry* entry : batch) pieces.push_back(entry->words);
+  link_.send_batch(pieces, batch.size());
   given_up_ = given_up_in_doubt_ = 0;
 }
 

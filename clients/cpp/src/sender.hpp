@@ -142,7 +142,6 @@ class Sender {
   bool greeted_ = false;
   std::optional<Event> highest_saved_;
   std::chrono::milliseconds pause_;
-  std::string encoded_;
   std::string logged_;
   std::uint64_t given_up_ = 0;
   std::uint64_t given_up_in_doubt_ = 0;

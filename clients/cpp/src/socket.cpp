@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -153,6 +154,31 @@ void Socket::send(std::string_view bytes, const Limit& limit) {
                          : ::send(descriptor_.number, bytes.data(), most, MSG_NOSIGNAL));
     bytes.remove_prefix(count);
     if (count == 0 && wait_for(POLLIN | POLLOUT, limit)) take_in();
+  }
+}
+
+void Socket::send(const std::vector<std::string_view>& pieces, const Limit& limit) {
+  if (tls_) {
+    joined_.clear();
+    for (std::string_view piece : pieces) joined_ += piece;
+    return send(joined_, limit);
+  }
+  std::vector<iovec> parts;
+  parts.reserve(pieces.size());
+  for (std::string_view piece : pieces)
+    parts.push_back({const_cast<char*>(piece.data()), piece.size()});
+  for (std::size_t first = 0; first < parts.size();) {
+    check(limit);
+    forget_errors();
+    msghdr message{};
+    message.msg_iov = &parts[first];
+    message.msg_iovlen = std::min<std::size_t>(parts.size() - first, IOV_MAX);
+    std::size_t count = transferred(sendmsg(descriptor_.number, &message, MSG_NOSIGNAL));
+    if (count == 0 && wait_for(POLLIN | POLLOUT, limit)) take_in();
+    while (first < parts.size() && count >= parts[first].iov_len) count -= parts[first++].iov_len;
+    if (count > 0)
+      parts[first] = {static_cast<char*>(parts[first].iov_base) + count,
+                      parts[first].iov_len - count};
   }
 }
 

@@ -60,6 +60,9 @@ class Socket {
   // Takes in what arrives meanwhile, so that a long pipeline can't block both ends.
   void send(std::string_view bytes, const Limit& limit);
 
+  // The same for pieces end to end, which only TLS needs copied.
+  void send(const std::vector<std::string_view>& pieces, const Limit& limit);
+
   Reply read_reply(const Limit& limit);
 
   // Whether the other machine has acknowledged all that was sent.
@@ -91,6 +94,7 @@ class Socket {
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   std::unique_ptr<redisReader, decltype(&redisReaderFree)> reader_;
   std::vector<char> received_;
+  std::string joined_;
   std::chrono::milliseconds silence_;
   bool heard_ = false;
 };

@@ -59,8 +59,8 @@ std::string open_command(const WorkerOptions& options, std::int64_t worker,
   const std::vector<std::string> words =
       words_for({1, options.lease, {}, options.subdetectors, options.kept, options.runs}, worker);
   // The rest of the timeout is for the gateway's last try.
-  Command command("EV.WORK", options.slots, "AHEAD", "HOLD", options.longest_hold.count(), "PATIENCE",
-                  timeout.count() / 2);
+  Command command("EV.WORK", options.slots, "AHEAD", "HOLD", options.longest_hold.count(),
+                  "PATIENCE", timeout.count() / 2);
   for (const std::string& word : words) command.add(word);
   return command.encoded();
 }

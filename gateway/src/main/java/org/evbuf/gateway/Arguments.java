@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
 final class Arguments {
   private static final int QUOTED_CHARS = 40;
+  private static final int PLAIN_DIGITS = 18;
 
   private final List<byte[]> words;
   private final Map<Integer, Command.Digest> digests;
@@ -82,7 +83,22 @@ final class Arguments {
 
   /** The limits are unsigned. */
   long number(String name, long min, long max) {
-    return parse(text(name), name, min, max);
+    byte[] word = bytes(name);
+    long value = plainNumber(word);
+    return value >= 0
+            && Long.compareUnsigned(value, min) >= 0
+            && Long.compareUnsigned(value, max) <= 0
+        ? value
+        : parse(new String(word, StandardCharsets.UTF_8), name, min, max);
+  }
+
+  /** Spares the keys of a batch their strings. Returns -1 for all but a few decimal digits. */
+  private static long plainNumber(byte[] word) {
+    long value = word.length == 0 || word.length > PLAIN_DIGITS ? -1 : 0;
+    for (int i = 0; i < word.length && value >= 0; i++) {
+      value = word[i] >= '0' && word[i] <= '9' ? 10 * value + word[i] - '0' : -1;
+    }
+    return value;
   }
 
   /** {@code ALL}, {@code NONE}, or a list of subdetectors such as {@code 0-3,7}. */

@@ -50,7 +50,9 @@ final class ClientPool implements AutoCloseable {
   synchronized ClusterFollower join(String name) {
     Share share = shares.get(name);
     if (share == null) {
-      share = new Share(members.stream().min(Comparator.comparingInt(each -> each.names)).orElseThrow());
+      share =
+          new Share(
+              members.stream().min(Comparator.comparingInt(each -> each.names)).orElseThrow());
       share.member.names++;
       shares.put(name, share);
     }

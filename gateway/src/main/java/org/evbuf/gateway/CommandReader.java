@@ -3,14 +3,6 @@ package org.evbuf.gateway;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
-import io.netty.handler.codec.redis.BulkStringHeaderRedisMessage;
-import io.netty.handler.codec.redis.BulkStringRedisContent;
-import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
-import io.netty.handler.codec.redis.InlineCommandRedisMessage;
-import io.netty.handler.codec.redis.LastBulkStringRedisContent;
-import io.netty.handler.codec.redis.RedisCodecException;
-import io.netty.handler.codec.redis.RedisMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,14 +13,14 @@ import org.evbuf.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the pieces from Netty's decoder into commands. Unlike Netty's aggregators, it refuses an
- * oversized command before storing it, and reads past it, so that the connection lives on.
+ * Turns a connection's bytes into commands. It refuses an oversized command before storing it, and
+ * reads past it, so that the connection lives on.
  *
  * <p>A put is never refused for want of memory, since only an owner can tell whether it repeats a
  * saved fragment. So it takes the room for all its keys at its first word. A value without room is
  * replaced by its digest.
  */
-final class CommandReader {
+final class CommandReader implements RespParser.Listener {
   static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES;
   static final int MAX_WORDS = 4 + 3 * Limits.MAX_BATCH_FRAGMENTS;
 
@@ -54,6 +46,8 @@ final class CommandReader {
 
   private final MemoryBudget memory;
   private final Session session;
+  private final RespParser parser = new RespParser(this);
+  private @Nullable Command whole;
 
   private List<byte[]> words = List.of();
   private long wordsLeft;
@@ -85,23 +79,15 @@ final class CommandReader {
     this.session = session;
   }
 
-  /** The command that this piece completes, if any. */
-  @Nullable Command accept(RedisMessage piece) {
-    if (!isInsideCommand()) {
-      begin(piece);
-    } else if (piece instanceof BulkStringHeaderRedisMessage header) {
-      beginWord(header.bulkStringLength());
-    } else if (piece instanceof FullBulkStringRedisMessage empty && !empty.isNull()) {
-      beginWord(0);
-      return endWord();
-    } else if (piece instanceof BulkStringRedisContent part
-        && !(piece instanceof FullBulkStringRedisMessage)) {
-      fill(part.content());
-      return piece instanceof LastBulkStringRedisContent ? endWord() : null;
-    } else {
-      throw new RedisCodecException("a command's arguments must be bulk strings");
-    }
-    return null;
+  /**
+   * Reads up to the end of a command, and returns that. Once memory is half used, it also stops
+   * where a put wants room.
+   */
+  @Nullable Command read(ByteBuf in) {
+    parser.parse(in);
+    Command command = whole;
+    whole = null;
+    return command;
   }
 
   boolean isInsideCommand() {
@@ -123,11 +109,9 @@ final class CommandReader {
     return bytes + roomBytes > MemoryBudget.SMALL_BYTES;
   }
 
-  /** So many further bytes can't pass the end of any command's first word. */
+  /** The least that has yet to come of a put that wants room. */
   long leastBytesLeft() {
-    boolean pastFirstWord = isInsideCommand() && (refusal != null || !words.isEmpty());
-    long laterWords = pastFirstWord ? Math.min(wordsLeft - 1, MAX_WORDS) : 0;
-    return laterWords * LEAST_WORD_BYTES + wordLength - filled;
+    return (wordsLeft - 1) * LEAST_WORD_BYTES;
   }
 
   /** Drops what has been stored of the command being read. */
@@ -144,15 +128,9 @@ final class CommandReader {
     hasher = null;
   }
 
-  private void begin(RedisMessage piece) {
-    if (piece instanceof InlineCommandRedisMessage line && line.content().isEmpty()) {
-      return; // `redis-cli --pipe` ends its input with a blank line.
-    }
-    // Without inline commands, a web page can't smuggle one to loopback in an HTTP request.
-    if (!(piece instanceof ArrayHeaderRedisMessage header) || header.length() < 1) {
-      throw new RedisCodecException("a command must be an array of bulk strings");
-    }
-    wordsLeft = header.length();
+  @Override
+  public void beginCommand(int count) {
+    wordsLeft = count;
     words = new ArrayList<>();
     refusal = null;
     if (wordsLeft > MAX_WORDS) {
@@ -163,7 +141,8 @@ final class CommandReader {
     }
   }
 
-  private void beginWord(int length) {
+  @Override
+  public void beginWord(int length) {
     wordLength = length;
     filled = 0;
     if (refusal != null) {
@@ -235,17 +214,20 @@ final class CommandReader {
     return isPut() && words.size() > 3 && wordsLeft % 3 == 1;
   }
 
-  private void fill(ByteBuf part) {
-    int length = part.readableBytes();
+  @Override
+  public void fill(ByteBuf in, int length) {
     if (hasher != null) {
-      hasher.putBytes(ByteBufUtil.getBytes(part));
+      hasher.putBytes(ByteBufUtil.getBytes(in.readSlice(length)));
     } else if (refusal == null) {
-      part.readBytes(word, filled, length);
+      in.readBytes(word, filled, length);
+    } else {
+      in.skipBytes(length);
     }
     filled += length;
   }
 
-  private @Nullable Command endWord() {
+  @Override
+  public boolean endWord() {
     if (hasher != null) {
       digests = digests.isEmpty() ? new HashMap<>() : digests;
       digests.put(words.size(), new Command.Digest(filled, hasher.getAsLong()));
@@ -259,14 +241,14 @@ final class CommandReader {
       if (words.size() == 1 && isPut() && session.isAuthenticated()) {
         wantedBytes = roomForKeys((int) wordsLeft);
       }
-      return null;
+      return wantedBytes == 0 || !memory.isHalfUsed();
     }
     int cost = costOfCommand();
     memory.take(cost);
-    Command command = new Command(verb, words, digests, bytes + cost, refusal);
+    whole = new Command(verb, words, digests, bytes + cost, refusal);
     bytes = 0;
     discard();
-    return command;
+    return false;
   }
 
   private void refuse(Result answer) {

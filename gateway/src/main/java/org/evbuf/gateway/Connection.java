@@ -2,13 +2,12 @@ package org.evbuf.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.redis.RedisCodecException;
-import io.netty.handler.codec.redis.RedisDecoder;
-import io.netty.handler.codec.redis.RedisMessage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * the other. So its replies may pile up further, and past that its commands are refused.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   static final int MAX_UNANSWERED_COMMANDS = 16_384;
   static final int MAX_UNANSWERED_BYTES = 32 << 20;
 
@@ -149,9 +148,12 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, RedisMessage piece) {
-    // The decoder hands on all that it has, even after an error or a close.
-    Command command = unreadable || !channel.isActive() ? null : reader.accept(piece);
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    if (unreadable || !channel.isActive()) {
+      bytes.skipBytes(bytes.readableBytes());
+      return;
+    }
+    Command command = reader.read(bytes);
     if (command != null) {
       enqueue(command);
     }
@@ -193,11 +195,12 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    // Decoders wrap what they throw.
-    Throwable reason = cause instanceof DecoderException ? cause.getCause() : cause;
+    // TLS wraps what it throws.
+    boolean wrapped = cause instanceof DecoderException && cause.getCause() != null;
+    Throwable reason = wrapped ? cause.getCause() : cause;
     if (reason instanceof EvbufException) {
       close("its reply can't be finished: " + reason.getMessage());
-    } else if (!(reason instanceof RedisCodecException)) {
+    } else if (!(reason instanceof CorruptedFrameException)) {
       // Only the type: the message of a TLS failure may quote a password sent without TLS.
       close(Objects.requireNonNullElse(reason, cause).getClass().getSimpleName());
     } else if (!unreadable) {
@@ -205,7 +208,6 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
       // before it are still answered.
       unreadable = true;
       reader.discard();
-      channel.pipeline().remove(RedisDecoder.class);
       Result farewell =
           out -> {
             out.error("ERR", "Protocol error: " + reason.getMessage());
@@ -230,6 +232,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
       // being authenticated.
     } else if (isBacklogged()) {
       channel.config().setAutoRead(false);
+    } else if (command.overlap() == Overlap.PUTS && !session.quitting) {
+      startWaiting(); // While its values are in the processor's cache.
     }
   }
 
@@ -392,6 +396,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private void close(String reason) {
+    unreadable = true;
     counts.droppedConnections.increment();
     LOG.info("closed the connection from {}: {}", channel.remoteAddress(), reason);
     channel.close();

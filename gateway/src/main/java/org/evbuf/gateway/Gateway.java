@@ -15,7 +15,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,9 +40,9 @@ import org.evbuf.protocol.net.HostCertificate;
 import org.evbuf.protocol.net.Transport;
 
 /**
- * Serves the Redis protocol in front of {@link EvbufClient}s, so that programs in any language
- * get its routing, batching and retries. It keeps no state that a restart could lose: a claim is
- * its token, and works through any gateway. {@link Verb} lists the commands.
+ * Serves the Redis protocol in front of {@link EvbufClient}s, so that programs in any language get
+ * its routing, batching and retries. It keeps no state that a restart could lose: a claim is its
+ * token, and works through any gateway. {@link Verb} lists the commands.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its future.
 public final class Gateway implements AutoCloseable {
@@ -210,7 +209,8 @@ public final class Gateway implements AutoCloseable {
         .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES);
   }
 
-  private SocketAddress listen(ServerBootstrap server, SocketAddress at, String where) throws IOException {
+  private SocketAddress listen(ServerBootstrap server, SocketAddress at, String where)
+      throws IOException {
     server
         .group(loops)
         .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BYTES)
@@ -246,7 +246,9 @@ public final class Gateway implements AutoCloseable {
             clients,
             channel.eventLoop(),
             new OpenConnection(channel),
-            channel.remoteAddress() instanceof InetSocketAddress from ? from.getHostString() : "localhost",
+            channel.remoteAddress() instanceof InetSocketAddress from
+                ? from.getHostString()
+                : "localhost",
             credentials,
             memory,
             workerLoops);
@@ -262,8 +264,6 @@ public final class Gateway implements AutoCloseable {
                 session.writer.onDisconnected(session.client.relay(), session.name());
               }
             });
-    channel
-        .pipeline()
-        .addLast(connection.inlet, new RedisDecoder(/* decodeInlineCommands= */ true), connection);
+    channel.pipeline().addLast(connection.inlet, connection);
   }
 }

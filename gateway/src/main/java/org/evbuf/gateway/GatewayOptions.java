@@ -49,7 +49,7 @@ public record GatewayOptions(
         DEFAULT_MAX_CONNECTIONS,
         128 << 20,
         Duration.ofSeconds(30),
- Optional.empty());
+        Optional.empty());
   }
 
   public GatewayOptions withAddress(InetSocketAddress address) {
@@ -57,7 +57,8 @@ public record GatewayOptions(
   }
 
   public GatewayOptions withSocket(Path socket) {
-    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience, Optional.of(socket));
+    return new GatewayOptions(
+        cluster, address, maxConnections, memoryBytes, patience, Optional.of(socket));
   }
 
   public GatewayOptions withMaxConnections(int maxConnections) {

@@ -12,9 +12,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a connection's bytes back from the decoder while a batch waits for the room for its keys.
- * The decoder parses all that it is given, and the pieces of small fragments take many times their
- * bytes. So once memory is half used, it is given nothing past a command's first word at a time.
+ * Holds a connection's bytes back while a batch waits for the room for its keys. It passes a buffer
+ * on again until that has been read to its end.
  */
 final class Inlet extends ChannelInboundHandlerAdapter {
   private static final int MAX_READ_BYTES = 256 << 10;
@@ -30,7 +29,6 @@ final class Inlet extends ChannelInboundHandlerAdapter {
   private final IntConsumer onReceived;
   private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>();
   private MemoryBudget.@Nullable Turn turn;
-  private int lastReadBytes;
   private long countedBytes;
 
   Inlet(MemoryBudget memory, CommandReader reader, IntConsumer onReceived) {
@@ -62,7 +60,6 @@ final class Inlet extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
-    lastReadBytes = bytes.capacity();
     onReceived.accept(bytes.readableBytes());
     unparsed.add(bytes);
     passOn(context);
@@ -87,7 +84,10 @@ final class Inlet extends ChannelInboundHandlerAdapter {
   private void passOn(ChannelHandlerContext context) {
     while (turn == null && !unparsed.isEmpty()) {
       if (reader.wantedBytes() == 0) {
-        context.fireChannelRead(memory.isHalfUsed() ? nextPart() : unparsed.remove());
+        context.fireChannelRead(unparsed.element().retain());
+        if (!unparsed.element().isReadable()) {
+          unparsed.remove().release();
+        }
       } else if (hasStartArrived()) {
         askForRoom(context, reader.wantedBytes());
       } else {
@@ -124,16 +124,6 @@ final class Inlet extends ChannelInboundHandlerAdapter {
     unparsed.clear();
   }
 
-  /** What surely belongs to the command being read, and the rest of that line. */
-  private ByteBuf nextPart() {
-    ByteBuf first = unparsed.element();
-    int sure = (int) Math.min(first.readableBytes(), reader.leastBytesLeft());
-    int lineEnd = first.indexOf(first.readerIndex() + sure, first.writerIndex(), (byte) '\n');
-    return lineEnd < 0 || lineEnd + 1 == first.writerIndex()
-        ? unparsed.remove()
-        : first.readRetainedSlice(lineEnd + 1 - first.readerIndex());
-  }
-
   private void onTurn(ChannelHandlerContext context, int bytes) {
     turn = null;
     if (!context.channel().isActive()) {
@@ -145,11 +135,8 @@ final class Inlet extends ChannelInboundHandlerAdapter {
     channelReadComplete(context);
   }
 
-  /** The decoder may keep the last buffer read until a command is whole. */
   private long heldBytes() {
-    return unparsed.isEmpty()
-        ? lastReadBytes
-        : unparsed.stream().mapToLong(ByteBuf::capacity).sum();
+    return unparsed.stream().mapToLong(ByteBuf::capacity).sum();
   }
 
   private void count(long bytes) {

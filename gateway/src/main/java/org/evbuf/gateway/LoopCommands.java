@@ -48,7 +48,13 @@ final class LoopCommands {
             claim.runs());
     RelayedLoop opened =
         new RelayedLoop(
-            session.client, session.memory, options, claim.worker(), claim.name(), patience, queues);
+            session.client,
+            session.memory,
+            options,
+            claim.worker(),
+            claim.name(),
+            patience,
+            queues);
     long id = session.open(opened);
     // Asking any node shows whether the cluster has been replaced, before the session is tied to
     // it.

@@ -64,8 +64,8 @@ final class RelayedLoop implements RemoteLoop.Relay {
       long worker,
       String name,
       Duration patience,
- boolean queues) {
- this.queues = queues;
+      boolean queues) {
+    this.queues = queues;
     this.client = client;
     this.memory = memory;
     this.options = options;
@@ -75,7 +75,11 @@ final class RelayedLoop implements RemoteLoop.Relay {
 
   /** Completes as soon as there is news, or after a second. */
   synchronized CompletableFuture<Result> next(ScheduledExecutorService thread) {
-    if (end != null || !batches.isEmpty() || !outcomes.isEmpty() || !trouble.isEmpty() || recallIsDue()) {
+    if (end != null
+        || !batches.isEmpty()
+        || !outcomes.isEmpty()
+        || !trouble.isEmpty()
+        || recallIsDue()) {
       return completedFuture(take());
     }
     CompletableFuture<?> awaited = new CompletableFuture<>();

@@ -2,12 +2,12 @@ package org.evbuf.gateway;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.net.StandardProtocolFamily;
 
 /** The file of a Unix socket, which outlives the process that listened on it. */
 final class SocketFile {

@@ -161,7 +161,10 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
 
   /** Sends the waiting calls to nodes that offer events, and looks for offers for the rest. */
   private void advance() {
-    calls.stream().filter(call -> call.withdrawn || (call.needsBacklog && !seesBacklog())).toList().forEach(this::withdraw);
+    calls.stream()
+        .filter(call -> call.withdrawn || (call.needsBacklog && !seesBacklog()))
+        .toList()
+        .forEach(this::withdraw);
     calls.removeIf(call -> call.result.isDone());
     Reply.Refused replaced = connections.replaced();
     if (replaced != null) {

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A claim is held until its verdict has been answered and the worker has dealt with that answer.
  * It takes a slot only until the verdict is given.
  *
- * <p>In a backlog the loop also claims for the slots that are about to fall free. Such an event waits
- * for its slot, and is given back if none comes.
+ * <p>In a backlog the loop also claims for the slots that are about to fall free. Such an event
+ * waits for its slot, and is given back if none comes.
  */
 final class SlotScheduler {
   /** The side of the loop that runs the handlers. */
@@ -209,7 +209,8 @@ final class SlotScheduler {
       waiting.removeIf(each -> each.lease.equals(lease));
     } else if (verdict.kind() != Action.Kind.GIVE_BACK) {
       slots.onHandled(tookMs.getAsLong());
-      claimPatienceMs = (int) Math.min(MAX_PATIENCE_MS, tookMs.getAsLong() / Limits.HANDLER_PER_PATIENCE);
+      claimPatienceMs =
+          (int) Math.min(MAX_PATIENCE_MS, tookMs.getAsLong() / Limits.HANDLER_PER_PATIENCE);
     }
     timer.fireSoon();
     Action.Kind kind = verdict.kind();
@@ -331,7 +332,8 @@ final class SlotScheduler {
   private void lookAhead() {
     long nowMs = context.nowMs();
     boolean wanted = nowMs >= aheadFromMs && takesSuspect() && scheduler().seesBacklog();
-    Slots.Forecast forecast = wanted ? slots.forecast(nowMs, MAX_SLOT_WAIT_MS) : Slots.Forecast.NONE;
+    Slots.Forecast forecast =
+        wanted ? slots.forecast(nowMs, MAX_SLOT_WAIT_MS) : Slots.Forecast.NONE;
     ahead = forecast.ending();
     timer.fireBy(forecast.growsAtMs());
   }
