@@ -23,11 +23,12 @@ void put(evbuf::Client& client, evbuf::Run run, evbuf::Event events, int fragmen
 }
 
 // Returns the time spent in handlers.
-double work(evbuf::Client& client, evbuf::Event events, int fragments, int handler_ms) {
+double work(evbuf::Client& client, evbuf::Run run, evbuf::Event events, int fragments, int handler_ms) {
   std::atomic<evbuf::Event> handled{0};
   std::atomic<long> busy_us{0};
   evbuf::WorkerOptions options;
   options.slots = 32;
+  options.runs = {run, run};
   const evbuf::Worker worker = client.work(
       [&](const evbuf::Claim& claim) {
         const auto start = steady_clock::now();
@@ -51,6 +52,6 @@ int main() {
   evbuf::Event events;
   for (int fragments, last; std::cin >> command >> run >> events >> fragments >> last;) {
     if (command == "put") put(client, run, events, fragments, last);
-    std::cout << (command == "work" ? work(client, events, fragments, last) : 0) << std::endl;
+    std::cout << (command == "work" ? work(client, run, events, fragments, last) : 0) << std::endl;
   }
 }

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +35,7 @@ import org.evbuf.protocol.FragmentHasher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -357,6 +364,22 @@ class ConnectionTest {
     assertThat(List.of(wire.read(), wire.read())).containsExactly("+PONG", "+OK");
     assertThat(wire.isAtEnd()).isTrue();
     assertThat(script.untaken()).isEmpty();
+  }
+
+  @Test
+  void onlyADeadGatewaysSocketIsReplaced(@TempDir Path folder) throws Exception {
+    Path socket = folder.resolve("gateway");
+    Path file = Files.writeString(folder.resolve("notes"), "precious");
+    UnixDomainSocketAddress address = UnixDomainSocketAddress.of(socket);
+    ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address).close();
+    start(options -> options.withSocket(socket));
+
+    for (Path taken : List.of(socket, file, folder.resolve("x".repeat(200)))) {
+      assertThatThrownBy(() -> start(options -> options.withSocket(taken)))
+          .hasMessageContaining("cannot listen on " + taken);
+    }
+    assertThat(file).hasContent("precious");
+    SocketChannel.open(address).close();
   }
 
   private Wire start(UnaryOperator<GatewayOptions> change) throws IOException {

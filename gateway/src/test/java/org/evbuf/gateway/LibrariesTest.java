@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The C++ and Python libraries, built and installed as a user would, against real clusters. */
@@ -105,6 +106,34 @@ class LibrariesTest {
       Program.run(
           environment(site, Role.READOUT), PYTHON, example("readout.py"), 1, SUBDETECTORS, events);
       Program.run(environment(site, Role.WORKER), example("filter"), events);
+      assertEveryHundredthIsKept(site, events, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", ".py, false", ".py, true"})
+  void aReadoutAndAFilterWorkOverAUnixSocketThroughARestart(String language, boolean secured)
+      throws Exception {
+    int events = 3000; // Far more than the nodes hold, so the readout can't finish early.
+    Path nodes = folder.resolve("cluster");
+    Path socket = folder.resolve("gateway");
+    try (Site site =
+        new Site(secured ? LocalCluster.startSecured(nodes, 3) : LocalCluster.start(nodes, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      GatewayOptions options = site.options(Role.OPERATOR).withSocket(socket);
+      Gateway first = site.gateway(options);
+      Map<String, String> environment = environment(site, Role.OPERATOR);
+      environment.put("EVBUF_GATEWAY", socket.toString());
+      try (Program readout =
+          new Program(environment, command("readout" + language, 1, SUBDETECTORS, events))) {
+        while (ledger(site).begun() == 0 && readout.isRunning()) {
+          Thread.sleep(10);
+        }
+        first.close();
+        site.gateway(options);
+        Program.run(environment, command("filter" + language, events));
+        assertThat(readout.finish("")).contains("the gateway at " + socket + ": ");
+      }
       assertEveryHundredthIsKept(site, events, 0);
     }
   }

@@ -331,7 +331,11 @@ final class SlotScheduler {
   /** No event is made to wait beside a suspect, which may well kill the worker. */
   private void lookAhead() {
     long nowMs = context.nowMs();
-    boolean wanted = nowMs >= aheadFromMs && takesSuspect() && scheduler().seesBacklog();
+    boolean wanted =
+        handlers.takesAhead()
+            && nowMs >= aheadFromMs
+            && takesSuspect()
+            && scheduler().seesBacklog();
     Slots.Forecast forecast =
         wanted ? slots.forecast(nowMs, MAX_SLOT_WAIT_MS) : Slots.Forecast.NONE;
     ahead = forecast.ending();
