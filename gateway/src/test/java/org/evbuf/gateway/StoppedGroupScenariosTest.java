@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Predicate;
@@ -156,7 +157,8 @@ class StoppedGroupScenariosTest {
                 usual.address(),
                 usual.maxConnections(),
                 16 << 20,
-                usual.patience()));
+                usual.patience(),
+                Optional.empty()));
     stopDoomed();
     try (Wire stuck = Wire.to(gateway);
         Wire other = Wire.to(gateway)) {
