@@ -119,7 +119,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.GATHERED,
               ClaimCommands::gather),
           of(
-              "EV.WORK slots [LEASE ms] [HOLD ms] [PATIENCE ms] [WITH subdetectors] [KEPT]"
+              "EV.WORK slots [AHEAD] [LEASE ms] [HOLD ms] [PATIENCE ms] [WITH subdetectors] [KEPT]"
                   + " [WORKER id] [RUN run[-last-run]]",
               CLAIM,
               Overlap.NONE,

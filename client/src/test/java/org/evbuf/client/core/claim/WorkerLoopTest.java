@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -98,21 +99,25 @@ class WorkerLoopTest implements WorkerLoop.Listener {
     cluster.node(1).oldestAgeMs = 1_000;
     cluster.node(1).commitMs = 4;
     LongStream.range(0, events).forEach(cluster.node(1)::offer);
+    AtomicInteger handlers = new AtomicInteger();
     Random random = new Random(1);
     client.workAsync(
         WorkOptions.of(Queue.READY, slots).withListener(this),
         claim -> {
           CompletableFuture<Verdict> verdict = new CompletableFuture<>();
-          running.add(verdict);
+          handlers.incrementAndGet();
           cluster.loop.schedule(
               handlerMs + random.nextInt(-spreadMs, spreadMs + 1),
-              () -> running.remove(running.indexOf(verdict)).complete(Verdict.DELETE));
+              () -> {
+                handlers.decrementAndGet();
+                verdict.complete(Verdict.DELETE);
+              });
           return verdict;
         });
     IntSummaryStatistics busy = new IntSummaryStatistics();
     while (!cluster.node(1).ready.isEmpty()) {
       cluster.loop.pass(1);
-      busy.accept(running.size());
+      busy.accept(handlers.get());
       long answered = heard.stream().filter(line -> line.startsWith("DELETE")).count();
       assertThat(events - cluster.node(1).ready.size() - answered).isLessThanOrEqualTo(3L * slots);
     }
