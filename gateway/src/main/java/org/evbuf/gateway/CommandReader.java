@@ -67,7 +67,6 @@ final class CommandReader implements RespParser.Listener {
 
   private @Nullable Result refusal;
   private byte[] word = EMPTY;
-  private int wordLength;
   private int filled;
   private Map<Integer, Command.Digest> digests = Map.of();
 
@@ -143,7 +142,6 @@ final class CommandReader implements RespParser.Listener {
 
   @Override
   public void beginWord(int length) {
-    wordLength = length;
     filled = 0;
     if (refusal != null) {
       return;
