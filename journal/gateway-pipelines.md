@@ -10,7 +10,7 @@ second.
 | All at once, with replies in order | Fast, but `EV.OPEN` then `EV.PUT`, or a put then a get, would race |
 | Neighbours of one kind at once | Chosen. Only commands that contradict each other can race. |
 
-Netty's decoder splits the stream, but its aggregators and encoder aren't used. The aggregators know
+Netty's decoder split the stream [at first](gateway-cost.md), but its aggregators and encoder aren't used. The aggregators know
 nothing of a byte limit for a whole command, for a connection or for the process, and the encoder lacks
 the null and the map of protocol version 3, which redis-py and redis-cli can ask for.
 
