@@ -26,3 +26,16 @@ In single runs on four cores of a busy machine, with events of one fragment:
 **The price.** A crash in a backlog now ends the leases of up to one more event a slot. That is each one's first failure, after which it is offered again at once.
 
 **What went wrong.** The first handler to end is the quickest. Taken for usual, it had 26 events claimed and given back at a loop's start. So a forecast needs eight.
+
+## Measured
+
+`tools/library-rates`, in turn with `b10bad8f`, three times, each language on eight cores of a 32-core AMD EPYC. Events have 40 fragments.
+The host stole much of the first pair, which ran out of time: only the new Java's figures came of it.
+
+| Busy, % | 200 B, before | After | 2 KB, before | After |
+|---|---|---|---|---|
+| Java | 76.2; 78.1 | 96.5; 97.6; 96.6 | 74.2; 75.3 | 97.7; 97.1; 96.7 |
+| C++ | 73.5; 74.4 | 98.6; 97.6 | 68.2; 72.3 | 98.3; 97.5 |
+| Python | 66.8; 68.6 | 98.1; 96.7 | 62.9; 65.4 | 96.6; **94.4** |
+
+With fragments of 200 B, an event costs Java's worker 260 to 330 µs against 170 to 190, and a C++ worker's gateway 240 to 280 against 165 to 180. That is not traced.

@@ -30,3 +30,19 @@ The shares are from profiles of puts of 2 KB on a busy machine. The changes were
 
 Keeping values in the read buffers would spare about a tenth of the gateway, by the profile, and need counted references all through the client's put path.
 The kernel's two copies between the program and the gateway go only with shared memory.
+
+## Measured
+
+In [the same runs as claiming ahead](claiming-ahead.md#measured), so two of three counted. Both sides have the native hash.
+
+| A readout with its gateway, CPU s a GB | 200 B | 2 KB | 100 KB |
+|---|---|---|---|
+| C++ before | 19.4; 15.8 | 3.89; 3.40 | 1.70; 1.80 |
+| C++ after | 14.5; **17.7** | 2.79; 3.04 | 1.75; 1.81 |
+| Python before | 58.9; 51.4 | 5.80; 6.80 | 2.01; 2.16 |
+| Python after | 49.7; **55.8** | **6.28**; 6.32 | 1.72; 1.63 |
+| Java after | 6.4; 6.4 | 1.21; 1.31 | 0.85; 1.48 |
+
+**The aim was half, and it is a fifth less** at 2 KB: 2.3 times Java's. Large fragments gain nothing in C++, as their cost is copies.
+Four C++ programs put 8,640 and 9,040 events/s against 8,270 and 8,250, and finished 10,550 and 10,830 against 9,660 and 9,680. They shared eight cores with the gateway
+and three nodes, so the ceiling of four clients is not known.

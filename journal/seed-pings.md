@@ -19,3 +19,8 @@ A call still goes out only if half the seeds have answered within the last 3 s.
 | A seed vouches for the peers that it hears | Not built: it needs a new message, and a way from addresses to node ids |
 
 A client that calls less often than every other beat may miss it, and then pings at its call.
+
+## Measured
+
+`workloads/quiet.json --no-warmup` on eight cores of a 32-core AMD EPYC, in turn with `b10bad8f`: the nodes took 15.0, 10.2 and **14.4** ms an event, against 17.0, 12.0 and 11.6.
+That shows nothing either way. Twenty cold nodes were far from idle there, puts took seconds, and five of the six runs were not `ok`. It needs a whole machine, and a warm-up.
