@@ -8,3 +8,5 @@
 
 One host can't answer these. Its nodes share cores, so none has a supply of its own, and 30 nodes with their load need 104 cores.
 The smallest cluster that does is the workload's: 30 nodes and 22 machines of load.
+
+After two trials, the same three questions go to the merged code, with three runs each. The load gets four cores a machine, since two were its limit at 1.75.
