@@ -1,5 +1,7 @@
 package org.evbuf.cli;
 
+import org.evbuf.monitor.UnevenZones;
+import org.evbuf.client.ClusterStatus;
 import java.time.Duration;
 import java.util.List;
 import org.evbuf.client.EvbufClient;
@@ -55,7 +57,8 @@ final class InitCommand extends ClientCommand {
       hasDone("the cluster has been formed");
     }
     formation.awaitReady(reports);
-    ClusterMap map = client.admin().map().join();
+    ClusterStatus status = client.admin().status().join();
+    ClusterMap map = status.map();
     Formed result =
         new Formed(formed, Values.id(map.clusterId()), map.nodes().size(), map.shape().replicas());
     output.print(
@@ -66,6 +69,7 @@ final class InitCommand extends ClientCommand {
                 Values.count(result.nodes, "node"),
                 Values.count(result.replicas, "replica")),
         result);
+    UnevenZones.of(status).ifPresent(uneven -> Output.note(uneven.text()));
     return Exit.OK;
   }
 }

@@ -67,7 +67,7 @@ public record Summary(
             "",
             Rates.NONE,
             new Waits(0, 0, 0, 0, 0),
-            new Fill(0, 0, 0, -1, -1),
+            new Fill(0, 0, 0, -1, -1, null),
             new Busy(BusySignal.Cause.NONE, 0, 0),
             0,
             Ledger.EMPTY,
@@ -105,13 +105,15 @@ public record Summary(
    * @param permille of the fullest node, which refuses new events at 1,000
    * @param secondsUntilBusy at the present growth, or -1 if that is more than a day
    * @param secondsUntilFull likewise, if the trigger goes on regardless
+   * @param unevenZones null unless they cost room
    */
   public record Fill(
       long capacityBytes,
       long storedBytes,
       int permille,
       long secondsUntilBusy,
-      long secondsUntilFull) {}
+      long secondsUntilFull,
+ @Nullable UnevenZones unevenZones) {}
 
   /**
    * The busy signal. The time for which it is up is dead time.

@@ -44,6 +44,10 @@ public final class SummaryText {
         .skip(Diagnosis.CLAUSES_IN_SENTENCE)
         .forEach(finding -> text.lines.add("Also, " + finding.text() + "."));
     summary.advice().stream().distinct().forEach(advice -> text.lines.add("- " + advice));
+    UnevenZones uneven = summary.facts().fill().unevenZones();
+    if (uneven != null) {
+      text.lines.add(uneven.text());
+    }
     if (!summary.facts().nodes().isEmpty()) {
       text.lines.add("");
       text.figures();

@@ -126,7 +126,8 @@ final class Survey {
         storedBytes,
         fullest,
         secondsFor(BusySignal.RISE_PERMILLE - fullest, secondsPerPermille),
-        secondsFor(1000 - fullest, secondsPerPermille));
+        secondsFor(1000 - fullest, secondsPerPermille),
+ UnevenZones.of(sample).orElse(null));
   }
 
   private static long secondsFor(int permille, double secondsPerPermille) {

@@ -207,6 +207,18 @@ class DiagnosisTest {
   }
 
   @Test
+  void roomThatUnevenZonesCostIsToldWithTheZoneToEnlarge() {
+    assertThat(cluster.diagnose().facts().fill().unevenZones()).isNull();
+
+    cluster.zoneOf = node -> "rack" + node % 3;
+    assertThat(SummaryText.of(cluster.diagnose()))
+        .contains("40% of the nodes' room can't be used. Add room in zone rack0,");
+
+    cluster.down.add(1);
+    assertThat(cluster.diagnose().facts().fill().unevenZones()).isNull();
+  }
+
+  @Test
   void copiesThatShareAZoneAreNamed() {
     cluster.zoneOf = node -> "zone-" + Math.max(node, 2);
 

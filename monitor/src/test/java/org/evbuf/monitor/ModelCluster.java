@@ -316,6 +316,7 @@ final class ModelCluster {
         1,
         new NodeReport.Gauges(
             CAPACITY_BYTES,
+            CAPACITY_BYTES,
             storedBytes,
             permille,
             permille >= 1000,

@@ -47,6 +47,7 @@ public record NodeReport(
   /**
    * The present state.
    *
+   * @param usableBytes the capacity less the reserves, which events can fill
    * @param storedBytes live payload, in owned and followed groups alike
    * @param fillPermille 1,000 is where new events are refused
    * @param slowestSyncMs the longest write and fsync of the last second or two, or the running one
@@ -64,6 +65,7 @@ public record NodeReport(
    */
   public record Gauges(
       long capacityBytes,
+      long usableBytes,
       long storedBytes,
       int fillPermille,
       boolean refusing,

@@ -49,7 +49,8 @@ function showCharts({ history, known: { now, facts }, summary: { state } }) {
     busy.cause === "FULL" ? ["full", fill.secondsUntilFull] : ["the trigger stops", fill.secondsUntilBusy];
   const outlook = seconds > 0 && state !== "FLOWING" ? `, ${what} in about ${duration(seconds * 1000)}` : "";
   const signal = busy.cause === "NONE" ? "" : `Busy (${busy.cause.toLowerCase()}) · `;
-  drawFill(history, now, `${signal}${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}`);
+  const uneven = fill.unevenZones ? ` · Uneven zones cost ${Math.round(fill.unevenZones.lostPermille / 10)}%` : "";
+  drawFill(history, now, `${signal}${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}${uneven}`);
 }
 
 function subdetectorsOf(run) {

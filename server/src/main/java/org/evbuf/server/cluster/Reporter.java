@@ -247,6 +247,7 @@ public final class Reporter {
     NodeHealth health = capacity.health();
     return new NodeReport.Gauges(
         space.capacityBytes(),
+        space.usableBytes(),
         capacity.storedBytes(),
         health.fillPermille(),
         health.intake() != NodeHealth.Intake.ALL,

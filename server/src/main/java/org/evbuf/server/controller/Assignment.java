@@ -59,6 +59,20 @@ final class Assignment {
       reported = report == null ? List.of() : report.replicas();
     }
 
+    /** Replicas for each byte of room. All groups grow alike, so the densest node fills first. */
+    double density() {
+      return (double) groups.size() / room.usableBytes();
+    }
+
+    double densityWithOneMore() {
+      return (groups.size() + 1.0) / room.usableBytes();
+    }
+
+    /** Like machines differ a little in room, which is no reason to treat them differently. */
+    boolean outsizes(Load other) {
+      return room.usableBytes() > other.room.usableBytes() + other.room.usableBytes() / 16;
+    }
+
     long lackingBytes(Group group) {
       return replicaOf(group).mapToLong(NodeReport.Replica::lackingBytes).sum();
     }
@@ -171,8 +185,7 @@ final class Assignment {
 
   /** All groups must be counted. */
   void add(List<Long> members) {
-    Membership first = new Membership(Generation.start(0).index(), members, List.of());
-    Group group = new Group(groups.size(), members, first, List.of());
+    Group group = newGroup(groups.size(), members);
     groups.add(group);
     changed.put(group.id(), group);
     countThrough(new Tier(group.id(), group.id()));
@@ -180,6 +193,18 @@ final class Assignment {
 
   void move(Group group, long leaving, Load to) {
     retarget(group, targetAfterMove(group, leaving, to));
+  }
+
+  /** Gives a member's place to another node, in a group that this plan has added. */
+  void substitute(Group group, long leaving, Load to) {
+    List<Long> members = new ArrayList<>(group.target());
+    members.set(members.indexOf(leaving), to.node.id());
+    put(group, newGroup(group.id(), List.copyOf(members)));
+  }
+
+  private static Group newGroup(int id, List<Long> members) {
+    Membership first = new Membership(Generation.start(0).index(), members, List.of());
+    return new Group(id, members, first, List.of());
   }
 
   /** The new member comes last, since it has nothing yet. */

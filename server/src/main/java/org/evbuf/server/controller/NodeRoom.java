@@ -47,6 +47,10 @@ final class NodeRoom {
     }
   }
 
+  long usableBytes() {
+    return report == null ? 1 : Math.max(1, report.gauges().usableBytes());
+  }
+
   boolean ample() {
     return fillPermille < BUSY_PERMILLE - MARGIN_PERMILLE;
   }
@@ -61,7 +65,7 @@ final class NodeRoom {
     if (report == null || giver.report == null) {
       return false;
     }
-    double scale = (double) giver.report.gauges().capacityBytes() / report.gauges().capacityBytes();
+    double scale = (double) giver.usableBytes() / usableBytes();
     double replicaPermille =
         fillPermille >= TELLING_PERMILLE && events > 0
             ? permilleOf(group, giver)

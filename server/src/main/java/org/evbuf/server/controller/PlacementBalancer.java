@@ -1,5 +1,7 @@
 package org.evbuf.server.controller;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +18,7 @@ import org.evbuf.server.controller.Assignment.Tier;
 import org.evbuf.server.raft.Generation;
 
 /**
- * Evens out one tier of groups: first the replicas, then the owners, then the followers that get
+ * Evens out one tier of groups: first the replicas, by the nodes' room, then the owners, then the followers that get
  * payloads at once, which are those next in each target.
  */
 final class PlacementBalancer {
@@ -35,48 +37,107 @@ final class PlacementBalancer {
   void balance(int replicas) {
     assignment.countThrough(tier);
     balanceReplicas();
+    if (atRest()) {
+ relieveDensestByChain();
+}
     for (int place = 0; place <= replicas / 2; place++) {
       new Place(place).balance();
     }
   }
 
   private void balanceReplicas() {
-    List<Load> fewestFirst = new ArrayList<>(assignment.usable);
-    Comparator<Load> byReplicas = Comparator.comparingInt(load -> load.groups.size());
-    fewestFirst.sort(byReplicas);
-    for (Load to : List.copyOf(fewestFirst)) {
+    List<Load> sparsestFirst = new ArrayList<>(assignment.usable);
+    Comparator<Load> byDensity = Comparator.comparingDouble(Load::density);
+    sparsestFirst.sort(byDensity);
+    List<Load> takers =
+ sparsestFirst.stream().sorted(Comparator.comparingDouble(Load::densityWithOneMore)).toList();
+    for (Load to : takers) {
       while (to.incoming < MAX_MOVES_PER_NODE
           && assignment.hasRoom()
-          && takeReplica(to, fewestFirst)) {
-        fewestFirst.sort(byReplicas);
+          && takeReplica(to, sparsestFirst)) {
+        sparsestFirst.sort(byDensity);
       }
     }
   }
 
-  /** Moves a replica from the node with the most that can give one, if that has two more. */
-  private boolean takeReplica(Load to, List<Load> fewestFirst) {
-    int toCome = to.room.stillToCome(to.groups);
-    for (int i = fewestFirst.size() - 1;
-        fewestFirst.get(i).groups.size() >= to.groups.size() + 2;
+  /** Moves a replica from the densest node that can give one, if the taker stays below that. */
+  private boolean takeReplica(Load to, List<Load> sparsestFirst) {
+    for (int i = sparsestFirst.size() - 1;
+        sparsestFirst.get(i).density() > to.densityWithOneMore();
         i--) {
-      Load giver = fewestFirst.get(i);
-      long from = giver.node.id();
-      Optional<Group> given =
-          giver.groups.stream()
-              .filter(id -> to.room.takes(id, giver.room, toCome))
-              .map(assignment::group)
-              .filter(group -> movable(group) && assignment.fits(group, from, to))
-              .filter(group -> !giver.keepsDamaged(group))
-              .max(
-                  Comparator.comparing((Group group) -> freesRoom(giver, group))
-                      .thenComparingInt(group -> -assignment.partnersTooClose(group, from, to))
-                      .thenComparing(slotOrder.byDistanceFrom(to.groups)));
+      Load giver = sparsestFirst.get(i);
+      Optional<Group> given = offers(giver, to).max(bestToMove(giver, to));
       if (given.isPresent()) {
-        assignment.move(given.get(), from, to);
+        assignment.move(given.get(), giver.node.id(), to);
         return true;
       }
     }
     return false;
+  }
+
+  private boolean atRest() {
+    return assignment.usable.stream().allMatch(load -> load.incoming == 0);
+  }
+
+  /** A move that makes room for the one {@code before}, whose taker is this one's giver. */
+  private record Move(Group group, Load giver, Load taker, @Nullable Move before) {
+    boolean involves(Group other) {
+      return group.id() == other.id() || (before != null && before.involves(other));
+    }
+  }
+
+  /**
+   * Every group of the densest node may have a member in the zone that has room. A node of another
+   * zone then takes one of them, and passes on one of its own. The search is breadth first.
+   */
+  private void relieveDensestByChain() {
+    double most = assignment.usable.stream().mapToDouble(Load::density).max().orElse(0);
+    if (assignment.usable.stream().noneMatch(load -> load.densityWithOneMore() < most)) {
+      return;
+    }
+    Deque<Load> givers = new ArrayDeque<>();
+    List<Load> unreached = new ArrayList<>();
+    assignment.usable.forEach(load -> (load.density() < most ? unreached : givers).add(load));
+    Map<Load, Move> reachedBy = new HashMap<>();
+    while (!givers.isEmpty()) {
+      Load giver = givers.remove();
+      for (Load taker : List.copyOf(unreached)) {
+        Move move = findMove(giver, taker, reachedBy.get(giver));
+        if (move != null && taker.densityWithOneMore() < most) {
+          for (Move each = move; each != null; each = each.before) {
+            assignment.move(each.group, each.giver.node.id(), each.taker);
+          }
+          return;
+        } else if (move != null) {
+          reachedBy.put(taker, move);
+          unreached.remove(taker);
+          givers.add(taker);
+        }
+      }
+    }
+  }
+
+  private @Nullable Move findMove(Load giver, Load taker, @Nullable Move before) {
+    return offers(giver, taker)
+        .filter(group -> before == null || !before.involves(group))
+        .max(bestToMove(giver, taker))
+        .map(group -> new Move(group, giver, taker, before))
+        .orElse(null);
+  }
+
+  private Stream<Group> offers(Load giver, Load taker) {
+    int toCome = taker.room.stillToCome(taker.groups);
+    return giver.groups.stream()
+        .filter(id -> taker.room.takes(id, giver.room, toCome))
+        .map(assignment::group)
+        .filter(group -> assignment.fits(group, giver.node.id(), taker) && movable(group))
+        .filter(group -> !giver.keepsDamaged(group));
+  }
+
+  private Comparator<Group> bestToMove(Load giver, Load taker) {
+    return Comparator.comparing((Group group) -> freesRoom(giver, group))
+        .thenComparingInt(group -> -assignment.partnersTooClose(group, giver.node.id(), taker))
+        .thenComparing(slotOrder.byDistanceFrom(taker.groups));
   }
 
   /**
@@ -114,7 +175,7 @@ final class PlacementBalancer {
     /**
      * Replicas on the move will change the counts, and a chain of handovers may then be in vain.
      */
-    private final boolean chains = assignment.usable.stream().allMatch(load -> load.incoming == 0);
+    private final boolean chains = atRest();
 
     Place(int place) {
       this.place = place;

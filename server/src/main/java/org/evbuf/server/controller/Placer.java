@@ -1,5 +1,8 @@
 package org.evbuf.server.controller;
 
+import org.evbuf.protocol.ClusterRoom;
+import java.util.Objects;
+import java.util.Collections;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +23,9 @@ import org.evbuf.server.controller.Assignment.Tier;
 final class Placer {
   /** A cluster of this many zones gets five controller replicas. */
   private static final int LARGE_CLUSTER_ZONES = 7;
+
+  private static final Comparator<Load> SPARSEST_WITH_ONE_MORE =
+ Comparator.comparingDouble(Load::densityWithOneMore);
 
   private final ClusterMap map;
   private final NodeLiveness liveness;
@@ -44,6 +50,7 @@ final class Placer {
     repair(tiers);
     if (assignment.changed().isEmpty()) {
       addGroups();
+      spareSmallNodes();
     }
     // Balancing around a node that is only quiet would be undone when it returns, or dies.
     boolean allKnown =
@@ -162,16 +169,22 @@ final class Placer {
   }
 
   /**
-   * Gives the place of a member, or a new place if that is 0, to the node with the fewest replicas.
+   * Gives the place of a member, or a new place if that is 0, to the node with the fewest replicas for its room. Another may be preferred, but no smaller one, which would fill before all others.
    */
   private void replace(Group group, long member) {
-    assignment.usable.stream()
-        .filter(load -> assignment.fits(group, member, load) && !awaitsItsServer(load, member))
+    List<Load> candidates = assignment.usable.stream()
+        .filter(load -> assignment.fits(group, member, load) && !awaitsItsServer(load, member)).toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Load sparsest = Collections.min(candidates, SPARSEST_WITH_ONE_MORE);
+    candidates.stream()
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
+                .thenComparing(sparsest::outsizes)
                 .thenComparing(load -> !load.room.ample())
                 .thenComparingInt(load -> assignment.partnersTooClose(group, member, load))
-                .thenComparingInt(load -> load.groups.size())
+                .thenComparing(SPARSEST_WITH_ONE_MORE)
                 .thenComparingInt(load -> load.incoming)
                 .thenComparingDouble(load -> -slotOrder.distance(group.id(), load.groups)))
         .ifPresent(load -> assignment.move(group, member, load));
@@ -205,7 +218,8 @@ final class Placer {
     int wanted = Math.min(1 + usable.size() * shape.groupsPerNode(), Limits.MAX_GROUPS);
     if (zones < shape.replicas()
         || assignment.groupCount() >= wanted
-        || (assignment.groupCount() == 1 && (usable.size() < shape.nodes() || !replicated))) {
+        || (assignment.groupCount() == 1 && (usable.size() < shape.nodes() || !replicated))
+        || (!slotOrder.isFirst(assignment.groupCount()) && holdsLessWith(wanted))) {
       return;
     }
     Layout layout = new Layout(usable.stream().map(load -> load.node).toList());
@@ -221,6 +235,42 @@ final class Placer {
             assignment.add(layout.members(place, own, shape.replicas()));
           }
         }
+      }
+    }
+  }
+
+  /** Nodes take whole replicas, and more groups may divide worse among them. */
+  private boolean holdsLessWith(int groupCount) {
+    ClusterRoom room =
+        new ClusterRoom(
+            assignment.usable.stream()
+                .map(load -> liveness.fresh(load.node.id()))
+                .filter(Objects::nonNull)
+                .toList(),
+            map.shape().replicas());
+    return room.heldBytes(groupCount - 1) < room.heldBytes(assignment.groupCount() - 1);
+  }
+
+  /**
+   * The layout treats all nodes alike. Before the new groups have anything to copy, larger nodes
+   * take the places that smaller ones have too many of. Those that stay are far apart in the list.
+   */
+  private void spareSmallNodes() {
+    List<Integer> added =
+        assignment.changed().stream()
+            .map(Group::id)
+            .sorted(Comparator.comparingDouble(id -> slotOrder.isFirst(id) ? SlotOrder.scatter(id) : id))
+            .toList();
+    for (int place = map.shape().replicas() - 1; place >= 0; place--) {
+      for (int id : added) {
+        Group group = assignment.group(id);
+        long member = group.target().get(place);
+        Load small = assignment.loadOf(member);
+        assignment.usable.stream()
+            .filter(load -> load.outsizes(small) && load.densityWithOneMore() < small.density())
+            .filter(load -> assignment.fits(group, member, load))
+            .min(SPARSEST_WITH_ONE_MORE)
+            .ifPresent(load -> assignment.substitute(group, member, load));
       }
     }
   }

@@ -182,6 +182,7 @@ final class UntrustedNode implements NodeState {
             environment.disk().sizeBytes(),
             0,
             0,
+            0,
             true,
             0,
             0,

@@ -177,6 +177,17 @@ public final class Space {
     return segments.count() * segmentBytes;
   }
 
+  /** What {@link #roomForNewBytes} is when empty, with one segment each for log and index. */
+  public long usableBytes() {
+    long keptBytes =
+        (RESERVED_SEGMENTS + APPEND_SEGMENTS + 2) * segmentBytes + completingBytes() + stepBytes();
+    return Math.max(segmentBytes, capacityBytes() - keptBytes);
+  }
+
+  private long completingBytes() {
+    return Math.max(COMPLETING_SEGMENTS * segmentBytes, stepBytes());
+  }
+
   /** What is spare now: beyond the checkpoint under way, and then one of everything. */
   private long spareNowBytes() {
     long owedBytes = Math.max(0, checkpointEndBytes - store.indexWrittenBytes());
@@ -371,7 +382,7 @@ public final class Space {
 
   /** How much is left for any fragment of an event that has begun. */
   public long roomForBegunBytes() {
-    return roomForCompletingBytes() - Math.max(COMPLETING_SEGMENTS * segmentBytes, stepBytes());
+    return roomForCompletingBytes() - completingBytes();
   }
 
   /** What copies of so many bytes will take from the other figures, which is whole segments. */

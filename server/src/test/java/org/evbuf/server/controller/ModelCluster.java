@@ -2,6 +2,7 @@ package org.evbuf.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongUnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class ModelCluster {
   final Set<Long> full = new HashSet<>();
   NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
   ClusterMap map;
+  LongUnaryOperator usableBytes = node -> 1L << 30;
   RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
   private final Map<Long, Node> nodes = new HashMap<>();
   private final int nodesPerZone;
@@ -209,7 +211,7 @@ final class ModelCluster {
         node.zone(),
         map.version(),
         new NodeReport.Gauges(
-            1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
+            usableBytes.applyAsLong(node.id()), usableBytes.applyAsLong(node.id()), 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
         new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         replicas,
         List.of(),
