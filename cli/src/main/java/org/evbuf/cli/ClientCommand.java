@@ -1,12 +1,15 @@
 package org.evbuf.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.PartialLedger;
 import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /** A command that asks a cluster something and prints the result, or the refusal. */
@@ -17,7 +20,11 @@ abstract class ClientCommand implements Callable<Integer> {
   /** The JSON of a call that has no result but its answer. */
   record Answered(Answer answer) {}
 
-  record Refusal(Answer answer, String message, String advice) {}
+  record Refusal(
+      Answer answer,
+      String message,
+      String advice,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartialLedger partialLedger) {}
 
   /** What the command has changed so far. */
   private String done = "";
@@ -44,7 +51,10 @@ abstract class ClientCommand implements Callable<Integer> {
   final void printIfJson(EvbufException refusal) {
     if (output.json) {
       Answer answer = refusal.answer();
-      output.print("", new Refusal(answer, refusal.detail(), answer.advice()));
+      output.print(
+          "",
+          new Refusal(
+              answer, refusal.detail(), answer.advice(), refusal.partialLedger().orElse(null)));
     }
   }
 

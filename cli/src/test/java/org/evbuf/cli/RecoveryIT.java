@@ -6,8 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.PartialLedger;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -54,6 +57,52 @@ class RecoveryIT {
       cluster.kill(3);
       cluster.evbuf("node drain " + cluster.address(2)).exits(Exit.FAILED, "zone");
       cluster.evbuf("node drain " + cluster.address(1)).exits(Exit.FAILED, "Add a node first");
+    }
+  }
+
+  @Test
+  void aLedgerWithStoppedGroupsFailsWithWhatTheOthersKnow() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 4");
+        EvbufClient client = cluster.connect()) {
+      cluster.evbuf("run open 1 --subdetectors 1 --range-width 1").ok();
+      // Two rounds, so two events in each group.
+      for (int event = 0; event < 64; event++) {
+        assertThat(client.put(1, event, 0, new byte[9]).join().answer()).isEqualTo(Answer.SAVED);
+      }
+      cluster.evbuf("cluster wait").ok();
+      ClusterMap map = client.admin().map().join();
+      List<Long> dead =
+          IntStream.of(2, 3)
+              .mapToObj(node -> client.admin().describe(cluster.address(node)).join().id())
+              .toList();
+      List<Integer> stopped =
+          map.groups().stream()
+              .skip(1)
+              .filter(group -> group.target().containsAll(dead))
+              .map(ClusterMap.Group::id)
+              .toList();
+      int ready = 64 - 2 * stopped.size();
+      Optional<PartialLedger> known =
+          Optional.of(new PartialLedger(32, stopped, 0, ready, 0, 0, 0, 0));
+      cluster.kill(2, 3);
+
+      await()
+          .atMost(Shell.PATIENCE)
+          .until(
+              () ->
+                  client
+                      .admin()
+                      .ledger(1)
+                      .handle((whole, failure) -> EvbufException.of(failure).partialLedger())
+                      .join(),
+              known::equals);
+      cluster
+          .evbuf("run show 1")
+          .exits(Exit.FAILED, stopped.size() + " of 32 groups gave no count: " + stopped.get(0))
+          .exits(Exit.FAILED, ready + " ready");
+      assertThat(cluster.evbuf("run ledger 1 --json").exits(Exit.FAILED, "NO_MAJORITY").out())
+          .contains("\"partial_ledger\":{", "\"ready\":" + ready)
+          .doesNotContain("begun", "finished_through");
     }
   }
 

@@ -1,8 +1,10 @@
 package org.evbuf.client;
 
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
 
 /** Why a call's future failed. {@code join} and {@code get} give it as their exception's cause. */
 public final class EvbufException extends RuntimeException {
@@ -10,12 +12,18 @@ public final class EvbufException extends RuntimeException {
 
   private final Answer answer;
   private final String detail;
+  private final transient @Nullable PartialLedger partialLedger;
 
   public EvbufException(Answer answer, String detail) {
+    this(answer, detail, null);
+  }
+
+  private EvbufException(Answer answer, String detail, @Nullable PartialLedger partialLedger) {
     // The client's own stack would tell the caller nothing.
     super(answer + ": " + (detail.isEmpty() ? answer.advice() : detail), null, false, false);
     this.answer = answer;
     this.detail = detail;
+    this.partialLedger = partialLedger;
   }
 
   /** The failure inside a future's wrappers. Anything else is reported as {@code UNKNOWN}. */
@@ -37,6 +45,17 @@ public final class EvbufException extends RuntimeException {
   /** The particulars without the answer's name, or empty. */
   public String detail() {
     return detail;
+  }
+
+  /** If a ledger failed because some groups gave no count: which, and what the others have. */
+  public Optional<PartialLedger> partialLedger() {
+    return Optional.ofNullable(partialLedger);
+  }
+
+  /** This failure with what is known of the ledger, which its detail then tells too. */
+  public EvbufException with(PartialLedger partial) {
+    String cause = detail.isEmpty() ? "" : detail + ". ";
+    return new EvbufException(answer, cause + partial.text(), partial);
   }
 
   /**

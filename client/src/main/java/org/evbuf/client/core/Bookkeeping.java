@@ -2,7 +2,9 @@ package org.evbuf.client.core;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,15 +66,17 @@ final class Bookkeeping {
 
   CompletableFuture<Ledger> ledger(long run) {
     long deadlineMs = context.deadlineMs();
-    return askGroups(
+    return byGroup(
             run,
             0,
             -1L,
             deadlineMs,
             group ->
-                SingleCall.query(
-                    new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted))
-        .thenApply(Bookkeeping::sum);
+                router.ask(
+                    group,
+                    SingleCall.query(
+                        new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted)))
+        .thenCompose(LedgerShares::sumOfRun);
   }
 
   CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {
@@ -113,8 +117,8 @@ final class Bookkeeping {
                     new Request.CountSpan(group, run, firstEvent, lastEvent),
                     deadlineMs,
                     reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger()));
-    return inGroups(run, firstEvent, lastEvent, deadlineMs, count)
-        .thenCompose(shares -> sumOfSpan(firstEvent, shares))
+    return byGroup(run, firstEvent, lastEvent, deadlineMs, count)
+        .thenCompose(shares -> LedgerShares.sumOfSpan(firstEvent, shares))
         .thenCompose(
             span -> {
               if (span.firstUnfinished().isPresent()
@@ -122,16 +126,10 @@ final class Bookkeeping {
                 return CompletableFuture.completedFuture(span);
               }
               // The run may have skipped the span's end, and gone on in other groups.
-              return inGroups(run, 0, -1L, deadlineMs, count)
-                  .thenCompose(shares -> sumOfSpan(firstEvent, shares))
+              return byGroup(run, 0, -1L, deadlineMs, count)
+                  .thenCompose(shares -> LedgerShares.sumOfSpan(firstEvent, shares))
                   .exceptionally(someGroupIsStopped -> span);
             });
-  }
-
-  private static CompletableFuture<SpanLedger> sumOfSpan(
-      long firstEvent, Stream<CompletableFuture<SpanLedger>> shares) {
-    return Futures.all(shares)
-        .thenApply(all -> all.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
   }
 
   CompletableFuture<Long> markIncomplete(
@@ -319,13 +317,25 @@ final class Bookkeeping {
       long lastEvent,
       long deadlineMs,
       IntFunction<CompletableFuture<T>> start) {
+    return byGroup(run, firstEvent, lastEvent, deadlineMs, start)
+        .thenApply(calls -> calls.values().stream());
+  }
+
+  private <T> CompletableFuture<Map<Integer, CompletableFuture<T>>> byGroup(
+      long run,
+      long firstEvent,
+      long lastEvent,
+      long deadlineMs,
+      IntFunction<CompletableFuture<T>> start) {
     Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, deadlineMs)
         .thenCompose(placement -> groupsOf(placement, firstEvent, lastEvent, deadlineMs))
         .thenApply(
             groups -> {
               meter.take((long) groups.size() * CALL_BYTES);
-              return groups.stream().map(start::apply);
+              Map<Integer, CompletableFuture<T>> calls = new LinkedHashMap<>();
+              groups.forEach(group -> calls.put(group, start.apply(group)));
+              return calls;
             });
   }
 
