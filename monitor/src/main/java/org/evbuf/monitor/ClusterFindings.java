@@ -29,12 +29,11 @@ final class ClusterFindings {
 
   private static final String KEEP_NODES_UP =
       "Stop no other node until every group has its copies.";
-  private static final String MAKE_ROOM =
-      "Get the buffer's events filtered or archived, or add nodes. evbuf run show RUN says where they are.";
   private static final String BRING_BACK =
       "Bring the groups' nodes back. Only if their disks are lost, run evbuf cluster salvage.";
   private static final String SALVAGE =
       "A restart won't bring lost disks back. Start the replaced nodes on their old folders if those still exist. Otherwise run evbuf cluster salvage.";
+  private static final String NEW_RUN = " Meanwhile a new run would use only the other groups.";
   private static final String LOWER_LOAD = "Lower the trigger rate, or add nodes.";
 
   private final Summary.Facts facts;
@@ -100,10 +99,15 @@ final class ClusterFindings {
                   "majority",
                   lost.size(),
                   named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
-                  lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK)
+                  (lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK)
+                      + (mayGoOnWithoutStopped() ? NEW_RUN : ""))
               .about(lost));
     }
     restartWaits();
+  }
+
+  private boolean mayGoOnWithoutStopped() {
+    return !facts.controller().isEmpty() && facts.groups().stoppedShare() < 1;
   }
 
   private void restartWaits() {
@@ -185,6 +189,13 @@ final class ClusterFindings {
     }
   }
 
+  private String makeRoom() {
+    UnevenZones uneven = facts.fill().unevenZones();
+    return "Get the buffer's events filtered or archived, or add nodes"
+        + (uneven == null ? "" : " in " + named("zone", uneven.limiting()))
+        + ". evbuf run show RUN says where they are.";
+  }
+
   void refusals() {
     List<Summary.Node> full = nodes(Condition.FULL);
     long away = facts.nodes().stream().filter(node -> node.condition().silent()).count();
@@ -195,7 +206,7 @@ final class ClusterFindings {
                   Finding.REFUSING,
                   Long.MAX_VALUE,
                   "the buffer is full and refuses new events",
-                  MAKE_ROOM)
+                  makeRoom())
               .about(addresses(full)));
     } else if (!full.isEmpty()) {
       found.add(
@@ -203,7 +214,7 @@ final class ClusterFindings {
                   Finding.REFUSING,
                   full.size(),
                   nodesAre(full) + " full and refusing new events",
-                  MAKE_ROOM)
+                  makeRoom())
               .about(addresses(full)));
     } else if (refused > 0) {
       String text = number(refused) + " fragments/s are refused ";
@@ -211,7 +222,7 @@ final class ClusterFindings {
       found.add(
           shed
               ? acute("shedding", (long) refused, text + "in an overload", LOWER_LOAD)
-              : acute(Finding.REFUSING, 0, text + "for lack of space", MAKE_ROOM));
+              : acute(Finding.REFUSING, 0, text + "for lack of space", makeRoom()));
     }
   }
 
@@ -223,7 +234,7 @@ final class ClusterFindings {
     if (!nodes(Condition.FULL).isEmpty()) {
       return;
     } else if (cause == BusySignal.Cause.FULL) {
-      addBusy(cause, 1000 + permille, nearlyFull ? level : "a node is filling fast", MAKE_ROOM);
+      addBusy(cause, 1000 + permille, nearlyFull ? level : "a node is filling fast", makeRoom());
     } else if (cause == BusySignal.Cause.OVERLOADED) {
       addBusy(cause, 1, "puts take too long", LOWER_LOAD);
     } else if (cause == BusySignal.Cause.STOPPED) {
@@ -231,9 +242,11 @@ final class ClusterFindings {
           cause,
           1,
           "too many groups have no owner",
-          "To take data without those groups, raise the run's --max-stopped.");
+          mayGoOnWithoutStopped()
+              ? "To take data without those groups, open a new run or raise this one's --max-stopped."
+              : "Only the return of those groups will lower it.");
     } else if (nearlyFull) {
-      found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, MAKE_ROOM));
+      found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, makeRoom()));
     }
   }
 
@@ -308,7 +321,10 @@ final class ClusterFindings {
                   "down",
                   down.size(),
                   nodesAre(down) + " down",
-                  "Restart what is down, or give it up with evbuf node declare-lost.")
+                  // The order is refused unless every group can hear of it.
+                  facts.controller().isEmpty() || !facts.groups().withoutMajority().isEmpty()
+                      ? "Restart what is down."
+                      : "Restart what is down, or give it up with evbuf node declare-lost.")
               .about(addresses(down)));
     }
     List<Summary.Node> incompatible = nodes(Condition.INCOMPATIBLE);

@@ -13,6 +13,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Judges;
@@ -216,6 +217,20 @@ class DiagnosisTest {
 
     cluster.down.add(1);
     assertThat(cluster.diagnose().facts().fill().unevenZones()).isNull();
+  }
+
+  @Test
+  void noOrderIsAdvisedThatWouldBeRefused() {
+    cluster.down.addAll(List.of(4, 5));
+    cluster.busy = BusySignal.Cause.STOPPED;
+    assertThat(String.join(" ", cluster.diagnose().advice()))
+        .contains("a new run", "--max-stopped")
+        .doesNotContain("declare-lost");
+
+    cluster.controllerUp = false;
+    assertThat(String.join(" ", cluster.diagnose().advice()))
+        .contains("Restart")
+        .doesNotContain("a new run", "--max-stopped", "declare-lost");
   }
 
   @Test
