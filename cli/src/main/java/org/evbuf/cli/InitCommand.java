@@ -1,10 +1,10 @@
 package org.evbuf.cli;
 
-import org.evbuf.monitor.UnevenZones;
-import org.evbuf.client.ClusterStatus;
 import java.time.Duration;
 import java.util.List;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.UnevenZones;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Shape;
 import org.evbuf.protocol.NodeReport;

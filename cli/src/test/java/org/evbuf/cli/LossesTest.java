@@ -245,7 +245,8 @@ class LossesTest {
         "n" + id,
         "z" + id,
         mapVersion,
-        new NodeReport.Gauges(0, 0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
+        new NodeReport.Gauges(
+            0, 0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
         null,
         List.of(replicas),
         List.of(),

@@ -113,7 +113,7 @@ public record Summary(
       int permille,
       long secondsUntilBusy,
       long secondsUntilFull,
- @Nullable UnevenZones unevenZones) {}
+      @Nullable UnevenZones unevenZones) {}
 
   /**
    * The busy signal. The time for which it is up is dead time.

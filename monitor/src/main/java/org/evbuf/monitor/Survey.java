@@ -127,7 +127,7 @@ final class Survey {
         fullest,
         secondsFor(BusySignal.RISE_PERMILLE - fullest, secondsPerPermille),
         secondsFor(1000 - fullest, secondsPerPermille),
- UnevenZones.of(sample).orElse(null));
+        UnevenZones.of(sample).orElse(null));
   }
 
   private static long secondsFor(int permille, double secondsPerPermille) {

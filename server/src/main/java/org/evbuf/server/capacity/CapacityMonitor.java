@@ -1,5 +1,6 @@
 package org.evbuf.server.capacity;
 
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -56,6 +57,9 @@ public final class CapacityMonitor {
   private boolean overfull;
   private long storedBeforeBytes;
   private long changedMs;
+  private BitSet votedIn = new BitSet();
+  private long learnersBytes;
+  private double movedInPermille;
 
   public CapacityMonitor(
       NodeSettings settings,
@@ -165,9 +169,10 @@ public final class CapacityMonitor {
     // and shows in full from three quarters on, well before the warning.
     shownPermille =
         Math.min(fillPermille, Math.max(heldPermille, 3 * (fillPermille - LENT_PERMILLE)));
+    countMovedIn(onDisk + diskRoomBytes + space.openSegmentsRoomBytes());
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
-        evenPermille,
+        evenPermille - (int) movedInPermille,
         load.get().expectedMs(),
         clockMs.getAsLong());
     if (warning.raised()) {
@@ -178,6 +183,24 @@ public final class CapacityMonitor {
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing, lateBytes());
     overfull = space.surveyOverfull(lateBytes(), builtEvents == 0 && rests());
+  }
+
+  /** A replica that moves here takes all its room in one step, which says nothing of growth. */
+  private void countMovedIn(long wholeBytes) {
+    long movedBytes = -learnersBytes;
+    learnersBytes = 0;
+    BitSet voting = new BitSet();
+    for (EventReplica replica : replicas.ofEvents()) {
+      long bytes = replica.payloads().storedBytes() + replica.payloads().lackingBytes();
+      // A short move begins and ends between two surveys.
+      movedBytes += votedIn.get(replica.group) ? 0 : bytes;
+      learnersBytes += replica.isVoter() ? 0 : bytes;
+      voting.set(replica.group, replica.isVoter());
+    }
+    votedIn = voting;
+    if (movedBytes > 0) {
+      movedInPermille += 1000.0 * movedBytes / Math.max(movedBytes, wholeBytes);
+    }
   }
 
   /** Late copies and repair. A damaged copy holds the room of the one that will replace it. */

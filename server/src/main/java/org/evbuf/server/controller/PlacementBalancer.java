@@ -1,7 +1,5 @@
 package org.evbuf.server.controller;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,14 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.server.controller.Assignment.Load;
 import org.evbuf.server.controller.Assignment.Tier;
 import org.evbuf.server.raft.Generation;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out one tier of groups: first the replicas, by the nodes' room, then the owners, then the followers that get
- * payloads at once, which are those next in each target.
+ * Evens out one tier of groups: first the replicas, by the nodes' room, then the owners, then the
+ * followers that get payloads at once, which are those next in each target.
  */
 final class PlacementBalancer {
   private static final int MAX_MOVES_PER_NODE = 3;
@@ -38,8 +38,8 @@ final class PlacementBalancer {
     assignment.countThrough(tier);
     balanceReplicas();
     if (atRest()) {
- relieveDensestByChain();
-}
+      relieveDensestByChain();
+    }
     for (int place = 0; place <= replicas / 2; place++) {
       new Place(place).balance();
     }
@@ -50,7 +50,9 @@ final class PlacementBalancer {
     Comparator<Load> byDensity = Comparator.comparingDouble(Load::density);
     sparsestFirst.sort(byDensity);
     List<Load> takers =
- sparsestFirst.stream().sorted(Comparator.comparingDouble(Load::densityWithOneMore)).toList();
+        sparsestFirst.stream()
+            .sorted(Comparator.comparingDouble(Load::densityWithOneMore))
+            .toList();
     for (Load to : takers) {
       while (to.incoming < MAX_MOVES_PER_NODE
           && assignment.hasRoom()

@@ -1,16 +1,16 @@
 package org.evbuf.server.controller;
 
-import org.evbuf.protocol.ClusterRoom;
-import java.util.Objects;
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.ClusterRoom;
 import org.evbuf.protocol.Limits;
 import org.evbuf.server.controller.Assignment.Load;
 import org.evbuf.server.controller.Assignment.Tier;
@@ -25,7 +25,7 @@ final class Placer {
   private static final int LARGE_CLUSTER_ZONES = 7;
 
   private static final Comparator<Load> SPARSEST_WITH_ONE_MORE =
- Comparator.comparingDouble(Load::densityWithOneMore);
+      Comparator.comparingDouble(Load::densityWithOneMore);
 
   private final ClusterMap map;
   private final NodeLiveness liveness;
@@ -169,11 +169,14 @@ final class Placer {
   }
 
   /**
-   * Gives the place of a member, or a new place if that is 0, to the node with the fewest replicas for its room. Another may be preferred, but no smaller one, which would fill before all others.
+   * Gives the place of a member, or a new place if that is 0, to the node with the fewest replicas
+   * for its room. Another may be preferred, but no smaller one, which would fill before all others.
    */
   private void replace(Group group, long member) {
-    List<Load> candidates = assignment.usable.stream()
-        .filter(load -> assignment.fits(group, member, load) && !awaitsItsServer(load, member)).toList();
+    List<Load> candidates =
+        assignment.usable.stream()
+            .filter(load -> assignment.fits(group, member, load) && !awaitsItsServer(load, member))
+            .toList();
     if (candidates.isEmpty()) {
       return;
     }
@@ -259,7 +262,9 @@ final class Placer {
     List<Integer> added =
         assignment.changed().stream()
             .map(Group::id)
-            .sorted(Comparator.comparingDouble(id -> slotOrder.isFirst(id) ? SlotOrder.scatter(id) : id))
+            .sorted(
+                Comparator.comparingDouble(
+                    id -> slotOrder.isFirst(id) ? SlotOrder.scatter(id) : id))
             .toList();
     for (int place = map.shape().replicas() - 1; place >= 0; place--) {
       for (int id : added) {

@@ -130,6 +130,10 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     return raft.log().members();
   }
 
+  public boolean isVoter() {
+    return members().voters().contains(self);
+  }
+
   public Membership committedMembers() {
     return raft.log().committedMembers();
   }

@@ -50,6 +50,9 @@ public final class Space {
   /** The least for completing events. One may go at any time, to a segment for copies. */
   private static final int COMPLETING_SEGMENTS = 2;
 
+  /** About what the open segments and uncollected garbage take of a full store. */
+  private static final int WORKING_SEGMENTS = 6;
+
   public final IndexReserve reserve = new IndexReserve();
 
   /** The heap's counterpart of this. */
@@ -177,10 +180,12 @@ public final class Space {
     return segments.count() * segmentBytes;
   }
 
-  /** What {@link #roomForNewBytes} is when empty, with one segment each for log and index. */
+  /** About how much events have taken when there is no more {@link #roomForNewBytes}. */
   public long usableBytes() {
     long keptBytes =
-        (RESERVED_SEGMENTS + APPEND_SEGMENTS + 2) * segmentBytes + completingBytes() + stepBytes();
+        (RESERVED_SEGMENTS + APPEND_SEGMENTS + WORKING_SEGMENTS) * segmentBytes
+            + completingBytes()
+            + stepBytes();
     return Math.max(segmentBytes, capacityBytes() - keptBytes);
   }
 

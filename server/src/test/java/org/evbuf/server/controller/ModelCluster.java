@@ -2,7 +2,6 @@ package org.evbuf.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.LongUnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
@@ -211,7 +211,22 @@ final class ModelCluster {
         node.zone(),
         map.version(),
         new NodeReport.Gauges(
-            usableBytes.applyAsLong(node.id()), usableBytes.applyAsLong(node.id()), 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
+            usableBytes.applyAsLong(node.id()),
+            usableBytes.applyAsLong(node.id()),
+            0,
+            fillPermille,
+            false,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            false,
+            false,
+            Fitness.USUAL),
         new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         replicas,
         List.of(),

@@ -54,7 +54,8 @@ class UnequalNodesTest {
           formed(3 * perZone + random.nextInt(8), perZone, node -> sizes[(int) node]);
       RunRecord run = seed % 2 == 0 ? cluster.open(1) : null;
       for (int added = 0; added < 4; added++) {
-        long before = heldBytes(cluster, run == null ? cluster.dataGroups() : cluster.groupsOf(run));
+        long before =
+            heldBytes(cluster, run == null ? cluster.dataGroups() : cluster.groupsOf(run));
         cluster.start();
         cluster.settle();
 
