@@ -21,6 +21,7 @@ class UnequalNodesTest {
 
     assertThat(ModelCluster.share(cluster.dataGroups(), 3, 6)).isEqualTo(9);
     assertThat(cluster.shares(cluster.dataGroups(), 3).getMax()).isEqualTo(27);
+    assertThat(cluster.shares(cluster.dataGroups(), 1).getMax()).isEqualTo(8);
     assertThat(cluster.dataGroups())
         .as("no replica was moved")
         .extracting(group -> group.members().index())
@@ -48,7 +49,7 @@ class UnequalNodesTest {
   void anAddedNodeNeverMakesAnOpenRunOrTheNextHoldLess() {
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);
-      long[] sizes = random.longs(30, 0, 6).map(power -> 64 * MB << power).toArray();
+      long[] sizes = random.longs(30, 0, 6).map(power -> (64 * MB) << power).toArray();
       int perZone = 1 + seed % 3;
       ModelCluster cluster =
           formed(3 * perZone + random.nextInt(8), perZone, node -> sizes[(int) node]);
