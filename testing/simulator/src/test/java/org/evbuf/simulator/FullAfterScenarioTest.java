@@ -153,7 +153,13 @@ class FullAfterScenarioTest {
     simulation.cluster().sizeNextDisk((12 << 10) + 26L * layout.sizes().segmentBytes());
     FullBuffer uneven = new FullBuffer(simulation, UNTIMED.withFullAfterMs(fullAfterMs));
     SimNode small = simulation.cluster().nodes().get(0);
-    uneven.putUntilRefused(RUN, 0, Long.MAX_VALUE);
+    // Its share follows its size, so it fills first only if no other group gets events.
+    for (long next = 0; ; next++) {
+      if (simulation.cluster().holdersOf(uneven.scenario.groupOf(next)).contains(small)
+          && uneven.putUntilRefused(RUN, next, next + 1) == next) {
+        break;
+      }
+    }
     long event = 1_000_000;
     for (int round = 0; round < 12 && givenUp(uneven) == 0; round++) {
       do {
