@@ -28,118 +28,136 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 ## Design
 
 - [Lost nodes, and zones that are out](absences.md): ending a wait by order, and maintenance without repair.
-- [A restarted replica waits for its witnesses](restart-wait.md): rolled-back disks, and nodes that boot late.
+- [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.
+- [A cheap message](cheap-messages.md): a generated codec, epoll, and how little else there was to gain.
+- [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
+- [What an event costs a node](cost-of-an-event.md): wake-ups more than bytes, TLS records, huge pages, and the end of the generated codec.
+- [Discarding a run](discarding-a-run.md): one entry, and then short steps.
+- [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, why there are three, and what it costs.
+- [A sync counts only if a restart would find the file](file-in-place.md): data that is deleted or replaced under a node.
+- [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
+- [One verdict on each node](fitness.md): what a node can get, and one policy for ownership.
+- [A node's fixed cost](fixed-cost.md): heartbeats, turns, small claims, and what grows from 60 nodes to 500.
+- [The controller restores forgotten runs from the groups](forgotten-runs.md): a map that is older than the events.
+- [A full buffer gives nothing up](full-buffer.md): offers and grants in place of the last resort, and who else gets the room.
+- [Keeping the index within the heap](index-memory.md): repairs that wait for room, retired runs, and a replica that returns full.
+- [A leave-out waits for live readouts](leave-out-wait.md): one dead readout of ten, and what the other nine lost.
+- [The libraries' rates](library-rates.md): what the gateway's loop cost Python, and what won it back.
+- [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
+- [Time in the log](log-time.md): leases and ages that outlive their owner.
+- [One worker loop, and leases through faults](loop-promises.md): what a loop holds, whom it suspects, and what an owner waits for.
+- [Mutual TLS](mutual-tls.md): what replaced it, a key for each host, and the cost of a handshake.
 - [Ownership, replica groups and leases](ownership-and-leases.md): why our own Raft, and why claims are log entries.
 - [Placing ranges and groups](range-placement.md): dealing rising keys so that no node is hot.
-- [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
-- [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, why there are three, and what it costs.
-- [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
-- [A full buffer gives nothing up](full-buffer.md): offers and grants in place of the last resort, and who else gets the room.
-- [A leave-out waits for live readouts](leave-out-wait.md): one dead readout of ten, and what the other nine lost.
-- [A salvage changes the members, and discards nothing](salvage.md): learners, replicas that are set aside, and an account of what may be gone.
-- [The controller restores forgotten runs from the groups](forgotten-runs.md): a map that is older than the events.
-- [A sync counts only if a restart would find the file](file-in-place.md): data that is deleted or replaced under a node.
-- [Keeping the index within the heap](index-memory.md): repairs that wait for room, retired runs, and a replica that returns full.
-- [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
-- [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
-- [A worker loop](worker-loop.md): claims and verdicts that share rounds.
-- [One worker loop, and leases through faults](loop-promises.md): what a loop holds, whom it suspects, and what an owner waits for.
-- [The libraries' rates](library-rates.md): what the gateway's loop cost Python, and what won it back.
-- [Time in the log](log-time.md): leases and ages that outlive their owner.
+- [Ranges by the size of events](ranges-by-size.md): widths that earlier runs teach.
 - [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
-- [Counting stopped groups](stopped-groups.md): a busy signal that needs no controller and no put.
-- [Discarding a run](discarding-a-run.md): one entry, and then short steps.
-- [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.
-- [Mutual TLS](mutual-tls.md): what replaced it, a key for each host, and the cost of a handshake.
 - [Replacing credentials](replacing-credentials.md): two sets in a file, and three steps with no restart.
-- [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
-- [A cheap message](cheap-messages.md): a generated codec, epoll, and how little else there was to gain.
-- [What an event costs a node](cost-of-an-event.md): wake-ups more than bytes, TLS records, huge pages, and the end of the generated codec.
-- [A node's fixed cost](fixed-cost.md): heartbeats, turns, small claims, and what grows from 60 nodes to 500.
+- [Replicas by room](replicas-by-room.md): placement on unequal nodes.
+- [A restarted replica waits for its witnesses](restart-wait.md): rolled-back disks, and nodes that boot late.
+- [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
+- [Rulings](rulings.md): when to ask, who yields, and what it costs.
+- [A salvage changes the members, and discards nothing](salvage.md): learners, replicas that are set aside, and an account of what may be gone.
+- [Sparing an unfit node](sparing-unfit-nodes.md): which copies can wait, and for how long.
+- [A second group for each slot](stand-ins.md): judges, guest events and clients.
+- [Counting stopped groups](stopped-groups.md): a busy signal that needs no controller and no put.
+- [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
 - [Taking away what isn't needed](taking-away.md): Raft's three interfaces, typed replicas, and where removed programs and workloads are.
+- [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 
 ## Speed and scale
 
+- [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
+- [Balancing by open runs](balance-by-open-runs.md): tiers of groups, and the first follower.
+- [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
+- [Changing members under load](changing-members.md): commits that wait for a lagging voter, and when a damaged disk may be emptied.
+- [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
+- [Claiming ahead](claiming-ahead.md): keeping slots busy in a backlog.
+- [Direct against buffered I/O](direct-io.md): what each costs in CPU and in rate.
+- [Far-apart event numbers](event-spacing.md): measuring their spacing, and disk format 4.
+- [What each step of a failover gains](failover-steps.md): each change turned off in turn, in a model.
+- [The failure timeout](failure-timeout.md): stalls against false elections.
+- [Five hundred nodes](five-hundred-nodes.md): the first whole run, three causes of its slow puts, and an overwhelmed owner.
+- [Each rule of flow control, turned off](flow-rules.md): what 88 switches showed in a model, and the seven rules that went.
+- [What a readout pays for the gateway](gateway-cost.md): copies, threads and a Unix socket.
+- [Groups per node](groups-per-node.md): why a node owns eight.
+- [Bytes leave the deciding loop](io-threads.md): I/O threads, and a native hash.
+- [Tuning Kafka and Valkey](kafka-and-valkey.md): the settings of the comparison.
+- [A lasting overload](lasting-overload.md): readouts that ran ahead, workers behind a wide window, and each rule turned off in turn.
+- [Late compiles](late-compiles.md): why a small machine stops optimising after its warm-up.
+- [Sending the last copy late](late-copies.md): a third less disk, and a longer failover.
+- [Following the map by its edits](map-edits.md): opening runs, and the controller's cost.
+- [Measurements before late copies](measurements-before-0.5.md): each round beside Kafka and Valkey, and the large backlog.
 - [The speed targets that were missed](missed-speed-targets.md): the profile, and what would close each gap.
 - [Speed on one machine](one-machine-speed.md): the disk as the limit, and a slow disk that hid itself.
-- [Measurements before late copies](measurements-before-0.5.md): each round beside Kafka and Valkey, and the large backlog.
-- [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
-- [Sending the last copy late](late-copies.md): a third less disk, and a longer failover.
-- [Changing members under load](changing-members.md): commits that wait for a lagging voter, and when a damaged disk may be emptied.
-- [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
-- [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
-- [Results on separate machines, for 0.5.0](scale-results-0.5.md): from 60 nodes to 500, and power cuts.
-- [The urgent thing first](urgent-first.md): short turns, and a failover in fewer steps.
-- [A restart of all nodes](restart-of-all.md): handshakes made twice, needless questions, and a record of classes.
-- [What each step of a failover gains](failover-steps.md): each change turned off in turn, in a model.
-- [One measure of load](one-measure-of-load.md): how long payloads wait decides followers, owners and what workers get.
-- [Each rule of flow control, turned off](flow-rules.md): what 88 switches showed in a model, and the seven rules that went.
-- [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
-- [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
 - [All of the Ring on one machine](one-machine.md): the full numbers at a hundredth of the rate, and a connection storm that never ended.
-- [What a delete costs](sharing-rounds.md): a sixth of the CPU could be saved, but not safely.
-- [The stall every six seconds](seats.md): a returning node's groups were neighbours in the deck.
-- [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
-- [The slowest single calls](wide-scans.md): wide scans, and closing a run.
-- [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
-- [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
-- [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
-- [Five hundred nodes](five-hundred-nodes.md): the first whole run, three causes of its slow puts, and an overwhelmed owner.
-- [Relieving an overwhelmed owner](relief.md): why workers yield for longer on a saturated node, and trials of rules for followers and handovers.
-- [Late compiles](late-compiles.md): why a small machine stops optimising after its warm-up.
-- [A lasting overload](lasting-overload.md): readouts that ran ahead, workers behind a wide window, and each rule turned off in turn.
-- [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
-- [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.
-- [Far-apart event numbers](event-spacing.md): measuring their spacing, and disk format 4.
-- [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
-- [Following the map by its edits](map-edits.md): opening runs, and the controller's cost.
-- [Balancing by open runs](balance-by-open-runs.md): tiers of groups, and the first follower.
+- [One measure of load](one-measure-of-load.md): how long payloads wait decides followers, owners and what workers get.
+- [An overload that levels off](overload-levels-off.md): in the model, and not yet on real nodes.
 - [Pacing a client's first links](pacing-first-links.md): readouts that skip `prepare`.
+- [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.
+- [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
+- [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
+- [Relieving an overwhelmed owner](relief.md): why workers yield for longer on a saturated node, and trials of rules for followers and handovers.
+- [A restart of all nodes](restart-of-all.md): handshakes made twice, needless questions, and a record of classes.
+- [Results on separate machines, for 0.5.0](scale-results-0.5.md): from 60 nodes to 500, and power cuts.
+- [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
+- [The stall every six seconds](seats.md): a returning node's groups were neighbours in the deck.
+- [Pings of the seeds](seed-pings.md): fewer, and on one beat.
+- [What a delete costs](sharing-rounds.md): a sixth of the CPU could be saved, but not safely.
+- [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
+- [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
+- [Small fragments](small-fragments.md): the cost of a row.
+- [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
 - [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches, and lists for finished events.
-- [Groups per node](groups-per-node.md): why a node owns eight.
-- [The failure timeout](failure-timeout.md): stalls against false elections.
-- [Direct against buffered I/O](direct-io.md): what each costs in CPU and in rate.
-- [Tuning Kafka and Valkey](kafka-and-valkey.md): the settings of the comparison.
+- [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
+- [Relief and stand-ins on 30 machines](thirty-starved-machines.md): every run.
+- [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
+- [The urgent thing first](urgent-first.md): short turns, and a failover in fewer steps.
+- [The slowest single calls](wide-scans.md): wide scans, and closing a run.
 
 ## Checking
 
-- [The simulator](simulator.md): how it judges, and how it plants bugs.
-- [The simulator's blind spots](simulator-blind-spots.md): why 100,000 seeds missed losses and stalls, and what finds them now.
-- [Bugs that the simulator found](simulator-bugs.md): each with its seed, cause and fix.
+- [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
 - [The independent audit](audit.md): real processes under faults, and the soaks.
+- [What a share of the benchmark records](benchmark-records.md): checking 24 million events from 60 MB.
+- [Counting slow puts by their cause](causes-of-slow-puts.md): making one run tell everything.
+- [Telling one cluster from the next](cluster-identity.md): an id in each call, and 40 bits of it in each token.
+- [A controller on one disk](forming.md): a new cluster was ready too soon.
+- Tests of 0.10.0 on real processes: [the full buffer](full-buffer-test.md), [salvage](salvage-test.md) and [the smaller fixes](tests-of-0.10.md).
+- [Fuzzing](fuzzing.md): what the fuzzers can and can't see.
+- [The load generator's limit](load-limit.md): why it hung, and what it carries.
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.
 - [Checking the promises of 0.5.0](promises-before-release.md): fresh seeds, what the audit leaves out, and two findings.
 - [Checking the promises of 0.9.0](promises-of-0.9.md): an independent record of 3.9 million calls, and two stalls.
-- Tests of 0.10.0 on real processes: [the full buffer](full-buffer-test.md), [salvage](salvage-test.md) and [the smaller fixes](tests-of-0.10.md).
-- [A review at real sizes](review.md): small calls that cost much memory.
-- [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
-- [How long the tests take](test-time.md): short-lived JVMs, and the compiler that they don't need.
 - [Quick tests, and modules side by side](quick-tests.md): tags, shared ports, and a planted bug's last catching seed.
-- [A controller on one disk](forming.md): a new cluster was ready too soon.
-- [Telling one cluster from the next](cluster-identity.md): an id in each call, and 40 bits of it in each token.
-- [Fuzzing](fuzzing.md): what the fuzzers can and can't see.
-- [What a share of the benchmark records](benchmark-records.md): checking 24 million events from 60 MB.
+- [A review at real sizes](review.md): small calls that cost much memory.
+- [The simulator's blind spots](simulator-blind-spots.md): why 100,000 seeds missed losses and stalls, and what finds them now.
+- [Bugs that the simulator found](simulator-bugs.md): each with its seed, cause and fix.
+- [The simulator](simulator.md): how it judges, and how it plants bugs.
+- [An independent test of stand-ins](stand-ins-test.md): what held, and four finds.
+- [How long the tests take](test-time.md): short-lived JVMs, and the compiler that they don't need.
 
 ## Around the buffer
 
-- [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
-- [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
-- [What a writer does in an outage, and among threads](writer-promises.md): fragments without an owner go back to it.
-- [The gateway's memory](gateway-memory.md): one count, and events in pages.
-- [A batch takes the room for its keys first](room-for-keys.md): a flood waits, where it was refused unread.
-- [A bare order is as old as its connection](age-of-a-bare-order.md): stock Redis clients' late orders.
-- [How a writer ends](writers-endings.md): ordinary endings save, and the others are recorded.
-- [Readouts have names](readout-names.md): named in each message, and added up by whoever asks.
-- [A dump is an archive](dumping-a-node.md): a stopped node, read one group at a time.
 - [An output folder's volume](absent-volumes.md): telling a mount from the folder beneath it.
-- [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
-- [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
+- [A bare order is as old as its connection](age-of-a-bare-order.md): stock Redis clients' late orders.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
-- [Archiving by stream, and replay](selecting-and-replaying.md): finding a rare stream without a list for each.
-- [The status takes its rates from whole seconds](status-rates.md): why 50 events/s read as 21 to 74.
-- [What the control room is told](control-room.md): the loss first, one row for an episode, and four wrong causes.
+- [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Logs come from comparing snapshots](change-log.md): each change once, at any cluster size.
-- [The launcher](launcher.md): when it rebuilds, and how fast it starts.
-- [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
-- [One set of rules for the simulator and the benchmark](shared-rules.md): what they share, and what stays apart.
+- [What the control room is told](control-room.md): the loss first, one row for an episode, and four wrong causes.
+- [A dump is an archive](dumping-a-node.md): a stopped node, read one group at a time.
 - [The farm](farm.md): agents and a coordinator run a workload on separate machines.
+- [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
+- [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
+- [The gateway's memory](gateway-memory.md): one count, and events in pages.
+- [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
+- [Large servers](large-servers.md): one command for a machine's nodes.
+- [The launcher](launcher.md): when it rebuilds, and how fast it starts.
+- [Partial ledgers](partial-ledgers.md): what the other groups know.
+- [Readouts have names](readout-names.md): named in each message, and added up by whoever asks.
+- [A batch takes the room for its keys first](room-for-keys.md): a flood waits, where it was refused unread.
+- [Archiving by stream, and replay](selecting-and-replaying.md): finding a rare stream without a list for each.
+- [One set of rules for the simulator and the benchmark](shared-rules.md): what they share, and what stays apart.
+- [The status takes its rates from whole seconds](status-rates.md): why 50 events/s read as 21 to 74.
+- [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
+- [What a writer does in an outage, and among threads](writer-promises.md): fragments without an owner go back to it.
+- [How a writer ends](writers-endings.md): ordinary endings save, and the others are recorded.

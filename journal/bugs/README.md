@@ -16,17 +16,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
 | | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
-| | [A delete gets `FULL` just as its group's stop ends](delete-gets-full-as-a-stop-ends.md) | |
+| | [Stand-ins make a drained run's span ledger uncertain, though no number was skipped](guests-make-a-dense-run-uncertain.md) | |
 | | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
+| | [The native hash leaves its folder behind](native-hash-leaves-its-folder.md) | |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
-| | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) | Obey the busy signal |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
-| | [A full buffer stops, as two nodes' last reserves wear away](reserve-wears-away-without-a-restart.md) | |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
-| | [A second restart makes a forgotten copy pass for a late one again](second-restart-forgets-a-repair.md) | |
-| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | Leave room for the loss of a node |
-| | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) | Lower the rate |
-| | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) | Mend either fault |
+| | [A second server on the same drives stops the first one's nodes](second-server-stops-live-nodes.md) | |
+| | [After a salvage, a slot may refuse all its new events with no busy signal](slot-without-judges-loses-events-unsignalled.md) | Open a new run after a salvage |
 | | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) | |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) | Log to a file |
@@ -139,6 +136,7 @@ No program can prevent these. Each file says why.
 | | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
 | | [An intact fragment is called `DAMAGED` while its holders' disks are busy](busy-holder-taken-for-damage.md) |
 | | [A busy node misses an overwrite of its file in place](busy-node-misses-an-overwrite.md) |
+| | [A busy node never finds a rotten copy](busy-node-never-scrubs.md) |
 | | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
 | | [A rebooted node waits for a dead founder of a group that is younger than the reboot](census-after-the-layout.md) |
 | | [A child that sent itself SIGTERM could hang, and lose its writer's fragments](child-that-terminates-itself.md) |
@@ -152,8 +150,10 @@ No program can prevent these. Each file says why.
 | | [A damaged disk gives up the first of two histories](damaged-disk-gives-up-the-first-history.md) |
 | | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
 | | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
+| | [A delete gets `FULL` just as its group's stop ends](delete-gets-full-as-a-stop-ends.md) |
 | | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [Deleted events used up the disk's reserves, and half-built ones were given up](deleted-events-use-up-the-reserves.md) |
+| | [A deposed owner's last entries hide a salvage's gap](deposed-heir-hides-a-gap.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
@@ -186,6 +186,7 @@ No program can prevent these. Each file says why.
 | | [A new group can be laid out on two emptied disks](group-laid-out-on-emptied-disks.md) |
 | | [On 500 nodes, 240 different lists of groups fill the map, and then no run opens](group-lists-fill-the-map.md) |
 | | [A node's groups together used up its last reserve, and no event was completed](groups-together-use-up-the-reserve.md) |
+| | [A salvaged stand-in may never list its guests' gap](guest-gap-never-added.md) |
 | | [After a salvage into a full node, events are given up though their readout offers the rest](half-built-events-given-up-after-a-salvage.md) |
 | | [A controller that was cut from some nodes took them for dead](half-cut-controller.md) |
 | | [Out of direct memory, a gateway neither saves nor exits](half-dead-without-direct-memory.md) |
@@ -203,6 +204,7 @@ No program can prevent these. Each file says why.
 | | [`cluster init` fails if it can't resolve the seeds' names, or if nodes spell them differently](init-knows-seeds-by-name.md) |
 | | [Two `cluster init` that reach different seeds form two clusters](inits-across-a-cut.md) |
 | | [Several `cluster init` at once form several clusters if they name different nodes](inits-with-different-seeds.md) |
+| | [A put of a subdetector that the run lacks stops a node](invalid-subdetector-without-a-ruling.md) |
 | | [A Java shutdown hook that puts under its callback's lock holds the exit up](java-hook-puts-under-a-lock.md) |
 | | [A Java shutdown hook under a read lock lost puts, and one that joined a future hung](java-hook-under-a-read-lock.md) |
 | | [A Java shutdown hook's puts died on a runtime without `java.management`](java-hook-without-management.md) |
@@ -212,6 +214,7 @@ No program can prevent these. Each file says why.
 | | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
 | | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
 | | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
+| | [After a holder's death, a payload keeps one copy for up to 45 s](last-copy-waits-for-room.md) |
 | | [A late denial counts as the answer of a peer that has the payload](late-denial-taken-for-anothers.md) |
 | | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
@@ -244,9 +247,11 @@ No program can prevent these. Each file says why.
 | | [A new owner prolongs a leave-out's wait](new-owner-prolongs-a-leave-outs-wait.md) |
 | | [The log's newest entries can leave memory first](newest-entries-leave-memory.md) |
 | | [A busy node stops while its folder is given a link](node-stops-while-a-link-is-made.md) |
+| | [A node without epoll takes every group](node-without-epoll-takes-every-group.md) |
 | | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
 | | [An order that was answered `OK` was carried out again, and undid later ones](old-order-comes-back.md) |
 | | [A broken farm's older handlers send healthy events to quarantine](older-handlers-prove-a-broken-farm.md) |
+| | [One client unseats healthy nodes](one-client-unseats-healthy-nodes.md) |
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
 | | [One dropped fragment stopped a late readout for all of `--full-after`](one-dropped-fragment-ends-loans.md) |
 | | [Only a name's first address is dialed](only-a-names-first-address-is-dialed.md) |
@@ -256,6 +261,7 @@ No program can prevent these. Each file says why.
 | | [Ordinary events stall an archiver on a slow link](ordinary-events-over-a-slow-link.md) |
 | | [Overdue late copies lose their room, and a full buffer stops](overdue-copies-lose-their-room.md) |
 | | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
+| | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
 | | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
 | | [The page calls resent puts lost, omits an outage's dead time, and blames archiving](page-misreads-an-outage.md) |
 | | [A passing read error destroys saved fragments whose bytes are intact](passing-read-error-loses-data.md) |
@@ -272,6 +278,7 @@ No program can prevent these. Each file says why.
 | | [Two readouts that skipped events wait at different groups, and completable events are given up](readouts-that-skipped-wait-apart.md) |
 | | [A distant client's close got `READY` without end](ready-without-end.md) |
 | | [A group that was founded anew was served by its first founders too](refounded-group-has-two-lives.md) |
+| | [A refused `run open` advises a salvage that does nothing](refused-open-advises-a-vain-salvage.md) |
 | | [A refused `run open` showed the very retry window that was asked for](refused-open-showed-the-same-window.md) |
 | | [C++ misses a new password after a change of folder](relative-password-file.md) |
 | | [Marks through a gateway were off by one, or were never answered](relayed-order-leaves-the-loop.md) |
@@ -282,6 +289,7 @@ No program can prevent these. Each file says why.
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
 | | [A mark that was sent again gave too low a count](resent-mark-counts-too-few.md) |
 | | [An order that was in force got `INVALID`](resent-proceed-is-refused.md) |
+| | [A full buffer stops, as two nodes' last reserves wear away](reserve-wears-away-without-a-restart.md) |
 | | [After a restart in a full buffer, deleted events put off the last resort](restart-blames-deleted-events.md) |
 | | [A restart just after a repair drops the last good copy of a fragment](restart-drops-the-last-copy.md) |
 | | [A restart gives a skipped event a new turn, and completable events are given up](restart-renews-a-skipped-events-turn.md) |
@@ -289,9 +297,12 @@ No program can prevent these. Each file says why.
 | | [A swap never ends once the target has neither of its nodes](retargeted-swap-never-ends.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [A copy that a rolled-back disk forgot passes for a late one](rolled-back-copy-passes-for-a-late-one.md) |
+| | [The rulings of open runs fill a small index](rulings-fill-a-small-index.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
 | | [After a partial salvage, a forgotten run's number can be opened anew](run-number-reused-after-a-salvage.md) |
+| | [Closed runs take more of a node's file than they did](run-summaries-take-too-much-room.md) |
 | | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |
+| | [Salvage applies a stale delete, and a kept event is gone](salvage-applies-a-stale-delete.md) |
 | | [Salvage can't keep what two survivors hold, if the newer can't fit both](salvage-cannot-join-two-survivors.md) |
 | | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
 | | [Salvage discards the intact copy of a payload that has rotted at its heir](salvage-discards-the-intact-copy.md) |
@@ -308,6 +319,7 @@ No program can prevent these. Each file says why.
 | | [Salvage undoes keeps and deletes that a full survivor knows of](salvage-undoes-a-full-survivors-verdicts.md) |
 | | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
 | | [Nodes answer `SAVED` after their data was deleted under them](saved-into-a-deleted-file.md) |
+| | [A second restart makes a forgotten copy pass for a late one again](second-restart-forgets-a-repair.md) |
 | | [A second start damages a running node's file once `lock` has been removed](second-start-damages-a-running-node.md) |
 | | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
 | | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
@@ -327,6 +339,9 @@ No program can prevent these. Each file says why.
 | | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
 | | [One dead sector that is slow to fail stops every group of its node](slow-dead-sector.md) |
 | | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
+| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) |
+| | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) |
+| | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) |
 | | [Events are given up as abandoned while their readout still sends them](slow-resends-count-as-abandoned.md) |
 | | [A readout that tried every 20 s kept a full buffer from giving anything up](slow-resends-stop-the-last-resort.md) |
 | | [A node with a slow uplink can't hand its groups over](slow-uplink-keeps-groups.md) |
