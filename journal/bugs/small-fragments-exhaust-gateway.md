@@ -20,4 +20,6 @@ Status: fixed
 **Cost.** A gateway holds fewer unanswered fragments before it answers `FULL OVERLOADED`: 14% fewer of 2 KB, and a quarter as many of 16 bytes.
 Connections that together pipeline over 140,000 actions, or 190,000 single puts, reach the point where some are closed. Before, the heap was full by then or soon after.
 
+**Later,** a delete whose run is looked up had grown to 1,269 bytes, and the test failed now and then. It is now counted as 1,276, so that point comes at about 114,000 actions.
+
 **Test.** `CountedMemoryTest` compares the count with the live heap.

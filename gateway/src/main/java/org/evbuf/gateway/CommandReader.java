@@ -33,8 +33,8 @@ final class CommandReader implements RespParser.Listener {
   /** Roughly what the client holds for each fragment until it is answered, beyond its words. */
   private static final int PUT_OVERHEAD_BYTES = 352;
 
-  /** The same for an action on a claim. */
-  private static final int ACTION_OVERHEAD_BYTES = 640;
+  /** The same for an action on a claim, which holds most while its run is looked up. */
+  private static final int ACTION_OVERHEAD_BYTES = 880;
 
   /** More than any number in a key takes, and about what a value's digest costs. */
   private static final int KEY_BYTES = 96;
