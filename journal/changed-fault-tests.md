@@ -306,3 +306,34 @@ A third model, which wrote none of them, read those five changes and every later
 | 1c802ab5, [a fix in the server](bugs/rolled-back-copy-passes-for-a-late-one.md) | No harm to data was found: it only turns late copies into repair. But a repair gets less room, so in a full buffer a rebooted node may now stay short of copies for longer. The fix's own test has no full buffer |
 
 That fix may also leave a gap. Its mark is only in memory, and a replay of the log doesn't set it. So a second, plain restart after the wait, but before the fetch or a checkpoint, seems to make the copy a late one again.
+
+## From 0.10.0 to 0.11.0
+
+A model that wrote none of them read every change to an existing test, checker rule, model and simulator fault from 54d1e503 through b3719fd2. It ran old tests on 7cf94849.
+
+| Test | Change | The old test on the new code | Verdict |
+|---|---|---|---|
+| `SlowCollectionScenarioTest` | A backlog of 120 rounds for 8, and 480 segments for 100 | Every put is saved in time. But the slow node no longer runs out of room, which the test demanded | **Had dropped a true case; restored.** Both workloads run, and the long one must outrun the disk. The case of a full node has its old disks again. No regression was hidden |
+| `MembershipScenarioTest`, a lagging preferred owner | A lag of 20 ms for 60. At 60 it must now stay without its group | Fails: the node is `DISTANT` | The rule was replaced on purpose. **But no group returned over such links any more; restored,** with 60 ms on every link |
+| `SlowNodeScenarioTest.ofTwoLoans...` | Replaced by `aBorrowerPassesOn...` | In all 60 seeds the borrower ends with at most two groups. It fails because the race never occurs | The cap is gone on purpose. **It demands less:** a borrower that bears three groups may keep them until the lenders have rested |
+| `aBorrowerPassesOn...` | A lag of 55 ms for 80 | Passes at 45 to 65, 75 and 80, and fails at 70 and 90. Those two pass without the limit on a successor's round trip | 80 was wrong: its round trips lie on both sides of that limit, which 0.10.0 had too. Left at 55 |
+| `OverloadModelTest` | 5,200 events/s for 4,800, and limits for every seed | Passes, even the case that was expected to fail: 2,251 finished a second or more | Stricter. It shows nothing of [real nodes](overload-levels-off.md) |
+| `AdmissionTest` | A shed range lapses after 5 s, not 3 | Not run | **Looser, by the new rule.** The test took its limit from the server's constant, and now has its own |
+| `StoppedGroupsScenarioTest` | The refused put is of a begun event | Passes, before stand-ins became the default | As strict |
+| `CopyDeadline` | 60 s for 70 | | Stricter. It found [a scrub that waits for ever](bugs/busy-node-never-scrubs.md) |
+| `Layout`, `Sickness`, `Trial`, `Cluster`, `TrialTest` | Three seeds in ten have 7 to 9 nodes. Starvation, false conditions and `HolderRule` are new | | No demand is dropped. **But 300 seeds now try about 210 small clusters,** and the older sicknesses are drawn less often |
+| `SlowUplinkScenarioTest`, `RoomGrantScenarioTest` | Three expected failures must pass | | Stricter |
+| `UnreachableOwnerScenarioTest` | No report may say unfit, for any reason | | Stricter |
+| `RelayTest` | Both cases moved to `IoThreadsTest` | | As strict |
+| `MaintenanceIT` | The refused order runs in the test's JVM | | As strict: the same timeout and exit code, and a fuller message |
+| `PutRefusalTest`, `SchedulerTest`, `RunControlTest`, `ReadBuffersTest`, `HandshakeTest`, `SecuredClusterTest`, the Raft tests, `ArchitectureTest` | New fields, calls, packages, versions, widths and shares of a turn | | As exact as before |
+| `FlowModel`, `LargeCluster`, `PlantedBugTest`, `StallScenarioTest`, the audit, the benchmark | Added cases, and a new reason for an expected failure | | As strict. No older workload changed |
+
+Nobody else has checked the checker's own changes: those above, and these two.
+
+| Test | Change |
+|---|---|
+| `FailoverScenarioTest` | `itAlwaysIs` had become an ordinary test, but [passed by luck](bugs/slow-failover-near-capacity.md), and then failed. It is expected to fail again, with more seeds. The test beside it demands 57 quick seeds of 60, where 0.10.0 demanded 3 of 14 |
+| `UnfitCopiesScenarioTest` | A case demanded that a payload still have one copy 10 s after a holder's death. It now demands [a second within 3 s](bugs/last-copy-waits-for-room.md) |
+
+**Seen, and left.** A node that restarts just as every link gets slower is `DISTANT` for under 2 s, and then rests without its groups.

@@ -1,6 +1,6 @@
-# Near capacity, one failover in five is slower than its test allows
+# Near capacity, a failover is sometimes slower than its test allows
 
-Status: fixed
+Status: open
 
 **Found by** `FailoverScenarioTest`, which ran only seed 1 of `FailoverModel`, at 1,300 events a second. That passed by luck, and failed on `bd0b378e` with an election of 625 ms.
 
@@ -20,7 +20,10 @@ So the model runs so near its capacity that the longest put mostly measures queu
 **Tried.** A follower refuses pre-votes only while it gets heartbeats, which never queue behind data. That is aimed at seeds 37 and 24, and was not run on them. Seed 1 stayed at 625 ms, so it was not kept.
 That seed needs a new owner's first entries to be read ahead of other groups', which was not tried.
 
-**Fix.** No step of an election changed. The queues did: [equally saturated nodes lend nothing](../fitness.md), a handover makes no copy urgent, and admission narrows sooner. Which of these counts most was not measured.
+**It is rarer now.** No step of an election changed. The queues did: [equally saturated nodes lend nothing](../fitness.md), a handover makes no copy urgent, and admission narrows sooner. Which of these counts most was not measured.
 On `270b6c41` all of 60 seeds meet the limits. The longest put takes 1,083 ms in the mean and 1,662 at most, against 1,392 and 2,139 on 30 seeds just before. The slowest election, of 580 ms, is still near its limit.
 
-**Test.** `FailoverScenarioTest.aFailoverInABurstIsQuick` demands the limits of 60 seeds.
+**It is not gone.** Those 60 seeds passed by luck. Just before `53f8f063`, and with its change too, seed 42 took 630 ms; the other 53 that were run met the limits. So about one in a hundred misses.
+Its trace shows the table's first two causes together. The follower with the best log read the frozen owner's entries for 150 ms, and so stood at 398 ms in place of 287. It then sent the spare 53 entries at 446 ms, which the first commit needed.
+
+**Test.** `FailoverScenarioTest.itAlwaysIs` is expected to fail. `nearlyEveryFailoverInABurstIsQuick` demands that none of 60 seeds loses or repeats anything, and that 57 are quick.
