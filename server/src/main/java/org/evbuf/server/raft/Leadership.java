@@ -57,7 +57,6 @@ public final class Leadership<E extends LogEntry> {
   private long round;
   private boolean heartbeatDue = true;
 
-  /** All followers get the term's first entry, but not the puts that were held until its commit. */
   private boolean choiceDue = true;
 
   private long successor;
@@ -217,7 +216,7 @@ public final class Leadership<E extends LogEntry> {
   /** Has every fit member get and fetch its payloads at once, for as long as this is repeated. */
   public void wantAllCopies() {
     choice.wantAllCopies();
-    choice.choose(successor);
+    choose();
   }
 
   boolean wantsAllCopies() {
@@ -245,7 +244,7 @@ public final class Leadership<E extends LogEntry> {
     transferTicksLeft =
         TRANSFER_TICKS + extraTicks + (receiver == null ? 0 : receiver.takeOverTicks());
     releasedIndex = log.lastIndex();
-    choice.choose(successor);
+    choose();
     transferIfReady();
   }
 
@@ -380,10 +379,17 @@ public final class Leadership<E extends LogEntry> {
     releasedIndex = log.lastIndex();
   }
 
-  void flush() {
-    if (choiceDue && !takingOver()) {
-      choiceDue = false;
+  /** All followers get the term's first entry, but not the puts that were held until its commit. */
+  private void choose() {
+    choiceDue = takingOver();
+    if (!choiceDue) {
       choice.choose(successor);
+    }
+  }
+
+  void flush() {
+    if (choiceDue) {
+      choose();
     }
     if (heartbeatDue) {
       heartbeat();
@@ -478,7 +484,7 @@ public final class Leadership<E extends LogEntry> {
     if (follower != null) {
       follower.silentTicks =
           Math.max(follower.silentTicks, QUORUM_TICKS - 2 * Replicator.PROBE_TICKS);
-      choice.choose(successor);
+      choose();
     }
   }
 

@@ -72,6 +72,24 @@ class FollowerChoiceTest {
   }
 
   @Test
+  void aLinkThatIsLostDuringATakeOverKeepsTheFirstEntryFromNobody() {
+    host = new FakeHost(1L, 2L, 3L);
+    leader = host.win(2, 3);
+    leader.onPeerLost(2);
+    host.sentWhole.clear();
+
+    // Node 2 stays away, and node 3 needs the entry again.
+    host.raft.step(3, new RaftMessage.Reject(host.raft.term(), 0, 1));
+    for (int i = 0; i < 20; i++) {
+      host.ack(3, 0, 1);
+      host.raft.tick(++ticks);
+      host.raft.flush();
+    }
+
+    assertThat(host.sentWhole).containsEntry(3L, List.of(2L));
+  }
+
+  @Test
   void aLateFollowerIsReplacedAndItsSuccessorGetsTheUncommittedPayloads() {
     lead(1L, 2L, 3L);
     long committed = propose();
