@@ -1,6 +1,6 @@
 # The native hash leaves its folder behind
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester, a model.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A second after it connects, every program unpacks the library on a daemon thread, which then removes the folder. A program that ends meanwhile, even normally, cuts that short.
 
-**A way to fix it.** A shutdown hook that waits for the loader.
+**Fix.** During the load, a shutdown hook waits for it. `deleteOnExit` was tried first, and failed the test.
 
-**Test.** `NativeXxh3FolderTest` is expected to fail.
+**Test.** `NativeXxh3FolderTest`.

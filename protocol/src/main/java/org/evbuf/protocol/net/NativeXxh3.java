@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentHasher;
@@ -27,13 +26,25 @@ final class NativeXxh3 implements FragmentHasher.Vectorised {
   /** Loading takes a tenth of a second. Only the first call counts. */
   static void loadInBackground() {
     if (!asked.getAndSet(true)) {
-      Thread loader = new Thread(NativeXxh3::load, "evbuf-xxh3");
+      Thread loader = new Thread(NativeXxh3::loadBeforeExit, "evbuf-xxh3");
       loader.setDaemon(true);
       try {
         loader.start();
       } catch (OutOfMemoryError noThreadsLeft) {
         doWithout(noThreadsLeft);
       }
+    }
+  }
+
+  /** An exit meanwhile waits for the lock of {@link #load}, and so for its folder's removal. */
+  private static void loadBeforeExit() {
+    Thread hook = new Thread(NativeXxh3::load, "evbuf-xxh3-exit");
+    try {
+      Runtime.getRuntime().addShutdownHook(hook);
+      load();
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException exiting) {
+      // It no longer matters how values are hashed.
     }
   }
 
@@ -59,10 +70,6 @@ final class NativeXxh3 implements FragmentHasher.Vectorised {
   private static void loadFromOwnFolder() throws IOException {
     Path folder = Files.createTempDirectory("evbuf-xxh3");
     try {
-      // The JVM may exit before this thread is done.
-      for (String name : List.of("", "probe", "liblwjgl.so", "liblwjgl_xxhash.so")) {
-        folder.resolve(name).toFile().deleteOnExit();
-      }
       // Where it can't run code from this folder, it would go on to that one.
       Path probe = Files.createFile(folder.resolve("probe"));
       if (!System.getProperty("os.name").equals("Linux")

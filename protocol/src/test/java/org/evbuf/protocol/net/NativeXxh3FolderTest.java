@@ -7,15 +7,11 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NativeXxh3FolderTest {
   @TempDir Path temporary;
 
   @Test
-  @ExpectedToFail(
-      value = "Only the loader removes its folder, and a JVM doesn't wait for a daemon thread",
-      withExceptions = AssertionError.class)
   void aProgramThatEndsDuringTheLoadLeavesNothingBehind() throws Exception {
     // On a loaded machine, the loader may be through before the program ends.
     for (int attempt = 0; attempt < 5; attempt++) {
