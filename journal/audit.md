@@ -485,3 +485,33 @@ the stall began just after a `CUT_PAIR` of 12 s, which the last run lacks. Nothi
 | `big_events_block_archiver` | Just missed its 8 s on busy cores. Then run side by side, 0.9.1 took 7 s and `7ada83d1` just under 8 |
 
 At `1c802ab5` the basic round kept every promise, on eight cores of its own.
+
+## Verdicts, I/O threads and servers
+
+A model that wrote none of them ran these, once each, on four cores that other work kept busy, with the folders in memory. Every audit had `--worker-loops`, and kept every promise.
+
+| Commit | Seed | Nodes | I/O threads | Faults | Time | Puts saved |
+|---|--:|---|--:|---|--:|--:|
+| `93d61ee5` | 71 | 7 | 2 | The four half-dead ones, `WIPE`, `ROLL_BACK`, `FLIP_BITS`, `DRAIN`, `LATE_WITNESS`, `DAMAGED_TAIL`, `DISKS_IN_FAILOVERS`, `ROLL_BACK_BEHIND_CUT` | 539 s | 111,000 |
+| `cbd7d924` with the fix of `618a0648` | 73 | 7; stand-ins held 2,751 events | 2 | `WIPE`, `ROLL_BACK`, `FLIP_BITS`, `DRAIN`, `LAG_NODE`, `SLOW_DISK`, `COUNT_COPIES`, `DEAD_DATA_LINKS`, `PAUSE`, `FLOOD_AND_HOLD`, `DESTROY_IN_BURST` | 242 s | 99,000 |
+| The same | 72 | 4 servers of 2, TLS | 0 | Thefts of processor; a node, a supervisor and everything killed; a server rolled back, wiped, and without a drive | 494 s | 486,000 |
+| The same | 74 | The same | 2 | A server frozen, wiped, and rolled back | 223 s | 148,000 |
+
+The last two used `--connect`, which doesn't bound stalls. One of their servers had a `noexec` temporary folder, and so no I/O threads.
+
+**Clients that misbehave.** A real client checks hashes and may read again, which could hide a buffer that was reused too early. So a throwaway program made its calls on bare links, and compared every byte.
+Its proxies reset, cut, stalled or stopped reading 1,400 times, at random bytes, and damaged TLS records. The three nodes had two, one and no I/O threads. There were three runs of 50 s, one with TLS.
+
+| Promise | What was seen |
+|---|---|
+| A value is whole, and as its readout sent it | All 172,000 that were read, of 3.1 GB. Each of 13,824 events was finished once. Reading the code found no early reuse either |
+| A damaged put is refused, and a bad frame ends its link | All 1,970 got `INVALID`, and all 497 links were closed. Netty's leak detector, on one node, said nothing |
+| Without native code a node works the same | Its answers were right, but it [took every group](bugs/node-without-epoll-takes-every-group.md). Fixed. It also has no I/O threads, which the manual now says and its log doesn't |
+| A starved node is noticed in 0.25 s, and hands over at once | On an idle cluster, after 0.21 s; its two handovers began at 0.25 and 0.34 s. **Not** [beside background jobs](bugs/background-jobs-hide-a-starved-node.md), nor in the two thefts of seed 72, on saturated cores |
+| Nodes that are all slow are fit | None was unfit in seed 72 |
+| A late copy comes within 60 s | Within 19 s in `COUNT_COPIES`. It wasn't tried on a starved node |
+| A server restarts a node that exits, waits for a missing drive, and finds its nodes without `server.json` | It did, under load. The nodes of a killed supervisor went on serving |
+| A second start is refused | With the same `--dir`. **With another,** it [stops the running nodes](bugs/second-server-stops-live-nodes.md) |
+| A server takes over the folders of 0.9.1 | Six stopped nodes came back with all 12 fragments, also with unlike capacities and a changed port. Folders that weren't renamed were refused, with advice |
+
+The native hash also [left its folder behind](bugs/native-hash-leaves-its-folder.md), which is fixed. Not tried: four I/O threads, high rates, systemd, and the return of groups after 75 s.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A node's speed is the time that the scheduler spends reading puts. Without epoll, frames come unasked, between turns. Their puts were counted and their time was not.
 
-**Fix.** Only the puts of the scheduler's own reads count. Such a node's speed is then unknown, which gives it the usual weight.
+**Fix.** Only the puts of the scheduler's own reads count. Such a node's speed is then unknown, which gives it the usual weight. Under the same load it then kept its two groups.
 
 **Test.** `SchedulerTest.putsThatComeUnaskedDoNotPassForAQuickMachine`.
