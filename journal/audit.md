@@ -500,12 +500,12 @@ A model that wrote none of them ran these, once each, on four cores that other w
 The last two used `--connect`, which doesn't bound stalls. One of their servers had a `noexec` temporary folder, and so no I/O threads.
 
 **Clients that misbehave.** A real client checks hashes and may read again, which could hide a buffer that was reused too early. So a throwaway program made its calls on bare links, and compared every byte.
-Its proxies reset, cut, stalled or stopped reading 1,400 times, at random bytes, and damaged TLS records. The three nodes had two, one and no I/O threads. There were three runs of 50 s, one with TLS.
+Its proxies reset, cut, stalled or stopped reading 1,294 times, at random bytes, and damaged 42 TLS records. The three nodes had two, one and no I/O threads. There were three runs of 50 s, one with TLS.
 
 | Promise | What was seen |
 |---|---|
 | A value is whole, and as its readout sent it | All 172,000 that were read, of 3.1 GB. Each of 13,824 events was finished once. Reading the code found no early reuse either |
-| A damaged put is refused, and a bad frame ends its link | All 1,970 got `INVALID`, and all 497 links were closed. Netty's leak detector, on one node, said nothing |
+| A damaged put is refused, and a bad frame ends its link | All 1,970 that were answered got `INVALID`, and all 497 links were closed. Netty's leak detector, on one node, said nothing |
 | Without native code a node works the same | Its answers were right, but it [took every group](bugs/node-without-epoll-takes-every-group.md). Fixed. It also has no I/O threads, which the manual now says and its log doesn't |
 | A starved node is noticed in 0.25 s, and hands over at once | On an idle cluster, after 0.21 s; its two handovers began at 0.25 and 0.34 s. **Not** [beside background jobs](bugs/background-jobs-hide-a-starved-node.md), nor in the two thefts of seed 72, on saturated cores |
 | Nodes that are all slow are fit | None was unfit in seed 72 |
