@@ -309,7 +309,7 @@ That fix may also leave a gap. Its mark is only in memory, and a replay of the l
 
 ## From 0.10.0 to 0.11.0
 
-A model that wrote none of them read every change to an existing test, checker rule, model and simulator fault from 54d1e503 through b3719fd2. It ran old tests on 7cf94849.
+A model that wrote none of them read every change to an existing test, checker rule, model and simulator fault from 54d1e503 through d142ae0b. It ran old tests on 7cf94849, and `FullAfterScenarioTest` on ab6cc662.
 
 | Test | Change | The old test on the new code | Verdict |
 |---|---|---|---|
@@ -324,6 +324,8 @@ A model that wrote none of them read every change to an existing test, checker r
 | `Layout`, `Sickness`, `Trial`, `Cluster`, `TrialTest` | Three seeds in ten have 7 to 9 nodes. Starvation, false conditions and `HolderRule` are new | | No demand is dropped. **But 300 seeds now try about 210 small clusters,** and the older sicknesses are drawn less often |
 | `SlowUplinkScenarioTest`, `RoomGrantScenarioTest` | Three expected failures must pass | | Stricter |
 | `UnreachableOwnerScenarioTest` | No report may say unfit, for any reason | | Stricter |
+| `FullAfterScenarioTest.alsoWhileGroupsOfOtherNodesFlow` | Only the small node's groups are clogged | Fails: no other group flows, as the small node no longer fills first | The same demands, in the state that they are about. That node now has one group, not three |
+| `SeedCheckTest`, `ClaimTest`, `NativeXxh3FolderTest` | Fewer pings, and an expected failure must pass | | As strict, and stricter |
 | `RelayTest` | Both cases moved to `IoThreadsTest` | | As strict |
 | `MaintenanceIT` | The refused order runs in the test's JVM | | As strict: the same timeout and exit code, and a fuller message |
 | `PutRefusalTest`, `SchedulerTest`, `RunControlTest`, `ReadBuffersTest`, `HandshakeTest`, `SecuredClusterTest`, the Raft tests, `ArchitectureTest` | New fields, calls, packages, versions, widths and shares of a turn | | As exact as before |
@@ -335,5 +337,13 @@ Nobody else has checked the checker's own changes: those above, and these two.
 |---|---|
 | `FailoverScenarioTest` | `itAlwaysIs` had become an ordinary test, but [passed by luck](bugs/slow-failover-near-capacity.md), and then failed. It is expected to fail again, with more seeds. The test beside it demands 57 quick seeds of 60, where 0.10.0 demanded 3 of 14 |
 | `UnfitCopiesScenarioTest` | A case demanded that a payload still have one copy 10 s after a holder's death. It now demands [a second within 3 s](bugs/last-copy-waits-for-room.md) |
+
+**The promises** are weaker than 0.10.0's in five places:
+
+- A copy to or from an unfit node may wait for 45 s: a kept event's too, and a last one if that node has no room to spare.
+- An overfull node makes no copies until it has room.
+- Once two of three replicas have lost a ruling, two groups may each hold a part of its range.
+- A closed run may answer `TOO_LATE` for `FINISHED` if a stand-in held some of it.
+- A worker's crash may count as the first failure of an event that it had only claimed ahead.
 
 **Seen, and left.** A node that restarts just as every link gets slower is `DISTANT` for under 2 s, and then rests without its groups.
