@@ -72,7 +72,8 @@ public final class Cluster implements Checker.Groups {
    */
   private void audit() {
     ClusterMap newest = map();
-    upNodes().forEach(node -> node.noteTrust(newest));
+    boolean controlled = ownerOf(ClusterMap.CONTROLLER).isPresent();
+    upNodes().forEach(node -> node.noteTrust(newest, controlled));
     if (twoHistories) {
       return;
     }

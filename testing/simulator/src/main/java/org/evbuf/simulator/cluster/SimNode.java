@@ -34,6 +34,7 @@ public final class SimNode {
   private NodeSettings settings;
   private final Map<Long, ByteBuffer> markers = new HashMap<>();
   private boolean hasCauseToWait;
+  private boolean awaitsController;
   private @Nullable Runnable cure;
   private boolean mayFollow;
   private long unsettledMs;
@@ -128,6 +129,7 @@ public final class SimNode {
       return;
     }
     hasCauseToWait |= disk.rotten();
+    awaitsController = true;
     unsettledMs = timeline.nowMs();
     Program program = host.boot();
     program.shiftClock(clockErrorMs);
@@ -173,9 +175,14 @@ public final class SimNode {
     return hasCauseToWait;
   }
 
-  /** Call often while it is up. Once all its waits are long over, their cause excuses no more. */
-  void noteTrust(ClusterMap newest) {
+  /**
+   * Call often while it is up. Once all its waits are long over, their cause excuses no more. Only
+   * a controller with an owner can tell it which groups are newer than its start, and need no wait.
+   */
+  void noteTrust(ClusterMap newest, boolean controllerHasOwner) {
+    awaitsController &= !controllerHasOwner;
     if (!host.program().running()
+        || awaitsController
         || !replicas().stream().allMatch(SimNode::serves)
         || votesBlank()
         || lacksAGroupOf(newest)) {
