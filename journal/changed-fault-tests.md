@@ -309,7 +309,7 @@ That fix may also leave a gap. Its mark is only in memory, and a replay of the l
 
 ## From 0.10.0 to 0.11.0
 
-A model that wrote none of them read every change to an existing test, checker rule, model and simulator fault from 54d1e503 through d142ae0b. It ran old tests on 7cf94849, and `FullAfterScenarioTest` on ab6cc662.
+A model that wrote none of them read every change to an existing test, checker rule, model and simulator fault from 54d1e503 through 57fedae2. It ran old tests on 7cf94849, and `FullAfterScenarioTest` on ab6cc662.
 
 | Test | Change | The old test on the new code | Verdict |
 |---|---|---|---|
@@ -326,6 +326,7 @@ A model that wrote none of them read every change to an existing test, checker r
 | `UnreachableOwnerScenarioTest` | No report may say unfit, for any reason | | Stricter |
 | `FullAfterScenarioTest.alsoWhileGroupsOfOtherNodesFlow` | Only the small node's groups are clogged | Fails: no other group flows, as the small node no longer fills first | The same demands, in the state that they are about. That node now has one group, not three |
 | `SeedCheckTest`, `ClaimTest`, `NativeXxh3FolderTest` | Fewer pings, and an expected failure must pass | | As strict, and stricter |
+| `SimNode.noteTrust` | A rebooted node settles only once the controller has had an owner | Not run; [one seed failed it](bugs/simulated-operator-overlooks-a-wait.md) | **Looser, within the promise** that a reboot beside a dead node takes a command. A plain restart is still no excuse |
 | `RelayTest` | Both cases moved to `IoThreadsTest` | | As strict |
 | `MaintenanceIT` | The refused order runs in the test's JVM | | As strict: the same timeout and exit code, and a fuller message |
 | `PutRefusalTest`, `SchedulerTest`, `RunControlTest`, `ReadBuffersTest`, `HandshakeTest`, `SecuredClusterTest`, the Raft tests, `ArchitectureTest` | New fields, calls, packages, versions, widths and shares of a turn | | As exact as before |
