@@ -25,6 +25,7 @@ public class RoomGrantScenarioTest {
   static final String BUILT = "the event is built";
   static final String KEPT_OUT = "the second event is kept out";
 
+  private static final Layout LAYOUT = Layout.of(3, 1);
   private static final int SUBDETECTORS = 9;
   private static final int LATE = SUBDETECTORS - 1;
   private static final RunSettings SETTINGS = RunSettings.of(SUBDETECTORS).withRangeWidth(1);
@@ -262,7 +263,7 @@ public class RoomGrantScenarioTest {
   /** A granted event's last readout dies, which leaves the small node most of a segment. */
   private void makeBarelyOverfull() {
     fill(SETTINGS);
-    int bytes = shareOfReserve(0.5);
+    int bytes = (int) (reserveBytes - 0.9 * LAYOUT.sizes().segmentBytes()) / (LATE - 1);
     offer(1, 1, bytes);
     IntStream.range(1, LATE).forEach(each -> put(1, each, bytes));
     scenario.pass(25_000);
@@ -276,9 +277,8 @@ public class RoomGrantScenarioTest {
   }
 
   private void fill(RunSettings settings) {
-    Layout layout = Layout.of(3, 1);
-    Simulation simulation = new Simulation(1, layout, null);
-    simulation.cluster().sizeNextDisk((12 << 10) + 28L * layout.sizes().segmentBytes());
+    Simulation simulation = new Simulation(1, LAYOUT, null);
+    simulation.cluster().sizeNextDisk((12 << 10) + 28L * LAYOUT.sizes().segmentBytes());
     buffer = new FullBuffer(simulation, settings);
     scenario = buffer.scenario;
     small = scenario.cluster.nodes().get(0);
