@@ -371,8 +371,10 @@ public final class OwnershipPolicy {
     return Math.max(putMs, node.syncMs());
   }
 
+  /** The put window bounds a put's time in the node, so the rest of a queue shows as its wait. */
   private static boolean isSaturated(NodeLoad node) {
-    return lastingPutMs(node) > SATURATED_MS;
+    int putMs = lastingPutMs(node);
+    return putMs > Load.FULL_MS && Math.max(putMs, node.waitMs()) > SATURATED_MS;
   }
 
   private static boolean hasRoom(NodeLoad node) {

@@ -112,11 +112,12 @@ class StarvedNodeScenarioTest {
   }
 
   /** The put window keeps its links' queues too short for a verdict. */
-  @Test
-  void aFitNodeThatCannotCarryItsShareLendsIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 2_100, 2_250, 2_350})
+  void aFitNodeThatCannotCarryItsShareLendsIt(int healthyMs) {
     BurstModel heavy =
         new BurstModel(6, RunSettings.of(4).withRangeWidth(1), 80_000, new CpuCost(5, 0.005));
-    heavy.trigger(200, 2_000);
+    heavy.trigger(200, healthyMs);
     heavy.simulation.network().throttleDataLinks(heavy.nodes.get(0).host(), 2_500_000);
     heavy.trigger(200, 7_000);
 
