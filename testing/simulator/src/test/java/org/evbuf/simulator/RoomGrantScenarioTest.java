@@ -42,6 +42,8 @@ public class RoomGrantScenarioTest {
   /** What it tells its peers that it has for grants. */
   private long reserveBytes;
 
+  private int fillers;
+
   @Test
   public void twoOwnersAreNotGivenTheSameRoom() {
     fill(SETTINGS);
@@ -62,6 +64,8 @@ public class RoomGrantScenarioTest {
   @Test
   public void aFragmentThatWasSentOnceIsNoOffer() {
     fill(SETTINGS);
+    // Some may have come back meanwhile.
+    takeTheOrdinaryRoom();
     int bytes = shareOfReserve(0.7);
     // This readout then repeats only its lowest, of event 0.
     assertThat(put(1, 1, bytes)).isEqualTo(Answer.FULL);
@@ -284,14 +288,9 @@ public class RoomGrantScenarioTest {
     small = scenario.cluster.nodes().get(0);
     buffer.clog(RUN, BASE);
     takeTheFirstPlaces(settings);
-    // The newest events take the room for fragments that complete nothing.
-    int fragments = 0;
-    for (int before = -1; fragments > before; scenario.pass(5_000)) {
-      before = fragments;
-      while (put(buffer.events.size() - 1 - fragments / 4, 1 + fragments % 4, 2_000)
-          == Answer.SAVED) {
-        fragments++;
-      }
+    for (int before = -1; fillers > before; scenario.pass(5_000)) {
+      before = fillers;
+      takeTheOrdinaryRoom();
     }
     simulation
         .network()
@@ -308,6 +307,13 @@ public class RoomGrantScenarioTest {
               }
             });
     scenario.pass(2_000);
+  }
+
+  /** The newest events take the room for fragments that complete nothing. */
+  private void takeTheOrdinaryRoom() {
+    while (put(buffer.events.size() - 1 - fillers / 4, 1 + fillers % 4, 2_000) == Answer.SAVED) {
+      fillers++;
+    }
   }
 
   /** Gives each group a lowest event that is never completed, so that all others need grants. */
