@@ -72,7 +72,11 @@ public final class Cluster implements Checker.Groups {
    */
   private void audit() {
     ClusterMap newest = map();
-    boolean controlled = ownerOf(ClusterMap.CONTROLLER).isPresent();
+    // Not from reports: asking a paused node for one would keep its clock of uptime going.
+    boolean controlled =
+        upNodes().stream()
+            .flatMap(node -> node.core().replicas().stream())
+            .anyMatch(each -> each.group == ClusterMap.CONTROLLER && each.serving());
     upNodes().forEach(node -> node.noteTrust(newest, controlled));
     if (twoHistories) {
       return;
