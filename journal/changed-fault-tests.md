@@ -332,7 +332,7 @@ A model that wrote none of them read every change to an existing test, checker r
 | `PutRefusalTest`, `SchedulerTest`, `RunControlTest`, `ReadBuffersTest`, `HandshakeTest`, `SecuredClusterTest`, the Raft tests, `ArchitectureTest` | New fields, calls, packages, versions, widths and shares of a turn | | As exact as before |
 | `FlowModel`, `LargeCluster`, `PlantedBugTest`, `StallScenarioTest`, the audit, the benchmark | Added cases, and a new reason for an expected failure | | As strict. No older workload changed |
 
-Nobody else has checked the checker's own changes: those above, and these two.
+The checker's own changes, those above and these two, had [a second check](#the-second-check-of-0110).
 
 | Test | Change |
 |---|---|
@@ -348,3 +348,21 @@ Nobody else has checked the checker's own changes: those above, and these two.
 - A worker's crash may count as the first failure of an event that it had only claimed ahead.
 
 **Seen, and left.** A node that restarts just as every link gets slower is `DISTANT` for under 2 s, and then rests without its groups.
+
+### The second check of 0.11.0
+
+Another model, which wrote none of them, checked the first checker's three commits and every later change through f181166a.
+
+| Change | Verdict |
+|---|---|
+| 5fb4cf22, the restored cases | Stricter than just before. The short backlog has 0.10.0's workload and limits, but only the long one must outrun the disk |
+| 53f8f063, `UnfitCopiesScenarioTest` | Stricter on data. That case and the three new ones fail without the commit's fixes, and pass with them |
+| ab6cc662, `FailoverScenarioTest` | **Looser than just before, and left so:** three of 60 failovers may be slow, by any amount. All must save every put, and the expected failure keeps the full demand. Stricter than 0.10.0 |
+| bbadfd9d, the overfull node of `RoomGrantScenarioTest` | As strict on overfull nodes. The old set-up missed that state by under 2 KB. Without 531dbbdc's rule for late copies, or without both its rules, `alsoAfterPutsThatCompleteNothing` fails. Without only its rule for spares, `alsoAfterSeveralSegmentsOfThem` fails after the pause. The one-by-one case fails if overfull nodes are asked for room. **But the old workload meets a stall, which no test now does:** see below |
+| e0965f04, `StarvedNodeScenarioTest` | Stricter by three timings. The old one stays, and fails without the fix |
+| 0b508887, a planted bug's seed | As strict: the bug and the demand are the same. Not run |
+| a76ef6c5, `aFragmentThatWasSentOnceIsNoOffer` | As strict: the same demands, on a fuller buffer. It passes; its planted bug was not run |
+| f181166a, `Cluster.audit` | It drops no demand. A rebooted node's excuse lasts until the controller serves, which is now read without asking paused nodes for reports. Not run |
+
+**The stall.** A node that is left 1.05, 1.1 or 1.2 segments is not overfull, and [stops a readout that puts one by one](bugs/one-by-one-readout-stops-a-full-buffer.md): its event isn't built in 30 s.
+With 0.9 or 1.5 it is built. All five give the same results at 531dbbdc. A case with 1.1 that is expected to fail has yet to be added.
