@@ -362,7 +362,7 @@ Another model, which wrote none of them, checked the first checker's three commi
 | e0965f04, `StarvedNodeScenarioTest` | Stricter by three timings. The old one stays, and fails without the fix |
 | 0b508887, a planted bug's seed | As strict: the bug and the demand are the same. Not run |
 | a76ef6c5, `aFragmentThatWasSentOnceIsNoOffer` | As strict: the same demands, on a fuller buffer. It passes; its planted bug was not run |
-| f181166a, `Cluster.audit` | It drops no demand. A rebooted node's excuse lasts until the controller serves, which is now read without asking paused nodes for reports. Not run |
+| f181166a, `Cluster.audit` | **Slightly looser, and left so:** a rebooted node's excuse lasts until the controller's owner serves, not just until one is elected. It no longer asks paused nodes for reports. Not run |
 
 **The stall.** A node that is left 1.05, 1.1 or 1.2 segments is not overfull, and [stops a readout that puts one by one](bugs/one-by-one-readout-stops-a-full-buffer.md): its event isn't built in 30 s.
 With 0.9 or 1.5 it is built. All five give the same results at 531dbbdc. A case with 1.1 that is expected to fail has yet to be added.
