@@ -117,6 +117,10 @@ class IoThreadsTest {
       Semaphore stall = new Semaphore(0);
       far.transport.post(stall::acquireUninterruptibly);
       try {
+        // A loop reads its sockets before it runs what was posted.
+        while (!stall.hasQueuedThreads()) {
+          Thread.sleep(1);
+        }
         worker.run(() -> Endpoint.sendNow(link, new byte[2]));
         near.run(() -> threads.endTurn(2000));
         peer.dialAndSend(address, new byte[3]);
