@@ -102,6 +102,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
 - [The stall every six seconds](seats.md): a returning node's groups were neighbours in the deck.
 - [Pings of the seeds](seed-pings.md): fewer, and on one beat.
+- [What a server of 0.11.0 carries](server-speed-0.11.md): beside 0.9.1 and Kafka.
 - [What a delete costs](sharing-rounds.md): a sixth of the CPU could be saved, but not safely.
 - [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.

@@ -366,3 +366,5 @@ Another model, which wrote none of them, checked the first checker's three commi
 
 **The stall.** A node that is left 1.05, 1.1 or 1.2 segments is not overfull, and [stops a readout that puts one by one](bugs/one-by-one-readout-stops-a-full-buffer.md): its event isn't built in 30 s.
 With 0.9 or 1.5 it is built. All five give the same results at 531dbbdc. A case with 1.1 that is expected to fail has yet to be added.
+
+**A third check,** by a model, was of f21bd045. `IoThreadsTest` had failed once, as it sent a frame before its stall had begun. With that order forced, the old test fails ten times of ten, and the new one passes. Its assertions are unchanged.

@@ -14,16 +14,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) | |
 | 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
+| | [Background jobs on its neighbours hide a starved node](background-jobs-hide-a-starved-node.md) | |
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
 | | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
 | | [Stand-ins make a drained run's span ledger uncertain, though no number was skipped](guests-make-a-dense-run-uncertain.md) | |
 | | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
-| | [The native hash leaves its folder behind](native-hash-leaves-its-folder.md) | |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
 | | [A second server on the same drives stops the first one's nodes](second-server-stops-live-nodes.md) | |
 | | [After a salvage, a slot may refuse all its new events with no busy signal](slot-without-judges-loses-events-unsignalled.md) | Open a new run after a salvage |
+| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | |
 | | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) | |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) | Log to a file |
@@ -240,6 +241,7 @@ No program can prevent these. Each file says why.
 | | [A node that can't send data never fetches what it lacks](mute-node-never-fetches.md) |
 | | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
 | | [A child's first writer cuts SIGTERM's chain under a native handler](native-handler-over-faulthandler.md) |
+| | [The native hash leaves its folder behind](native-hash-leaves-its-folder.md) |
 | | [A client that repeated orders on a run kept a distant operator's order out](near-orders-starve-a-distant-one.md) |
 | | [A new controller accepts a drain that leaves too few zones](new-controller-drains-too-far.md) |
 | | [New events borrow a full index without end](new-events-overdraw-the-index.md) |
@@ -269,6 +271,7 @@ No program can prevent these. Each file says why.
 | | [A pool's child with its own handler for SIGTERM loses fragments in silence](pool-child-with-a-handler.md) |
 | | [The end of a `multiprocessing.Pool` loses its writers' fragments in silence](pool-ends-writers.md) |
 | | [A readout's backlog on a slow link never drains](put-backlog-on-a-slow-link.md) |
+| | [The put window hides a saturated owner, which then lends nothing](put-window-hides-a-saturated-owner.md) |
 | | [A writer never connects on a Python that was built for old systems](python-built-for-old-systems.md) |
 | | [A Python exit function that is the first to import the library loses its puts in silence](python-first-import-at-exit.md) |
 | | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
@@ -336,10 +339,10 @@ No program can prevent these. Each file says why.
 | | [The status and salvage get no map when most nodes are silent](silent-nodes-hide-the-map.md) |
 | | [Old nodes take puts again when a seed of the new cluster falls silent](silent-seed-of-a-new-cluster.md) |
 | | [Silent seeds used up leases](silent-seeds-eat-leases.md) |
+| | [The simulated operator overlooks a wait that the status names](simulated-operator-overlooks-a-wait.md) |
 | | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
 | | [One dead sector that is slow to fail stops every group of its node](slow-dead-sector.md) |
 | | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
-| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) |
 | | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) |
 | | [An owner with a slow uplink resigns again and again if only it can be elected](slow-owner-resigns-in-vain.md) |
 | | [Events are given up as abandoned while their readout still sends them](slow-resends-count-as-abandoned.md) |
@@ -370,6 +373,7 @@ No program can prevent these. Each file says why.
 | | [A run's summary omits the time without a majority](summary-omits-a-lost-majority.md) |
 | | [A group in a swap stays stopped beside two half-dead voters and a rebooted one](swap-beside-two-sick-nodes.md) |
 | | [A take-back that ended in `UNKNOWN` acted long after its deadline](take-back-acts-after-its-deadline.md) |
+| | [A new owner never commits, because a follower that it needs is a spare](take-over-stalls-behind-a-spare.md) |
 | | [A summary counts more refusals than readouts heard, after a SIGTERM in a flood](terminated-gateway-counts-unanswered-refusals.md) |
 | | [A gateway's SIGTERM drops its last refusal counts](terminated-gateway-drops-counts.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
