@@ -9,3 +9,5 @@ Only that size can answer. [The last run](five-hundred-nodes.md) failed there wi
 `starved-only-30` [now passes](thirty-starved-machines.md), which was the condition for another try.
 
 The same commands first run on 60 nodes: `halden-60`, and then at `--scale 1.47`, which is the density of 340 nodes.
+
+No more than 500 machines could be had, and the first question takes 762. So only the second was put: 340 nodes, and 160 four-core machines for the load.
