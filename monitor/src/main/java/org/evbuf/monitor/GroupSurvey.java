@@ -73,7 +73,7 @@ final class GroupSurvey {
       long copies = survey.copiesOf(group.id(), voters);
       boolean owned = survey.owners.containsKey(group.id());
       boolean hasMajority =
-          (owned && !members.swapping())
+          (owned && !members.joint())
               ? copies + count(survey.repairingOn, group.id(), voters) >= members.majority()
               : survey.logs.hasMajority(group.id());
       if (!hasMajority) {
@@ -130,7 +130,7 @@ final class GroupSurvey {
         .filter(
             node -> !mayReturn.contains(node.id()) && !node.lost() && !heardAt.test(node.address()))
         .forEach(node -> mayReturn.add(node.id()));
-    return groupsWhose(map, members -> !members.isQuorum(mayReturn::contains)).stream()
+    return groupsWhere(map, group -> !membersOf(group).isQuorum(mayReturn::contains)).stream()
         .filter(group -> !logs.hasMajority(group))
         .toList();
   }
@@ -140,15 +140,16 @@ final class GroupSurvey {
         map.nodes().stream()
             .filter(node -> !node.zone().isEmpty())
             .collect(toMap(ClusterMap.Node::id, ClusterMap.Node::zone));
-    return groupsWhose(
-        map, members -> members.sharedZone(id -> Optional.ofNullable(zones.get(id))).isPresent());
+    return groupsWhere(
+        map,
+        group ->
+            membersOf(group)
+                .sharedZone(group.id(), id -> Optional.ofNullable(zones.get(id)))
+                .isPresent());
   }
 
-  private List<Integer> groupsWhose(ClusterMap map, Predicate<Membership> test) {
-    return map.groups().stream()
-        .filter(group -> test.test(membersOf(group)))
-        .map(ClusterMap.Group::id)
-        .toList();
+  private static List<Integer> groupsWhere(ClusterMap map, Predicate<ClusterMap.Group> test) {
+    return map.groups().stream().filter(test).map(ClusterMap.Group::id).toList();
   }
 
   private Membership membersOf(ClusterMap.Group group) {

@@ -36,6 +36,7 @@ final class StoppedGroups {
   private BitSet served = new BitSet();
   private boolean outdated;
   private boolean tooMany;
+  private boolean lacksJudges;
   private boolean reachesMost;
 
   StoppedGroups(long self) {
@@ -50,9 +51,12 @@ final class StoppedGroups {
     return served;
   }
 
-  /** Whether some open run has more stopped groups than its settings allow. */
+  /**
+   * Whether some open run has more stopped groups than its settings allow. A slot without judges
+   * never recovers, so one is too many, unless the run allows all.
+   */
   boolean tooMany() {
-    return tooMany;
+    return tooMany || lacksJudges;
   }
 
   /** If not, the other nodes may be serving every group, out of this one's hearing. */
@@ -111,6 +115,9 @@ final class StoppedGroups {
         ownedMs.put(group, nowMs);
       }
       map = newest;
+      lacksJudges =
+          map.runsLackingJudges().stream()
+              .anyMatch(run -> run.settings().maxStoppedPercent() < 100);
       outdated = true;
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
@@ -234,5 +236,13 @@ final class ModelCluster {
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
         List.of());
+  }
+
+  Collection<Long> controllerVotesByZone() {
+    return map.groups().get(ClusterMap.CONTROLLER).target().stream()
+        .collect(
+            Collectors.groupingBy(
+                member -> map.node(member).orElseThrow().zone(), Collectors.counting()))
+        .values();
   }
 }

@@ -145,7 +145,8 @@ class PlannerTest {
     cluster.restartIn(3, "zone-1");
     cluster.settle();
 
-    assertThat(cluster.map.groups())
+    assertThat(cluster.controllerVotesByZone()).containsExactlyInAnyOrder(2L, 1L, 1L, 1L);
+    assertThat(cluster.dataGroups())
         .allSatisfy(
             group ->
                 assertThat(group.target())
