@@ -4,16 +4,16 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
-import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.NodeReport;
 import org.jspecify.annotations.Nullable;
 
-/** How full a node is by its report, and so which replicas it has room for. */
+/**
+ * How full a node is by its report, and so which moves it has room for. That limits only the moves
+ * that can be done without. Repairs and drains go on, and new events then wait for them.
+ */
 final class NodeRoom {
-  private static final int BUSY_PERMILLE = BusySignal.RISE_PERMILLE;
-
-  /** What a node reports for as long as it refuses new events. */
-  private static final int FULL_PERMILLE = 1000;
+  /** The busy signal rises here. */
+  private static final int BUSY_PERMILLE = 900;
 
   /** A learner may get no further than this, so it is no use waiting for more. */
   private static final int STUCK_PERMILLE = 950;
@@ -28,7 +28,7 @@ final class NodeRoom {
   private final int fillPermille;
   private final Int2LongMap eventsByGroup = new Int2LongOpenHashMap();
   private final Int2LongMap bytesByGroup = new Int2LongOpenHashMap();
-  private final BitSet shown = new BitSet();
+  private final BitSet whole = new BitSet();
   private long events;
   private long bytes;
 
@@ -39,8 +39,7 @@ final class NodeRoom {
     if (report != null) {
       for (NodeReport.Replica replica : report.replicas()) {
         eventsByGroup.put(replica.group(), replica.heldEvents());
-        boolean votes = replica.lastIndex() > 0 && replica.members().voters().contains(report.id());
-        shown.set(replica.group(), replica.whole() || votes);
+        whole.set(replica.group(), replica.whole());
         events += replica.heldEvents();
         bytesByGroup.put(replica.group(), replica.storedBytes() + replica.lackingBytes());
         bytes += bytesByGroup.get(replica.group());
@@ -58,7 +57,7 @@ final class NodeRoom {
 
   /** How many of these replicas its fill doesn't show in full. A move may outrun a report. */
   int stillToCome(List<Integer> groups) {
-    return (int) groups.stream().filter(group -> !shown.get(group)).count();
+    return (int) groups.stream().filter(group -> !whole.get(group)).count();
   }
 
   /** Whether this node could take the giver's replica, beside so many others of that size. */
@@ -66,31 +65,15 @@ final class NodeRoom {
     if (report == null || giver.report == null) {
       return false;
     }
+    double scale = (double) giver.usableBytes() / usableBytes();
+    double replicaPermille =
+        fillPermille >= TELLING_PERMILLE && events > 0
+            ? permilleOf(group, giver)
+            : scale * giver.permilleOf(group, giver);
     // A move that leaves this node less full than the giver is now is worth a narrower margin.
     int relievingPermille = Math.min(giver.fillPermille, limitFor(giver) - MARGIN_PERMILLE / 2);
-    return fillPermille + (others + 1) * replicaPermille(group, giver)
+    return fillPermille + (others + 1) * replicaPermille
         < Math.max(limitFor(giver) - MARGIN_PERMILLE, relievingPermille);
-  }
-
-  /**
-   * Whether a lost replica, as large as the holder's, may be made here now, beside so many others.
-   * A repair may raise the busy signal, but leaves the last room to new events. It never waits at a
-   * level to which a paused trigger lets the node drain. Nor does it on a node that has filled up
-   * regardless, and may stay full for good.
-   */
-  boolean takesRepair(int group, NodeRoom holder, int others) {
-    if (fillPermille >= FULL_PERMILLE) {
-      return others == 0;
-    }
-    double replicaPermille = replicaPermille(group, holder);
-    return fillPermille + others * replicaPermille
-        < Math.max(BUSY_PERMILLE - MARGIN_PERMILLE / 2, STUCK_PERMILLE - replicaPermille);
-  }
-
-  private double replicaPermille(int group, NodeRoom holder) {
-    return fillPermille >= TELLING_PERMILLE && events > 0
-        ? permilleOf(group, holder)
-        : holder.permilleOf(group, holder) * holder.usableBytes() / usableBytes();
   }
 
   /** What the holder's replica would take here. Either its events or its bytes may fill a node. */

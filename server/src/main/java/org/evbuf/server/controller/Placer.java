@@ -235,7 +235,6 @@ final class Placer {
     }
     Load sparsest = Collections.min(candidates, SPARSEST_WITH_ONE_MORE);
     candidates.stream()
-        .filter(load -> !dead.contains(member) || hasRoomToRepair(group, load))
         .min(
             Comparator.comparingInt((Load load) -> assignment.othersInZone(group, member, load))
                 .thenComparing(load -> !group.members().includes(load.node.id()))
@@ -246,23 +245,6 @@ final class Placer {
                 .thenComparingInt(load -> load.incoming)
                 .thenComparingDouble(load -> -slotOrder.distance(group.id(), load.groups)))
         .ifPresent(load -> assignment.move(group, member, load));
-  }
-
-  /** It is no use to wait for room on a node that would fill no sooner than a member does. */
-  private boolean hasRoomToRepair(Group group, Load taker) {
-    if (group.id() == ClusterMap.CONTROLLER || group.members().includes(taker.node.id())) {
-      return true;
-    }
-    int toCome = taker.room.stillToCome(taker.groups);
-    return group.target().stream()
-        .map(assignment::loadOf)
-        .filter(holder -> holder.usable && group.members().voters().contains(holder.node.id()))
-        .max(Comparator.comparingDouble(Load::density))
-        .map(
-            holder ->
-                taker.densityWithOneMore() <= holder.density()
-                    || taker.room.takesRepair(group.id(), holder.room, toCome))
-        .orElse(true);
   }
 
   /**

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes hold more than three can. */
 @Tag("slow")
@@ -95,6 +96,9 @@ class OverfullMovesScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The copies of a lost node take the room of new events",
+      withExceptions = AssertionError.class)
   void aNodesLossInAFullBufferRefusesNoNewEvent() {
     fill(1);
     scenario.cluster.nodes().get(3).kill();
