@@ -69,6 +69,9 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
+  static final int SHED = Integer.getInteger("x.shed", 0), CREDIT = Integer.getInteger("x.credit", 0);
+  static final boolean SHARED = Boolean.getBoolean("x.shared");
+  private long lastCpu, ticks, sumLog, sumDelivery, sumCalls, commitSum, commits, putBytes, sumWaiting;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -181,7 +184,7 @@ public final class Admission {
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
-      queue.shedUnsent(request);
+      queue.shed(request.run(), new FragmentTable(request.table()));
     }
     RowHolders.seek(owner, request.run(), new FragmentTable(request.table()));
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
@@ -200,13 +203,24 @@ public final class Admission {
     load.tick();
     boolean anyGroupFull =
         owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL);
-    workers.tick(anyGroupFull);
+    workers.busy = overload.busy(); workers.over = overload.overloaded(); workers.tick(anyGroupFull);
     long nowMs = clockMs.getAsLong();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
+    sumLog += queues.stream().mapToLong(PutQueue::bytesInLog).sum();
+    sumDelivery += workers.deliveryBytes;
+    sumCalls += workers.waiting.size();
+    sumWaiting += waitingBytes;
+    int n = 2 * org.evbuf.server.support.Ticks.PER_SECOND;
+    if (++ticks % n == 0) {
+      long cpu = java.lang.management.ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 20_000_000;
+ if (putBytes + workers.outBytes > 0 && System.getProperty("x.node") != null) System.err.printf("TRACE %d cpu=%d own=%d wait=%d load=%d busy=%b over=%b full=%b yields=%b owedMB=%d win=%.1f logMB=%.1f queueMB=%.1f delivMB=%.1f calls=%d commit=%d claim=%d claims=%d putMB=%d outMB=%d%n",
+          nowMs / 1000 % 1000, cpu - lastCpu, owners.size(), load.putWaitMs(), load.waitMs(), overload.busy(), overload.overloaded(), anyGroupFull, workers.yields, workers.owedBytes >> 20, window.bytes / 1e6, sumLog / 1e6 / n, sumWaiting / 1e6 / n, sumDelivery / 1e6 / n, sumCalls / n, commitSum / Math.max(1, commits), workers.claimSum / Math.max(1, workers.claims), workers.claims / 2, putBytes >> 21, workers.outBytes >> 21);
+lastCpu = cpu;      sumLog = sumDelivery = sumCalls = commitSum = commits = putBytes = sumWaiting = workers.claimSum = workers.claims = workers.outBytes = 0;
+    }
     window.tick(
-        (overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
+        !SHARED && (overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
       PutQueue.Bucket next = queue.next();
@@ -280,7 +294,7 @@ public final class Admission {
   /** A stuck group's bytes don't count, so that it holds up no other group. */
   private boolean nodeHasRoom() {
     long nowMs = clockMs.getAsLong();
-    long bytesInLog = 0;
+    long bytesInLog = SHARED && (!workers.yields || workers.full) ? Math.min(workers.deliveryBytes, limits.workerWindow()) : 0;
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
@@ -331,6 +345,9 @@ public final class Admission {
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     put.admittedMs = clockMs.getAsLong();
     countWait(queue, put);
+    if (SHED > 1 && overload.shedsArrived(put.ageMs(put.admittedMs), put.admittedMs)) {
+      queue.shed(put.request.run(), put.request.fragments().rows());
+    }
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
@@ -356,6 +373,7 @@ public final class Admission {
         putDelay.onPut(put.heldUpMs(clockMs.getAsLong()), put.queuedInClientMs());
         overload.onCommitted(clockMs.getAsLong() - put.admittedMs);
         workers.onPut(put.appendedBytes);
+ putBytes += put.appendedBytes; commits++; commitSum += clockMs.getAsLong() - put.admittedMs;
       }
     }
     put.caller.accept(withCredit(put.session, explained(queue.owner.replica, put, reply)));
@@ -383,7 +401,7 @@ public final class Admission {
       return reply;
     }
     return answers.withCredit(
-        credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
+        credit.grant(session.account, Integer.getInteger("x.standing", 0) > 0 && overload.busy() ? 0 : limits.standingCredit(), CREDIT == 1 && overload.overloaded() || CREDIT == 2 && overload.busy() ? Math.min(limits.putWindow(), 2 * queues.stream().mapToLong(PutQueue::bytesInLog).sum()) : limits.putWindow()));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

@@ -89,6 +89,10 @@ public final class OverloadDetector {
     return busy;
   }
 
+  boolean shedsArrived(long ageMs, long nowMs) {
+    return ageMs / timeoutMs >= Admission.SHED / 10.0 && sheds((int) ageMs, nowMs - ageMs);
+  }
+
   boolean overloaded() {
     return overloaded;
   }

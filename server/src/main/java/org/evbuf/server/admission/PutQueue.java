@@ -176,15 +176,15 @@ final class PutQueue {
   }
 
   /** Sheds the buckets of which no payload is here, so that none need be sent. */
-  void shedUnsent(Request.Compare late) {
-    FragmentTable rows = new FragmentTable(late.table());
+  void shed(long run, FragmentTable rows) {
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (!refused.isShed(late.run(), event)
-          && buckets.get(late.run(), event) == null
-          && !begun(late.run(), event)) {
+      Bucket bucket = buckets.get(run, event);
+      if (!refused.isShed(run, event)
+          && (bucket == null || (Admission.SHED > 0 && bucket.appendedEvents == 0))
+          && !begun(run, event)) {
         CoverageMark.RANGE_SHED.reached();
-        refused.shedBucketOf(late.run(), event);
+        refused.shedBucketOf(run, event);
       }
     }
   }

@@ -15,7 +15,7 @@ final class PutWindow {
   private static final double NARROWEST = 1.0 / 8;
 
   private final ByteLimits limits;
-  private double bytes;
+  double bytes;
 
   PutWindow(ByteLimits limits) {
     this.limits = limits;

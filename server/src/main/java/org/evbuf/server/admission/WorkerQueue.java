@@ -59,19 +59,21 @@ public final class WorkerQueue {
   private final ByteLimits limits;
   private final Load load;
   private final LongSupplier clockMs;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Deque<Delivery> deliveries = new ArrayDeque<>();
-  private long deliveryBytes;
+  long deliveryBytes;
 
   /** How much less than their share workers have got since {@link #owedSinceMs}. */
-  private long owedBytes;
+  long owedBytes;
 
   private long owedSinceMs;
+ boolean busy, over; static final int HASTY = Integer.getInteger("x.hasty", 0);
+ long claimSum, claims, outBytes;
   private long lastDeliveryMs;
   private long lastWaitedMs = Long.MIN_VALUE / 2;
   private boolean claimsOutlastHandlers;
-  private boolean yields = true;
-  private boolean full;
+  boolean yields = true;
+  boolean full;
 
   WorkerQueue(ByteLimits limits, Load load, LongSupplier clockMs) {
     this.limits = limits;
@@ -104,6 +106,7 @@ public final class WorkerQueue {
     deliveryBytes += payloadBytes;
     return reply -> {
       end(delivery);
+ claims++; outBytes += payloadBytes; claimSum += clockMs.getAsLong() - delivery.sinceMs;
       caller.accept(reply);
     };
   }
@@ -166,6 +169,7 @@ public final class WorkerQueue {
     }
     int yieldMs = load.waitMs() > Load.FULL_MS ? SATURATED_YIELD_MS : YIELD_MS;
     yields = nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    yields &= !(HASTY == 1 && over || HASTY == 2 && busy);
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

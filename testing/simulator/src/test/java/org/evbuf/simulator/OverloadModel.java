@@ -34,7 +34,7 @@ final class OverloadModel {
   /** Events a second. At 2,800 the puts' wait keeps growing. */
   static final int CAPACITY = 2_600;
 
-  private static final int READOUTS = 8;
+  private static final int READOUTS = Integer.getInteger("x.readouts", 8);
   private static final int EVENT_BYTES = 80_000 / SHRINK;
   private static final int WORKERS = 8;
   private static final int SLOTS = 256;
@@ -57,6 +57,7 @@ final class OverloadModel {
           Map.of(
               "capacity",
               new Case(CAPACITY, 20_000, 0.05, 2, false),
+"s1", new Case(520, 30_000, 0.25, 2, false), "s13", new Case(680, 30_000, 0.25, 2, false), "s2", new Case(1040, 30_000, 0.25, 2, false),
               "burst",
               new Case(4_800, 1_500, 0.05, 2, false),
               "slight",
@@ -122,7 +123,7 @@ final class OverloadModel {
     this.load = load;
     simulation = Models.start(seed, 3, 2, RunSettings.of(READOUTS).withRangeWidth(64));
     timeline = simulation.timeline();
-    double[] weights = IntStream.rangeClosed(1, READOUTS).mapToDouble(i -> 1.0 / i / i).toArray();
+    double[] weights = IntStream.rangeClosed(1, READOUTS).mapToDouble(i -> Math.pow(i, READOUTS == 8 ? -2 : -0.7)).toArray();
     double sum = Arrays.stream(weights).sum();
     fragments =
         Arrays.stream(weights)
