@@ -11,3 +11,5 @@ Only that size can answer. [The last run](five-hundred-nodes.md) failed there wi
 The same commands first run on 60 nodes: `halden-60`, and then at `--scale 1.47`, which is the density of 340 nodes.
 
 No more than 500 machines could be had, and the first question takes 762. So only the second was put: 340 nodes, and 160 four-core machines for the load.
+
+**A further question,** for 60 nodes: does a rest in proportion to a node's trouble even out the owners, and shorten the waits? Only hosts that really steal time give the brief verdicts that matter.
