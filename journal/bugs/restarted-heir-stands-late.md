@@ -1,8 +1,11 @@
-# A restarted heir takes 3 s to own its group again
+# A restarted heir took 3 s to own its group again
 
-Status: open
+Status: fixed
 
-On five nodes with two dead, a salvage's heir is restarted at once. It is its group's only voter, yet becomes the owner only after 2.8 to 3 s. Its ledger is right a second later.
-This showed once the controller had five voters. The cause is not traced.
+A salvage's heir that was restarted at once became the owner only after 2.8 to 3 s, though it was its group's only voter.
 
-**Test.** `SalvageScenarioTest.theLedgerCountsEachEventThatLostFragmentsOnce` allows 3 s in all, and is expected to fail.
+**Cause.** A restarted replica leaves the first election to the map's preferred owner, for nine or ten timeouts. It did so even if that owner had no vote.
+
+**Fix.** A group's only voter stands at once.
+
+**Test.** `SalvageScenarioTest.theLedgerCountsEachEventThatLostFragmentsOnce` allows 3 s in all, and fails without the fix.
