@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The controller has five voters where it can, and never needs any one zone. */
 @Tag("slow")
-class ControllerVotersScenarioTest {
+public class ControllerVotersScenarioTest {
   private Scenario scenario;
 
   private void form(int nodes, int nodesPerZone) {
@@ -39,7 +39,7 @@ class ControllerVotersScenarioTest {
   }
 
   @Test
-  void noStepBetweenFiveVotersAndThreeNeedsAZone() {
+  public void noStepBetweenFiveVotersAndThreeNeedsAZone() {
     form(5, 2);
     for (int node = 0; node < 4; node++) {
       drain(node, true);
