@@ -66,11 +66,7 @@ class StoppedGroupScenariosTest {
     site.cluster.awaitOwners();
     site.operator.admin().openRun(RUN, RunSettings.of(1)).join();
     map = site.operator.admin().map().join();
-    ClusterMap.Group stopping =
-        map.groups().stream()
-            .filter(group -> !voters(0).containsAll(group.target().subList(0, 2)))
-            .findFirst()
-            .orElseThrow();
+    ClusterMap.Group stopping = map.groups().get(1);
     doomed = stopping.target().subList(0, 2);
     stoppedEvents = eventsOf(group -> group == stopping.id());
     healthyEvents = eventsOf(group -> !voters(group).containsAll(doomed));

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
@@ -108,11 +109,23 @@ public final class Simulation {
     return newClient(role, 5_000);
   }
 
+  /** An operator that is given this node's address besides the seeds, which may all be down. */
+  public CheckedClient newOperatorAt(SimNode node) {
+    List<String> seeds =
+        Stream.concat(cluster.seeds().stream(), Stream.of(node.host().address()))
+            .distinct()
+            .toList();
+    return newClient(Role.OPERATOR, 5_000, seeds);
+  }
+
   public CheckedClient newClient(Role role, int deadlineMs) {
+    return newClient(role, deadlineMs, cluster.seeds());
+  }
+
+  private CheckedClient newClient(Role role, int deadlineMs, List<String> seeds) {
     Host host = network.addHost(role.name().toLowerCase(Locale.ROOT) + clientHosts.size(), role);
     clientHosts.add(host);
-    ClientOptions options =
-        ClientOptions.of(cluster.seeds()).withDeadline(Duration.ofMillis(deadlineMs));
+    ClientOptions options = ClientOptions.of(seeds).withDeadline(Duration.ofMillis(deadlineMs));
     return new CheckedClient(timeline, random.fork(), checker, host, options);
   }
 

@@ -47,9 +47,6 @@ class DeposedHeirScenarioTest {
     event =
         LongStream.range(0, 12)
             .filter(each -> !controller.contains(scenario.ownerOf(each)))
-            .filter(
-                each ->
-                    scenario.followersOf(each).stream().filter(controller::contains).count() < 2)
             .findFirst()
             .orElseThrow();
     group = scenario.groupOf(event);

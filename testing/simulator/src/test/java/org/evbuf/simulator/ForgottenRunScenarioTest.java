@@ -36,7 +36,7 @@ class ForgottenRunScenarioTest {
   private static final int EVENTS = 24;
 
   private final Scenario scenario =
-      new Scenario(new Simulation(1, Layout.of(6, 2), null), SETTINGS);
+      new Scenario(new Simulation(1, Layout.of(8, 2), null), SETTINGS);
   private final List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
   private final List<SimNode> others =
       scenario.cluster.nodes().stream().filter(node -> !controller.contains(node)).toList();
@@ -87,7 +87,7 @@ class ForgottenRunScenarioTest {
     putOffCheckpoints();
     assertThat(open(run, SETTINGS)).isEqualTo(Answer.OK);
     int slots = scenario.cluster.groupsOf(run).length;
-    assertThat(slots).isLessThan(12);
+    assertThat(slots).isLessThan(16);
     scenario.pass(200);
     List<SimNode> survivors = crashAndRestart(others.size());
     salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);

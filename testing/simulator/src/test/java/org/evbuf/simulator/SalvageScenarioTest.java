@@ -408,7 +408,7 @@ class SalvageScenarioTest {
     return simulation
         .await(
             simulation
-                .newClient(Role.OPERATOR)
+                .newOperatorAt(node)
                 .admin("salvage", admin -> admin.salvage(node.host().address(), group, ids)))
         .answer();
   }
