@@ -18,8 +18,9 @@ public final class IoThreads implements Link.Dialer, AutoCloseable {
   /** The work on a frame that needs none of the listener's state. An instance serves one thread. */
   public interface Checker {
     /**
-     * Returns a view of the frame for the listener, or null if the frame has no payloads. It may
-     * throw {@link org.evbuf.protocol.wire.MalformedException}.
+     * Returns a view of the frame for the listener, or null if the frame has no payloads. The frame
+     * lasts as a {@link KeptFrame} does. It may throw {@link
+     * org.evbuf.protocol.wire.MalformedException}.
      */
     @Nullable ByteBuf check(Role sender, ByteBuf frame);
   }

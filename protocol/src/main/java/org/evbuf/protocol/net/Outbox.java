@@ -5,10 +5,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.DeferredBytes;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.evbuf.protocol.wire.Splicer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ final class Outbox {
   private static final int GATHER_BYTES = 240 << 10;
 
   /** Bytes that go out once the fields up to {@code offset} have. */
-  private record Part(int offset, ByteBuf bytes) {}
+  private record Part(int offset, ByteBuf bytes, List<DeferredCopy> copies) {}
 
   private final ByteBufAllocator allocator;
   private IntConsumer onHeld;
@@ -78,11 +81,11 @@ final class Outbox {
       Splicer.COPYING.splice(out, part);
       return;
     }
-    ByteBuf own =
-        part.isReadOnly()
-            ? part.slice().retain()
-            : PayloadBuffers.take(bytes).writeBytes(part, part.readerIndex(), bytes);
-    parts.add(new Part(out.writerIndex(), own));
+    ByteBuf own = part.isReadOnly() ? part.slice().retain() : PayloadBuffers.take(bytes);
+    if (!part.isReadOnly()) {
+      Splicer.COPYING.splice(own, part);
+    }
+    parts.add(new Part(out.writerIndex(), own, DeferredBytes.copiesInto(part)));
     partBytes += bytes;
   }
 
@@ -107,6 +110,7 @@ final class Outbox {
       while (!parts.isEmpty()) {
         int between = parts.element().offset - rest.readerIndex();
         write(channel, rest.readRetainedSlice(between), between, 0);
+        DeferredCopy.finish(parts.element().copies);
         writePart(channel, parts.remove().bytes);
       }
       write(channel, rest.retain(), rest.readableBytes(), rest.capacity());

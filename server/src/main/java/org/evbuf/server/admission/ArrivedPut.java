@@ -130,10 +130,10 @@ final class ArrivedPut {
         Optional.of(stages));
   }
 
-  /** Copies the values, which otherwise last only while their frame is handled. */
+  /** Keeps the values, which otherwise last only while their frame is handled. */
   void retain(Store store) {
     ByteBuf values = request.fragments().values();
-    request = request.withValues(CheckedBytes.copy(values, store.buffer(values.readableBytes())));
+    request = request.withValues(CheckedBytes.keep(values, store));
   }
 
   void release() {

@@ -11,6 +11,7 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.IoThreads;
+import org.evbuf.protocol.net.KeptFrame;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.store.CheckedBytes;
@@ -38,9 +39,9 @@ public final class FrameChecker implements IoThreads.Checker {
   @Override
   public @Nullable ByteBuf check(Role sender, ByteBuf frame) {
     if (sender == Role.NODE) {
-      return new Decoded(frame, packetIn(frame.slice()));
+      return new Decoded(frame, packetIn(new KeptFrame(frame.slice())));
     }
-    Call call = callIn(frame.slice());
+    Call call = callIn(new KeptFrame(frame.slice()));
     return call.request() instanceof Request.Put ? new Decoded(frame, call) : null;
   }
 
@@ -52,7 +53,7 @@ public final class FrameChecker implements IoThreads.Checker {
     if (!(call.request() instanceof Request.Put put) || !matchHashes(put.fragments())) {
       return call;
     }
-    ByteBuf values = new CheckedBytes.Values(put.fragments().values());
+    ByteBuf values = new CheckedBytes.Values(put.fragments().values(), frame instanceof KeptFrame);
     return new Call(call.id(), call.clusterId(), call.dialled(), put.withValues(values));
   }
 
@@ -73,11 +74,14 @@ public final class FrameChecker implements IoThreads.Checker {
     }
     Packet packet = Packet.CODEC.decode(frame);
     return packet.isBulk()
-        ? packet.with(packet.messages().stream().map(FrameChecker::checked).toList())
+        ? packet.with(
+            packet.messages().stream()
+                .map(each -> checked(each, frame instanceof KeptFrame))
+                .toList())
         : packet;
   }
 
-  static PeerMessage checked(PeerMessage message) {
+  static PeerMessage checked(PeerMessage message, boolean kept) {
     if (!(message instanceof PeerMessage.Entries entries)) {
       return message;
     }
@@ -87,7 +91,7 @@ public final class FrameChecker implements IoThreads.Checker {
       }
     }
     List<ByteBuf> spans = new ArrayList<>(entries.spans());
-    spans.replaceAll(CheckedBytes.Frames::new);
+    spans.replaceAll(span -> new CheckedBytes.Frames(span, kept));
     return new PeerMessage.Entries(entries.group(), entries.header(), spans);
   }
 }

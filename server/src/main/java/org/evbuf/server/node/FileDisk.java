@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.evbuf.protocol.net.PayloadBuffers;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.evbuf.server.store.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +50,9 @@ public final class FileDisk implements Disk, Closeable {
   private final Executor callbacks;
   private final Consumer<Throwable> onFailure;
   private final ExecutorService writer = threads(1, "evbuf-write");
+  private final ExecutorService copier = threads(1, "evbuf-copy");
   private final ExecutorService readers = threads(READERS, "evbuf-read");
+  private final List<DeferredCopy> dueCopies = new ArrayList<>();
   private final AtomicLong unreadableBlocks = new AtomicLong();
   private final AtomicLong waitingReads = new AtomicLong();
 
@@ -66,6 +70,7 @@ public final class FileDisk implements Disk, Closeable {
   static FileDisk forReading(DataFile file) {
     FileDisk disk = new FileDisk(file, Runnable::run, failure -> {});
     disk.writer.shutdown();
+    disk.copier.shutdown();
     disk.readers.shutdown();
     return disk;
   }
@@ -91,11 +96,24 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void copyBeforeWrite(List<DeferredCopy> copies) {
+    dueCopies.addAll(copies);
+  }
+
+  @Override
+  public void copyMeanwhile(List<DeferredCopy> copies) {
+    copier.execute(() -> DeferredCopy.finish(copies));
+  }
+
+  @Override
   public void writeAndSync(List<List<Write>> steps, Runnable onDurable) {
     List<List<Write>> own = steps.stream().map(this::viewsOf).toList();
+    List<DeferredCopy> copies = List.copyOf(dueCopies);
+    dueCopies.clear();
     submit(
         writer,
         () -> {
+          DeferredCopy.finish(copies);
           for (List<Write> step : own) {
             for (Write write : step) {
               file.write(write.position(), write.bytes());
@@ -240,6 +258,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void close() throws IOException {
     writer.shutdown();
+    copier.shutdown();
     readers.shutdown();
     try (file) {
       if (!writer.awaitTermination(CLOSE_WAIT_S, TimeUnit.SECONDS)

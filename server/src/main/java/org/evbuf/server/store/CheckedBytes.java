@@ -13,28 +13,44 @@ public final class CheckedBytes {
   /** A put's values, each of which matches the hash in its row. */
   public static final class Values extends WrappedByteBuf {
     private final int crc;
+    private final boolean kept;
 
-    public Values(ByteBuf values) {
-      this(values, crcOf(values));
+    public Values(ByteBuf values, boolean kept) {
+      this(values, crcOf(values), kept);
     }
 
-    private Values(ByteBuf values, int crc) {
+    private Values(ByteBuf values, int crc, boolean kept) {
       super(values);
       this.crc = crc;
+      this.kept = kept;
     }
   }
 
   /** {@link Frame}s end to end, whose heads and values all match their CRCs. */
   public static final class Frames extends WrappedByteBuf {
-    public Frames(ByteBuf span) {
+    private final boolean kept;
+
+    public Frames(ByteBuf span, boolean kept) {
       super(span);
+      this.kept = kept;
     }
   }
 
-  /** Copies values into an empty buffer, and keeps what is known of them. */
-  public static ByteBuf copy(ByteBuf values, ByteBuf into) {
+  /** Whether they are known to stay as they are for as long as they are retained. */
+  static boolean areKept(ByteBuf bytes) {
+    return bytes instanceof Values values
+        ? values.kept
+        : bytes instanceof Frames frames && frames.kept;
+  }
+
+  /** The same values and what is known of them, until the caller releases them. */
+  public static ByteBuf keep(ByteBuf values, Store store) {
+    if (areKept(values)) {
+      return values.retain();
+    }
+    ByteBuf into = store.buffer(values.readableBytes());
     into.writeBytes(values, values.readerIndex(), values.readableBytes());
-    return values instanceof Values checked ? new Values(into, checked.crc) : into;
+    return values instanceof Values checked ? new Values(into, checked.crc, false) : into;
   }
 
   static int crcOf(ByteBuf values) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.evbuf.protocol.wire.DeferredCopy;
 
 /**
  * The node's one preallocated file, as the core sees it. Positions, lengths and buffer addresses
@@ -25,6 +26,14 @@ public interface Disk {
   default ByteBuf buffer(int bytes) {
     return Unpooled.buffer(bytes);
   }
+
+  /** Makes these copies before the next {@link #writeAndSync} takes its bytes. */
+  default void copyBeforeWrite(List<DeferredCopy> copies) {
+    DeferredCopy.finish(copies);
+  }
+
+  /** May make these copies beside the write that is under way, so that the next starts sooner. */
+  default void copyMeanwhile(List<DeferredCopy> copies) {}
 
   /**
    * Takes the steps one after another, then calls back. A step writes in any order and then syncs,

@@ -62,11 +62,19 @@ public record Frame(ByteBuf buffer, int start) {
 
   /** Adds a record to what has been written to {@code out}. */
   public static <T> Frame write(ByteBuf out, Codec<T> codec, T head, ByteBuf values) {
+    Frame frame = writeAllButValues(out, codec, head, values);
+    out.setBytes(
+        frame.start + frame.valuesOffset(), values, values.readerIndex(), values.readableBytes());
+    return frame;
+  }
+
+  /** Likewise, but leaves a gap for the values. */
+  static <T> Frame writeAllButValues(ByteBuf out, Codec<T> codec, T head, ByteBuf values) {
     int start = out.writerIndex();
     codec.write(out.writerIndex(start + HEADER_BYTES), head);
     int valuesStart = out.writerIndex();
     int valueBytes = values.readableBytes();
-    out.writeBytes(values, values.readerIndex(), valueBytes);
+    out.ensureWritable(valueBytes).writerIndex(valuesStart + valueBytes);
     out.setInt(start + 4, valuesStart - start - HEADER_BYTES).setInt(start + 8, valueBytes);
     out.setInt(start + 12, CheckedBytes.crcOf(values));
     out.setInt(start, Checksums.of(out, start + 4, valuesStart - start - 4));

@@ -4,10 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.evbuf.server.support.Invariant;
 
 /** Appends records to the node's one log, in batches that are sealed as the disk becomes free. */
 public final class LogWriter {
+  /** Fewer bytes cost less to copy than to keep track of. */
+  private static final int MIN_DEFERRED_BYTES = 4 << 10;
+
   private final Segments segments;
   private final WriteQueue queue;
   private final SuperblockWriter superblocks;
@@ -58,10 +62,12 @@ public final class LogWriter {
     int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
     makeRoom(length);
     segment.hasOwnValues |= values.isReadable();
-    return added(Frame.write(bytes.setIndex(0, offset), codec, head, values));
+    Frame frame = Frame.writeAllButValues(bytes.setIndex(0, offset), codec, head, values);
+    placeValues(frame, values, values.readerIndex());
+    return added(frame);
   }
 
-  /** The record appended last, until the next is. */
+  /** The record appended last, until the next is. Its values may not be there yet. */
   public Frame lastFrame() {
     return lastFrame;
   }
@@ -69,8 +75,21 @@ public final class LogWriter {
   /** Appends a record as another node wrote it, and returns its position. */
   public long append(Frame frame) {
     makeRoom(frame.length());
-    bytes.setBytes(offset, frame.buffer(), frame.start(), frame.length());
+    bytes.setBytes(offset, frame.buffer(), frame.start(), frame.valuesOffset());
+    placeValues(frame, frame.buffer(), frame.start() + frame.valuesOffset());
     return added(frame);
+  }
+
+  private void placeValues(Frame frame, ByteBuf source, int index) {
+    int at = offset + frame.valuesOffset();
+    int length = frame.length() - frame.valuesOffset();
+    if (length >= MIN_DEFERRED_BYTES && CheckedBytes.areKept(source)) {
+      DeferredCopy copy = new DeferredCopy(source, index, bytes.nioBuffer(at, length));
+      segment.gaps.add(at, length, copy);
+      queue.onDeferred(copy, length);
+    } else {
+      bytes.setBytes(at, source, index, length);
+    }
   }
 
   /**

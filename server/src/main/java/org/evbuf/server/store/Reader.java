@@ -187,7 +187,9 @@ public final class Reader implements Gatherer {
       if (lengths.getInt(i) > 0) {
         int offset = Segments.offsetOf(positions.getLong(i));
         Segment.Memory memory =
-            segments.get(Segments.slotOf(positions.getLong(i))).memoryAt(offset);
+            segments
+                .get(Segments.slotOf(positions.getLong(i)))
+                .filledMemoryAt(offset, lengths.getInt(i));
         if (memory == null) {
           return null;
         }
@@ -234,7 +236,7 @@ public final class Reader implements Gatherer {
       long position, int length, boolean preferDisk, @Nullable Gather gather, int at) {
     Segment segment = segments.get(Segments.slotOf(position));
     int offset = Segments.offsetOf(position);
-    Segment.Memory memory = segment.memoryAt(offset);
+    Segment.Memory memory = segment.filledMemoryAt(offset, length);
     boolean written = preferDisk && segment.writtenThrough(endOfBlock(offset + length - 1));
     if (memory != null && !written) {
       if (gather != null) {

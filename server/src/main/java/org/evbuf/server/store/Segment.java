@@ -3,6 +3,7 @@ package org.evbuf.server.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.jspecify.annotations.Nullable;
 
 /** One slot of the file, and what it holds at present. */
@@ -28,6 +29,7 @@ final class Segment {
   }
 
   final int slot;
+  final Gaps gaps = new Gaps();
   State state = State.FREE;
 
   /** Changes each time the slot is reused. */
@@ -91,8 +93,14 @@ final class Segment {
     return pendingWrites == 0 && (state == State.CLOSED || offset <= usedBytes);
   }
 
-  /** The memory, if it has the bytes at this offset. */
+  /** The memory, if it has the bytes at this offset, but for its {@link #gaps}. */
   @Nullable Memory memoryAt(int offset) {
     return offset >= memoryFrom ? memory : null;
+  }
+
+  /** Likewise, with no gap in these bytes. */
+  @Nullable Memory filledMemoryAt(int offset, int length) {
+    DeferredCopy.finish(gaps.copiesInto(offset, offset + length));
+    return memoryAt(offset);
   }
 }

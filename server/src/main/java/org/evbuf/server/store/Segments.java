@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evbuf.protocol.wire.DeferredBytes;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -139,10 +140,19 @@ public final class Segments {
     return slots[slotOf(position)].generation;
   }
 
-  /** The bytes, if they are in memory. The view lasts until the next append, or while retained. */
+  /**
+   * The bytes for a message, if they are in memory. Only heads may be read from it. The view lasts
+   * until the next append, or while retained.
+   */
   public @Nullable ByteBuf view(long position, int length) {
-    Segment.Memory memory = slots[slotOf(position)].memoryAt(offsetOf(position));
-    return memory == null ? null : memory.bytes().slice(offsetOf(position), length).asReadOnly();
+    Segment segment = slots[slotOf(position)];
+    int offset = offsetOf(position);
+    Segment.Memory memory = segment.memoryAt(offset);
+    return memory == null
+        ? null
+        : new DeferredBytes(
+            memory.bytes().slice(offset, length).asReadOnly(),
+            segment.gaps.copiesInto(offset, offset + length));
   }
 
   public boolean inMemory(long position) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.WaitHistogram;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ final class WriteQueue {
   private final LongSupplier clockMs;
   private final List<Job> urgent = new ArrayList<>();
   private final Deque<Job> background = new ArrayDeque<>();
+
+  /** Those that have come during this round, and that the disk has not heard of. */
+  private final List<DeferredCopy> deferred = new ArrayList<>();
+
+  private int deferredBytes;
   private boolean writing;
   private long startedMs;
   private long lastSyncMs;
@@ -52,7 +58,24 @@ final class WriteQueue {
   }
 
   void writeNext(Segment segment, int from, int to, Runnable onDurable) {
+    disk.copyBeforeWrite(segment.gaps.copiesInto(from, to));
     urgent.add(job(segment, from, to, onDurable));
+  }
+
+  void onDeferred(DeferredCopy copy, int bytes) {
+    if (writing) {
+      deferred.add(copy);
+      deferredBytes += bytes;
+      if (deferredBytes >= PIECE_BYTES) {
+        disk.copyMeanwhile(List.copyOf(deferred));
+        forgetDeferred();
+      }
+    }
+  }
+
+  private void forgetDeferred() {
+    deferred.clear();
+    deferredBytes = 0;
   }
 
   void writeInBackground(Segment segment, int from, int to) {
@@ -76,6 +99,7 @@ final class WriteQueue {
         new Disk.Write(segments.fileOffset(segment.slot, from), bytes),
         () -> {
           segment.pendingWrites--;
+          segment.gaps.onWrittenThrough(to);
           onDurable.run();
         });
   }
@@ -127,6 +151,7 @@ final class WriteQueue {
 
   private void endRound(List<Job> round, int steps) {
     writing = false;
+    forgetDeferred();
     lastSyncMs = clockMs.getAsLong() - startedMs;
     syncWaits.record(lastSyncMs);
     syncs += steps;

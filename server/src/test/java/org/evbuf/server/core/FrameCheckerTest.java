@@ -47,7 +47,8 @@ class FrameCheckerTest {
     }
     span.setBoolean(span.writerIndex() - 1, damaged);
 
-    PeerMessage checked = FrameChecker.checked(new PeerMessage.Entries(1, null, List.of(span)));
+    PeerMessage checked =
+        FrameChecker.checked(new PeerMessage.Entries(1, null, List.of(span)), false);
     assertThat(Frame.allIn(((PeerMessage.Entries) checked).spans()))
         .extracting(Frame::valuesIntact)
         .containsExactly(true, !damaged);

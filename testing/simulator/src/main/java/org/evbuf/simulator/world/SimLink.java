@@ -1,5 +1,6 @@
 package org.evbuf.simulator.world;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.KeptFrame;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.peer.Packet;
@@ -221,9 +223,14 @@ final class SimLink implements Link {
   private void readFrame() {
     byte[] frame = unread.remove();
     program.charge(frame.length);
-    listener.onFrame(this, Unpooled.wrappedBuffer(frame));
+    ByteBuf bytes = Unpooled.wrappedBuffer(frame);
+    // Half of the frames come as from an I/O thread.
+    boolean kept = frame.length % 2 == 0;
+    listener.onFrame(this, kept ? new KeptFrame(bytes) : bytes);
     // The real transport reuses the buffer, so overwrite it to expose any code that kept a slice.
-    Arrays.fill(frame, (byte) 0x5a);
+    if (!kept || bytes.refCnt() == 1) {
+      Arrays.fill(frame, (byte) 0x5a);
+    }
   }
 
   /** As the real transport does when the other end has closed. */
