@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.DeferredBytes;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,7 +60,9 @@ class IoThreadsTest {
           () -> {
             for (int i = 0; i < lengths.length; i++) {
               ByteBuf part = memory.slice(i, lengths[i]);
-              link.send(BUFFER, i % 3 == 0 ? part : part.asReadOnly());
+              link.send(
+                  BUFFER,
+                  i % 3 == 0 ? part : i % 3 == 1 ? part.asReadOnly() : deferredCopyOf(part));
               if (i % 7 == 6) {
                 link.flush();
               }
@@ -185,6 +189,12 @@ class IoThreadsTest {
 
   private static Endpoint endpoint(Role role) {
     return new Endpoint(Credentials.none(role));
+  }
+
+  private static ByteBuf deferredCopyOf(ByteBuf part) {
+    ByteBuffer gap = ByteBuffer.allocateDirect(part.readableBytes());
+    return new DeferredBytes(
+        Unpooled.wrappedBuffer(gap).asReadOnly(), List.of(new DeferredCopy(part, 0, gap)));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evbuf.server.store.Disk.BLOCK_BYTES;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.wire.DeferredCopy;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.StoreSizes;
@@ -41,6 +43,17 @@ class FileDiskTest {
   private void write(long position, ByteBuffer bytes) {
     disk.writeAndSync(
         List.of(List.of(new Disk.Write(position, bytes))), () -> heard.add("durable"));
+  }
+
+  @Test
+  void aWriteHasTheCopiesThatWereDueBeforeIt() throws InterruptedException {
+    ByteBuffer block = disk.allocate(BLOCK_BYTES);
+    disk.copyBeforeWrite(List.of(new DeferredCopy(Unpooled.copyInt(7), 0, block.slice(0, 4))));
+    write(0, block);
+    assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
+    ByteBuffer read = disk.allocate(BLOCK_BYTES);
+    disk.readNow(0, read);
+    assertThat(read.getInt(0)).isEqualTo(7);
   }
 
   @Test

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentsTest {
   private static final StoreSizes SIZES = new StoreSizes(16 << 10, 4, 4096, 4, 1 << 20, 1024);
@@ -55,6 +58,36 @@ class SegmentsTest {
     segments.start(0);
 
     assertThat(segments.get(1).usedBytes).isEqualTo(usedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entries", "read", "claim", "disk"})
+  void keptValuesAreCopiedByWhoeverNeedsThemFirst(String user) {
+    ByteBuf values = Unpooled.wrappedBuffer(new byte[VALUE_BYTES]).setInt(VALUE_BYTES - 4, 7);
+    long position =
+        store.log().append(Codec.of(String.class), "", new CheckedBytes.Values(values, true))
+            + store.log().lastFrame().valuesOffset();
+    assertThat(values.refCnt()).isEqualTo(2);
+
+    LongArrayList halves = LongArrayList.of(position, position + VALUE_BYTES / 2);
+    IntArrayList lengths = IntArrayList.of(VALUE_BYTES / 2, VALUE_BYTES / 2);
+    ByteBuf seen = Unpooled.buffer();
+    Reader.Sink sink = (bytes, fromDisk) -> seen.writeBytes(bytes);
+    switch (user) {
+      case "entries" -> {
+        Codec.of(ByteBuf.class).write(seen, store.segments().view(position, VALUE_BYTES));
+        seen.skipBytes(Integer.BYTES);
+      }
+      case "read" -> store.reader().gather(halves, lengths, sink);
+      case "claim" -> store.reader().gatherForLink(halves, lengths, sink);
+      default -> {
+        turnTheRingTwice();
+        store.reader().gatherFromDisk(halves, lengths, sink);
+        append(2);
+      }
+    }
+    assertThat(seen).isEqualTo(values);
+    assertThat(values.refCnt()).isOne();
   }
 
   @Test
