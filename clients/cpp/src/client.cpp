@@ -73,6 +73,7 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   for (std::size_t i = 0; i < failed.elements; i++) {
     claim.failed_workers.push_back(at(failed, i).integer);
   }
+  if (const redisReply* freed = find(map, "freed")) claim.freed = subdetectors_of(*freed);
   if (const redisReply* result = find(map, "result")) claim.result = text_of(*result);
   return claim;
 }
@@ -326,6 +327,7 @@ void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& se
   Command command("EV.ORDER", "EV.OPEN", run, subdetectors);
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
   if (settings.max_fill_percent) command.add("MAX-FILL", *settings.max_fill_percent);
+  for (const std::string& stream : settings.partial_streams) command.add("STREAM", stream);
   if (settings.head_start) command.add("HEAD-START", settings.head_start->count());
   if (settings.full_after) command.add("FULL-AFTER", settings.full_after->count());
   link_->order(with_settings(command, settings));

@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
 namespace evbuf {
 
@@ -21,6 +23,8 @@ struct RunSettings : RunChange {
   std::optional<unsigned> max_fill_percent;  // Its share of the buffer.
   // Its events go ahead of other runs' that have waited up to this much longer.
   std::optional<std::chrono::milliseconds> head_start;
+  // The streams that need only some subdetectors, as in "calib=0-3,7" or "tla=none".
+  std::vector<std::string> partial_streams;
 };
 
 }  // namespace evbuf

@@ -286,6 +286,7 @@ class Client:
         full_after_ms: int = 0,
         max_fill_percent: int | None = None,
         head_start_ms: int = 0,
+        partial_streams: Iterable[str] = (),
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
@@ -293,6 +294,8 @@ class Client:
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
         if max_fill_percent is not None:
             settings += ["MAX-FILL", index(max_fill_percent)]
+        for stream in partial_streams:  # As in "calib=0-3,7" or "tla=none".
+            settings += ["STREAM", stream]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
         if full_after_ms:
@@ -423,6 +426,7 @@ def _claim(reply: Any) -> Claim:
         incomplete=None if fields[b"incomplete"] == b"NO" else fields[b"incomplete"].decode(),
         missing=fields[b"missing"],
         left_out=fields[b"left-out"],
+        freed=fields.get(b"freed", []),
         quarantined=bool(fields[b"quarantined"]),
         stream=fields[b"stream"].decode(),
         result=fields.get(b"result", b""),

@@ -7,6 +7,7 @@ import org.evbuf.client.Admin;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 
@@ -29,6 +30,7 @@ final class RunCommands {
     int claimAfterMs = 0;
     int maxFillPercent = defaults.maxFillPercent();
     int headStartMs = defaults.headStartMs();
+    List<PartialStream> streams = new ArrayList<>();
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -37,6 +39,7 @@ final class RunCommands {
             eventSpacing = arguments.number(keyword, 0, Limits.MAX_EVENT_SPACING);
         case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
         case "MAX-FILL" -> maxFillPercent = arguments.count(keyword);
+        case "STREAM" -> streams.add(PartialStream.parse(arguments.text(keyword)));
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
@@ -61,6 +64,7 @@ final class RunCommands {
                 maxStoppedPercent)
             .withMaxFillPercent(maxFillPercent)
             .withHeadStartMs(headStartMs)
+            .withPartialStreams(streams)
             .withFullAfterMs(fullAfterMs);
     settings = settings.withStages(stages).withClaimAfterMs(claimAfterMs);
     for (String stage : held) {

@@ -136,7 +136,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           order(
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
-                  + " [MAX-FILL percent] [HEAD-START ms]"
+                  + " [MAX-FILL percent] [HEAD-START ms] [STREAM name=subdetectors]..."
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]"
                   + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]",
               RunCommands::open),

@@ -139,7 +139,8 @@ final class RunTotals {
         total.holdup().map(holdup -> describe(holdup, total.sinceCompleteMs())).orElse(null),
         readouts,
         share,
-        record.settings().headStartMs());
+        record.settings().headStartMs(),
+        record.settings().partialStreams());
   }
 
   private static Summary.@Nullable Share shareOf(RunRecord record, List<NodeReport> up) {

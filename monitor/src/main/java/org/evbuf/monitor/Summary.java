@@ -5,6 +5,7 @@ import java.util.List;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +155,8 @@ public record Summary(
       @Nullable Holdup holdup,
       List<Readout> readouts,
       @Nullable Share share,
-      int headStartMs) {}
+      int headStartMs,
+      List<PartialStream> partialStreams) {}
 
   /** A run's share of the buffer, as in {@link org.evbuf.protocol.ShareSignal}. */
   public record Share(int percent, int fillPermille, boolean busy) {}

@@ -184,6 +184,7 @@ final class Run extends Item {
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
+  private @Nullable PartialKeeps partialKeeps;
   private @Nullable LeftOutSets leftOut;
 
   /** The map's, if the config has none of its own. Only an owner keeps them current. */
@@ -271,6 +272,7 @@ final class Run extends Item {
     if (keptSpans.set(newConfig.settings().keptSpans())) {
       waitingIn(Stages.ARCHIVE).onStreamsChanged();
     }
+    partialKeeps = null;
     leftOut = null;
     leftOutInMap = null;
   }
@@ -319,6 +321,13 @@ final class Run extends Item {
   /** Call when a filter deletes or keeps one of its events. */
   void onFiltered(Event event, long nowMs) {
     lastHeldMs = event.claimedMs == 0 ? lastHeldMs : nowMs - event.claimedMs;
+  }
+
+  PartialKeeps partialKeeps() {
+    if (partialKeeps == null) {
+      partialKeeps = new PartialKeeps(config().settings());
+    }
+    return partialKeeps;
   }
 
   int subdetectors() {

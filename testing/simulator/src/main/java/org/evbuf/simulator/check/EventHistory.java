@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.evbuf.checker.Breach;
 import org.evbuf.checker.Rules;
@@ -189,6 +190,11 @@ final class EventHistory {
   boolean mayBeDeleted() {
     return (discardSent && !knownKept())
         || leases.values().stream().anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease));
+  }
+
+  boolean mayBeKeptBy(LongPredicate token) {
+    return leases.values().stream()
+        .anyMatch(lease -> lease.mayHave(KEEP) && token.test(lease.token()));
   }
 
   private boolean knownKept() {

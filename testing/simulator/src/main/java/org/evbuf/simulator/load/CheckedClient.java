@@ -27,6 +27,7 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
@@ -134,6 +135,10 @@ public final class CheckedClient {
       ClaimOptions options, boolean byNumber, Supplier<CompletableFuture<List<Claim>>> call) {
     Consumer<Grant> check =
         checker.claim(options.queue(), (int) options.lease().toMillis(), byNumber);
+    Consumer<Grant> checkOrder =
+        options.queue() == Queue.READY && options.runs().isEmpty() && !byNumber
+            ? checker.claimOfAnyRun()
+            : grant -> {};
     return follow(
             "claim " + options.queue(),
             call.get(),
@@ -144,6 +149,7 @@ public final class CheckedClient {
               for (Claim claim : claims) {
                 timeline.trace("%s got %s", host, claim.grant());
                 check.accept(claim.grant());
+                checkOrder.accept(claim.grant());
                 if (options.runs().filter(runs -> !runs.includes(claim.run())).isPresent()) {
                   throw new Violation(
                       Violation.Rule.ONE_FENCED_CLAIM,
