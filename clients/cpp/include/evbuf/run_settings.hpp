@@ -13,6 +13,7 @@ struct RunChange {
   std::optional<std::chrono::milliseconds> incomplete_after;  // 0 is for ever.
   std::optional<unsigned> quarantine_after;                   // Failed claims.
   std::optional<unsigned> max_stopped_percent;  // With more groups stopped, the cluster is busy.
+  std::optional<unsigned> max_fill_percent;     // Its share of the buffer.
 };
 
 // What a run is opened with. Those left empty get their defaults.
@@ -20,7 +21,6 @@ struct RunSettings : RunChange {
   std::optional<std::uint64_t> event_spacing;  // How far apart its numbers are, on average.
   // As incomplete_after, but only while the buffer is nearly full. 0 is for ever.
   std::optional<std::chrono::milliseconds> full_after;
-  std::optional<unsigned> max_fill_percent;  // Its share of the buffer.
   // Its events go ahead of other runs' that have waited up to this much longer.
   std::optional<std::chrono::milliseconds> head_start;
   // The streams that need only some subdetectors, as in "calib=0-3,7" or "tla=none".
