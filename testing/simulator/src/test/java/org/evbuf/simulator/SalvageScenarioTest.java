@@ -31,7 +31,6 @@ import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
@@ -93,9 +92,6 @@ class SalvageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restarted-heir-stands-late.md",
-      withExceptions = AssertionError.class)
   void theLedgerCountsEachEventThatLostFragmentsOnce() {
     Scenario scenario = new Scenario(5, RunSettings.of(2).withRangeWidth(4096));
     scenario.pass(3_000);
