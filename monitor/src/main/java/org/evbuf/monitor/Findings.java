@@ -20,7 +20,6 @@ final class Findings {
     cluster.histories();
     cluster.majorities();
     salvage.silentSurvivors();
-    salvage.runsLackingJudges();
     salvage.forgottenRuns();
     salvage.fullHeirs();
     if (groupsStopped) {

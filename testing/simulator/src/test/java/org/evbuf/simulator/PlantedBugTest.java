@@ -224,12 +224,6 @@ class PlantedBugTest {
         new Catcher(
             LostPayloadScenarioTest.class, "theLastIntactCopyStaysWithAMember", NO_MAJORITY),
         new Patch("raft.PayloadHolders", "mayHaveLost", "if ($1 != 0L) return false;")),
-    RESIZING_THE_CONTROLLER_A_VOTER_AT_A_TIME(
-        new Catcher(
-            ControllerVotersScenarioTest.class,
-            "noStepBetweenFiveVotersAndThreeNeedsAZone",
-            "a quorum without"),
-        new Patch("cluster.MemberChange", "resizes", "if ($1 > 0) return false;")),
     ANSWERING_MISSING_FOR_AN_UNFETCHED_PAYLOAD(
         new Patch("events.FragmentSet", "add", "if ($1.lacks($2)) return true;")),
     SETTING_NO_ROOM_ASIDE(

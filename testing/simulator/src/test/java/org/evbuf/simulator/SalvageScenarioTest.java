@@ -257,15 +257,7 @@ class SalvageScenarioTest {
     survivor.start();
     scenario.pass(3_000);
     assertThat(survivor.report().replicas()).anyMatch(replica -> replica.heldEvents() > 0);
-    // The survivor is no seed, so only a client that has the map finds it.
-    Simulation simulation = scenario.simulation;
-    simulation.checker().onSalvage();
-    String heir = survivor.host().address();
-    simulation.insist(
-        () ->
-            simulation
-                .operator()
-                .admin("salvage", admin -> admin.salvage(heir, ClusterMap.CONTROLLER, List.of())));
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
     scenario.pass(3_000);
     return survivor.map().runs().stream().map(RunRecord::run).toList();
   }
