@@ -24,6 +24,7 @@ final class RunCommands {
     int quarantineAfter = defaults.quarantineAfter();
     int maxFillPercent = defaults.maxFillPercent();
     int headStartMs = defaults.headStartMs();
+    long blockSize = 0;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -32,6 +33,7 @@ final class RunCommands {
             eventSpacing = arguments.number(keyword, 0, Limits.MAX_EVENT_SPACING);
         case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
         case "MAX-FILL" -> maxFillPercent = arguments.count(keyword);
+        case "BLOCK-SIZE" -> blockSize = arguments.number(keyword, 0, Long.MAX_VALUE);
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
@@ -53,6 +55,7 @@ final class RunCommands {
                 maxStoppedPercent)
             .withMaxFillPercent(maxFillPercent)
             .withHeadStartMs(headStartMs)
+            .withBlockSize(blockSize)
             .withFullAfterMs(fullAfterMs);
     return admin.openRun(run, settings).thenApply(opened -> Result.OK);
   }

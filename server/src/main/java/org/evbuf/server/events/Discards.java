@@ -63,6 +63,7 @@ final class Discards {
   private static void discard(EventIndex index, Event event) {
     index.snapshot.touch(event);
     event.run.discarded++;
+    index.blocks.onGoing(event, BlockTally.Fate.DISCARDED);
     Claims.endClaim(event);
     event.failures = Failures.NONE;
     index.delete(event);
