@@ -1,16 +1,16 @@
 package org.evbuf.simulator.check;
 
-import java.util.Map;
-import java.util.EnumMap;
-import org.evbuf.protocol.Queue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 
@@ -19,12 +19,13 @@ final class RunHistory {
   private record Mark(long first, long last) {}
 
   final long run;
-  final RunSettings settings; final BlockRules blocks;
+  final RunSettings settings;
+  final BlockRules blocks;
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
   final Map<Queue, Long> knownEndedAt = new EnumMap<>(Queue.class);
-boolean discardSent;
+  boolean discardSent;
   long knownDiscardedAt = Checker.NEVER;
 
   /** The lowest of the values that it may have had. */
@@ -42,7 +43,8 @@ boolean discardSent;
     this.run = run;
     this.settings = settings;
     quarantineAfter = settings.quarantineAfter();
-    mayTimeOut = settings.incompleteAfterMs() > 0; blocks = new BlockRules(this, settings.blocks());
+    mayTimeOut = settings.incompleteAfterMs() > 0;
+    blocks = new BlockRules(this, settings.blocks());
   }
 
   void onChangeSent(RunChange change) {
@@ -84,7 +86,7 @@ boolean discardSent;
       case MARKED -> lacks && marked(grant.event());
       case RUN_CLOSED -> lacks && closeSent;
       case BLOCK_CLOSED -> lacks && blocks.mayShutOut(grant.event());
-case TIMED_OUT -> lacks && mayTimeOut;
+      case TIMED_OUT -> lacks && mayTimeOut;
       case SPACE -> lacks && wasFull && settings.fullAfterMs() > 0;
       case SALVAGED -> salvaged;
       case REPLAYED -> false;

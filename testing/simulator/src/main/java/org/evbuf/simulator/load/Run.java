@@ -47,7 +47,7 @@ final class Run {
       settings = settings.withEventSpacing(stride).withRangeWidth(stride * random.oneOf(0, 2, 8));
     }
     settings = settings.withBlockSize(stride * random.oneOf(0, 0, 5, 16, 100));
-return switch (random.between(0, 3)) {
+    return switch (random.between(0, 3)) {
       case 0 -> new Run(number, settings, bytes, Long.MAX_VALUE - 20, stride);
       case 1 -> new Run(number, settings, bytes, -1, -stride);
       default -> new Run(number, settings, bytes, random.between(0, 3), stride);
@@ -63,6 +63,10 @@ return switch (random.between(0, 3)) {
   /** Its second readout is dead, and nothing but a full buffer or the close ends its events. */
   static Run halfBuilt(long number) {
     return new Run(number, new RunSettings(2, 1, 0, 1_000, 300_000, 3), 600, 0, 1);
+  }
+
+  boolean rises() {
+    return stride > 0;
   }
 
   long trigger() {
