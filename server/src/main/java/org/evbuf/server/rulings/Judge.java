@@ -8,6 +8,7 @@ import org.evbuf.server.support.CoverageMark;
 final class Judge {
   private record Proposal(Rulings.Slot slot, RuledSpan span) {}
 
+  private static final boolean ONCE = "once".equals(System.getenv("RULINGS"));
   private final RulingHost host;
   private final long generationAtOpening;
   private final Runnable onRuled;
@@ -43,7 +44,7 @@ final class Judge {
       Rulings.Slot largest = host.rulings().largestUnfinished().orElse(slot);
       propose(new Proposal(largest, new RuledSpan(Rounds.ALL, Ruling.HOME)), urgent);
     }
-    propose(new Proposal(slot, span), urgent);
+    propose(new Proposal(slot, ONCE ? new RuledSpan(Rounds.ALL, Ruling.HOME) : span), urgent);
   }
 
   private void propose(Proposal proposal, boolean urgent) {

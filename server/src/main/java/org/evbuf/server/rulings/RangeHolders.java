@@ -24,6 +24,7 @@ public final class RangeHolders {
   private boolean due;
 
   private long steps;
+  private long askedPeriod;
   private long pingAtMs;
 
   public RangeHolders(RulingHost host, RunPaces paces, int group, long node) {
@@ -93,7 +94,9 @@ public final class RangeHolders {
 
   public void tick() {
     due = true;
-    paces.forEachAdvancing(
+    boolean asks = askedPeriod != host.nowMs() / RunPaces.ASK_MS;
+    askedPeriod = host.nowMs() / RunPaces.ASK_MS;
+    if (asks) paces.forEachAdvancing(
         host.nowMs(),
         (run, pace) -> {
           JudgedRun judged = judged(run);

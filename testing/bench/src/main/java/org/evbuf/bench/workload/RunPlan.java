@@ -62,7 +62,7 @@ public final class RunPlan {
   }
 
   public RunSettings settings() {
-    return RunSettings.of(subdetectors())
+    return RunSettings.of(subdetectors()).withStandIns(!"off".equals(System.getenv("RULINGS")))
         .withEventSpacing(spec.eventSpacing())
         .withIncompleteAfterMs(spec.flaws().incompleteAfterMs())
         .withFullAfterMs(spec.flaws().fullAfterMs());
