@@ -64,7 +64,7 @@ final class IoThread {
   // And these to this thread.
   private final Map<RelayedLink.FarEnd, Wait> waiting = new LinkedHashMap<>();
   private long polledThroughMs;
-  private boolean wakeIsDue;
+  private boolean wakeIsDue; long resumed;
 
   IoThread(Transport deciding, Transport transport, IoThreads.Checker checker) {
     this.deciding = deciding;
@@ -128,6 +128,7 @@ final class IoThread {
               () -> {
                 wakeIsDue = false;
                 deciding.post(() -> {});
+ long left = resumed + Trial.ioNs - System.nanoTime(); if (left > 100_000) java.util.concurrent.locks.LockSupport.parkNanos(left); resumed = System.nanoTime();
               });
     }
   }

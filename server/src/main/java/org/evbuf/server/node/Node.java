@@ -271,7 +271,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void turn() {
-    pacer.onTurn(System.nanoTime());
+    long t0 = System.nanoTime(); pacer.onTurn(t0);
     core().onReportedThrough(ioThreads.reportedThroughMs());
     runOrStop(() -> core().turn());
     ioThreads.endTurn(clockMs.getAsLong());
@@ -285,6 +285,9 @@ public final class Node implements AutoCloseable {
     if (IO_THREADS == 0) {
       // On the loop's own thread, since only a loop that doesn't poll is not woken by a packet.
       LockSupport.parkNanos(pacer.pauseNs(System.nanoTime(), dueInMs, core().putMs()));
+    } else if (dueInMs > 0) {
+      long left = t0 + org.evbuf.protocol.net.Trial.loopNs - System.nanoTime();
+      if (left > 100_000) LockSupport.parkNanos(left);
     }
     if (dueMs <= clockMs.getAsLong()) {
       loop.execute(turnSoon);
