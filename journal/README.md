@@ -110,6 +110,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
 - [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches, and lists for finished events.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
+- [The full load on 340 nodes](full-size.md): a collapse, and a shorter rest.
+- [Work that was taken back](unfinished-0.12.md): its commits, and what each lacks.
 - [Relief and stand-ins on 30 machines](thirty-starved-machines.md): every run.
 - [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
 - [The urgent thing first](urgent-first.md): short turns, and a failover in fewer steps.

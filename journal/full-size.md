@@ -1,13 +1,48 @@
-# The full size, with relief and stand-ins
+# The full load on 340 nodes
 
-**Questions,** for 0.11.0 (`7f433e82`), with TLS and defaults:
+**Questions,** for 0.11.0 (`7f433e82`), with TLS and defaults. Is `halden` lossless on 500 two-core nodes? And on 340?
+Only that size can answer, since [the worst of the machines sets the loss](five-hundred-nodes.md).
 
-1. Is `halden` lossless on 500 two-core nodes? If not, what did each slow put wait for?
-2. Does the same load hold on 340 of them?
+No more than 500 machines could be had, and the first question takes 762. So only the second was put, with 160 four-core machines for the load. **The answer is no.**
 
-Only that size can answer. [The last run](five-hundred-nodes.md) failed there with code that was `ok` four times on 60 nodes, since the worst of 500 machines sets the loss.
-`starved-only-30` [now passes](thirty-starved-machines.md), which was the condition for another try.
+## First on 60 nodes
 
-The same commands first run on 60 nodes: `halden-60`, and then at `--scale 1.47`, which is the density of 340 nodes.
+One run each of `halden-60`, with 30 machines of load. Neither had a violation or an unsaved put.
 
-No more than 500 machines could be had, and the first question takes 762. So only the second was put: 340 nodes, and 160 four-core machines for the load.
+| Scale | `ok` | Put p99, ms | Longest, ms |
+|---|---|--:|--:|
+| 1 | No | 368 | 2,132 |
+| 1.47, the density of 340 nodes | Yes | 450 | 1,415 |
+
+The longest put spent a second on its way to an owner that counted as fit, and a second on its way back. That node had just taken nine groups.
+
+## On 340
+
+The load counted **108 million of 960 million puts as refused,** and 21.7 of 24 million events as finished.
+The check of the records had given no verdict after two minutes, when the machines were given up. The records, some 270 MB, were not kept. So **the run says nothing about wrong answers,** and its slow puts were not counted by cause.
+
+| From second | 0 | 30 | 70 | 110 | 150 |
+|---|--:|--:|--:|--:|--:|
+| The median node's machine, cores | 1.36 | 0.87 | 1.34 | 1.41 | 1.41 |
+| The median load process, cores | 1.15 | 0.33 | 1.15 | 1.76 | 2.10 |
+| Its machine's TCP resends a second | 85 | 1 | 45 | 75 | 6,202 |
+
+- The machines were near their limit of about 1.4 cores in the first burst, where the 60 had taken 1.07. From 80 s on, they no longer recovered between bursts.
+- Ownership was uneven before the first event: 100 nodes had three groups or fewer, and 75 had 13 to 18. Any verdict or loan makes a node rest for 75 s, also in its warm-up.
+- Fit nodes made 12,521 loans.
+
+Three guesses are untested. A client sweeps each of 2,720 waiting groups every 20 ms. A batch gives its credit back after 1 s, even if the whole node is slow. And 0.9.1 withdrew the standing credit while puts waited, which 0.11.0 doesn't.
+
+## A rest in proportion to the trouble
+
+**Question.** Does a shorter rest shorten the waits? Only hosts that really steal time give the brief verdicts that matter.
+
+In `5c4ad6e8` a node rests for twice as long as it was slow, up to 75 s, and a loan adds 4.5 s. That change ran on top of `2e324330`, on another 60 machines, with `halden-60` at `--scale 1.6`.
+
+| Seed | Refused puts, before | After | Put p99 ms, before | After |
+|--:|--:|--:|--:|--:|
+| 1 | 1,008,172 | 537,848 | 4,268 | 3,889 |
+| 2 | 195,191 | 7,921 | 3,377 | 1,657 |
+| 3 | 96,942 | 1,086 | 2,968 | 1,617 |
+
+No run was `ok`, and none had a violation. The old build always ran first, and both improved with time, so part of the gain is drift. The change is [not released](unfinished-0.12.md).

@@ -31,7 +31,7 @@ class BusyWatch {
   friend class Client;
   class Follower;
 
-  BusyWatch(const Options& connection, std::optional<Run> run);
+  explicit BusyWatch(const Options& connection);
 
   std::unique_ptr<Follower> follower_;
 };

@@ -65,16 +65,14 @@ class Client {
 
   std::size_t batches_in_flight() const;
 
-  // A trigger's way to follow the busy signal, with a connection of its own. A run's signal is also
-  // up while that run has nearly used up its share of the buffer.
-  [[nodiscard]] BusyWatch watch_busy(std::optional<Run> run = {}) const;
+  // A trigger's way to follow the busy signal, with a connection of its own.
+  [[nodiscard]] BusyWatch watch_busy() const;
 
   // Whether the trigger should pause.
-  BusySignal busy(std::optional<Run> run = {});
+  BusySignal busy();
 
   // Returns once the signal is up, or down, as wanted, or else after the wait.
-  BusySignal wait_for_busy(bool wanted, std::chrono::milliseconds wait,
-                           std::optional<Run> run = {});
+  BusySignal wait_for_busy(bool wanted, std::chrono::milliseconds wait);
 
   // How full the fullest node is now. New events are refused at 1.
   double fill();
@@ -115,9 +113,6 @@ class Client {
   // Keeps the event in several streams, and saves a result with it in the same step.
   void keep_with(const Claim& claim, Decision decision);
 
-  // Sends the event and a result on to a later filter stage, by default the next.
-  void pass_on(const Claim& claim, std::string stage = {}, std::string result = {});
-
   // Sends many actions at once.
   [[nodiscard]] std::vector<Outcome> act(const std::vector<Action>& actions);
 
@@ -126,11 +121,6 @@ class Client {
   // Changes the given settings of an open run.
   void change_run(Run run, const RunChange& change);
   void close_run(Run run);
-  // Has a stage give out no more claims. By default that is every filter stage.
-  void hold_run(Run run, const std::string& stage = {});
-  void resume_run(Run run, const std::string& stage = {});
-  // Archives every event of the span that isn't yet deleted, whatever the filters say.
-  void keep_span(Run run, Event first, Event last, const std::string& stream);
   // Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay.
   std::int64_t discard_run(Run run);
   RunSummary summary(Run run);

@@ -139,20 +139,17 @@ class Client:
         """Its number in `Claim.failed_workers`. It stays the same when the client reconnects."""
         return self._link.worker
 
-    def watch_busy(self, run: int | None = None) -> BusyWatch:
-        """A trigger's way to follow the busy signal, with a connection of its own.
+    def watch_busy(self) -> BusyWatch:
+        """A trigger's way to follow the busy signal, with a connection of its own."""
+        return BusyWatch(self._link.another())
 
-        A run's signal is also up while that run has nearly used up its share of the buffer.
-        """
-        return BusyWatch(self._link.another(), None if run is None else index(run))
-
-    def busy(self, run: int | None = None) -> BusySignal:
+    def busy(self) -> BusySignal:
         """Whether the trigger should pause."""
-        return self.wait_for_busy(True, 0, run)
+        return ask_busy(self._link, True, 0)
 
-    def wait_for_busy(self, wanted: bool, wait_ms: int, run: int | None = None) -> BusySignal:
+    def wait_for_busy(self, wanted: bool, wait_ms: int) -> BusySignal:
         """Returns once the signal is up, or down, as wanted, or else after the wait."""
-        return ask_busy(self._link, wanted, index(wait_ms), None if run is None else index(run))
+        return ask_busy(self._link, wanted, index(wait_ms))
 
     def fill(self) -> float:
         """How full the fullest node is now. New events are refused at 1."""
@@ -183,7 +180,6 @@ class Client:
         longest_hold_ms: int = 600_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
-        stage: str = "",
         run: int | range | None = None,
         on_outcome: OnVerdict = log_refusal,
         on_error: OnError = log_error,
@@ -196,7 +192,6 @@ class Client:
         `longest_hold_ms`.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
-        options += ["STAGE", stage] if stage else []
         # A gateway that returns after four fifths of a lease must be reached within a tenth of one.
         silence_s = lease_ms / 1000 / 20
         return Worker(
@@ -217,16 +212,14 @@ class Client:
         wait_ms: int = 5_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
-        stage: str = "",
         run: int | range | None = None,
     ) -> list[Claim]:
         """Claims up to `count` ready (or kept) events, with all or the listed fragments.
 
         It returns as soon as there are any, or with none after `wait_ms`. With `run` it takes only
-        the events of that run, or of that range of runs. `stage` names a later filter stage.
+        the events of that run, or of that range of runs.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
-        options += ["STAGE", stage] if stage else []
         return _claim_on(self._link, count, wait_ms, options)
 
     def claim_event(
@@ -237,11 +230,9 @@ class Client:
         lease_ms: int = 30_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
-        stage: str = "",
     ) -> Claim | None:
         """Claims one chosen event, if it is waiting now."""
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
-        options += ["STAGE", stage] if stage else []
         return next(iter(_claim_on(self._link, 1, 0, [*options, "EVENT", index(event)])), None)
 
     def sample(
@@ -278,10 +269,6 @@ class Client:
         """Keeps the event in up to 16 streams, and saves a result of up to 16 KiB with it."""
         self._link.call(*Action.keep(claim, stream, result).words)
 
-    def pass_on(self, claim: Claim, stage: str = "", result: Buffer = b"") -> None:
-        """Sends the event and a result on to a later filter stage, by default the next."""
-        self._link.call(*Action.pass_on(claim, stage, result).words)
-
     def act(self, actions: Iterable[Action]) -> list[Outcome]:
         """Sends many actions at once."""
         return [outcome_of(each) for each in self._link.call_many([a.words for a in actions])]
@@ -294,26 +281,11 @@ class Client:
         event_spacing: int | None = None,
         incomplete_after_ms: int = 0,
         full_after_ms: int = 0,
-        stages: Iterable[str] = (),
-        held: bool | str = False,
-        claim_after_ms: int = 0,
-        max_fill_percent: int | None = None,
-        head_start_ms: int = 0,
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
         """`event_spacing` is how far apart its event numbers are, on average."""
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
-        if max_fill_percent is not None:
-            settings += ["MAX-FILL", index(max_fill_percent)]
-        if head_start_ms:
-            settings += ["HEAD-START", index(head_start_ms)]
-        if names := stages if isinstance(stages, str) else ",".join(stages):
-            settings += ["STAGES", names]
-        if held:  # Every filter stage, or the one named.
-            settings += ["HELD", held if isinstance(held, str) else "*"]
-        if claim_after_ms:
-            settings += ["CLAIM-AFTER", index(claim_after_ms)]
         if full_after_ms:
             settings += ["FULL-AFTER", index(full_after_ms)]
         if event_spacing is not None:
@@ -334,17 +306,6 @@ class Client:
 
     def close_run(self, run: int) -> None:
         self._link.order("EV.CLOSE", index(run))
-
-    def hold_run(self, run: int, stage: str = "") -> None:
-        """Has a stage give out no more claims. By default that is every filter stage."""
-        self._link.order("EV.HOLD", index(run), stage)
-
-    def resume_run(self, run: int, stage: str = "") -> None:
-        self._link.order("EV.RESUME", index(run), stage)
-
-    def keep_span(self, run: int, first_event: int, last_event: int, stream: str) -> None:
-        """Archives every event of the span that isn't yet deleted, whatever the filters say."""
-        self._link.order("EV.KEEPSPAN", index(run), index(first_event), index(last_event), stream)
 
     def discard_run(self, run: int) -> int:
         """Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay."""

@@ -19,9 +19,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description =
-        "Run one node until it is stopped; or resize or drain nodes, or declare them lost.",
-    subcommands = {ResizeCommand.class, DrainCommand.class, DeclareLostCommand.class})
+    description = "Run one node until it is stopped; or drain nodes, or declare them lost.",
+    subcommands = {DrainCommand.class, DeclareLostCommand.class})
 final class NodeCommand implements Callable<Integer> {
 
   // Not marked as required, or `node drain` would need it too.
@@ -63,6 +62,8 @@ final class NodeCommand implements Callable<Integer> {
 
   /** The size that its data file has or will have; 0 if the settings don't say. */
   long expectedCapacityBytes() {
-    return dir == null ? capacityBytes : DataFolder.capacityBytes(dir, capacityBytes);
+    return capacityBytes != NodeOptions.AS_ON_DISK || dir == null
+        ? capacityBytes
+        : DataFolder.fileIn(dir).toFile().length();
   }
 }

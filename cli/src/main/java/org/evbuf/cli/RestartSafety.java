@@ -100,7 +100,7 @@ final class RestartSafety {
         }
       }
       Optional<String> shared =
-          owner.members().sharedZone(owner.group(), id -> Optional.ofNullable(zones.get(id)));
+          owner.members().sharedZone(id -> Optional.ofNullable(zones.get(id)));
       if (shared.isPresent()) {
         return Optional.of("group " + group.id() + " has two copies in zone " + shared.get());
       }

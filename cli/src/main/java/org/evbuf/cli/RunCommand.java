@@ -26,9 +26,6 @@ import picocli.CommandLine.Parameters;
       RunCommand.Open.class,
       RunCommand.Adjust.class,
       RunCommand.Close.class,
-      StageCommands.Hold.class,
-      StageCommands.Resume.class,
-      StageCommands.Keep.class,
       RunDiscardCommand.class,
       RunCommand.ListAll.class,
       RunCommand.Show.class,
@@ -60,16 +57,7 @@ final class RunCommand {
       if (settings.eventSpacing() > 1) {
         text.append(" and an event spacing of ").append(settings.eventSpacing());
       }
-      if (settings.hasShare()) {
-        text.append("\nits share of the buffer is ").append(settings.maxFillPercent()).append('%');
-      }
-      if (settings.headStartMs() > 0) {
-        text.append("\nits events have a head start of ")
-            .append(settings.headStartMs())
-            .append("ms");
-      }
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
-      StageCommands.linesOf(settings).forEach(line -> text.append('\n').append(line));
       return text.toString();
     }
   }
@@ -166,30 +154,12 @@ final class RunCommand {
     int maxStoppedPercent = DEFAULTS.maxStoppedPercent();
 
     @Option(
-        names = "--max-fill",
-        paramLabel = "PERCENT",
-        converter = Values.Percent.class,
-        description =
-            "The run's share of the buffer. Its trigger must follow `busy --run`. Default: 100%%.")
-    int maxFillPercent = DEFAULTS.maxFillPercent();
-
-    @Option(
-        names = "--head-start",
-        paramLabel = "TIME",
-        converter = Values.Time.class,
-        description =
-            "Its events go ahead of other runs' that have waited up to this much longer. Default: 0s.")
-    Duration headStart = Duration.ofMillis(DEFAULTS.headStartMs());
-
-    @Option(
         names = "--stand-ins",
         paramLabel = "true|false",
         arity = "1",
         description =
             "Whether another group takes a stopped or unfit group's new events. It needs seven nodes. Default: ${DEFAULT-VALUE}.")
     boolean standIns = DEFAULTS.standIns() != RunSettings.StandIns.NEVER;
-
-    @Mixin final StageCommands.OfOpen stages = new StageCommands.OfOpen();
 
     @Override
     RunRecord change(EvbufClient client) {
@@ -203,8 +173,6 @@ final class RunCommand {
                   quarantineAfter,
                   eventSpacing,
                   maxStoppedPercent)
-              .withMaxFillPercent(maxFillPercent)
-              .withHeadStartMs((int) headStart.toMillis())
               .withFullAfterMs((int) fullAfter.toMillis())
               .withStandIns(standIns);
       if (retryWindow != null) {
@@ -212,7 +180,7 @@ final class RunCommand {
       }
       ClusterMap map = client.admin().map().join();
       boolean repeated = map.run(key.run).isPresent();
-      RunRecord opened = client.admin().openRun(key.run, stages.applyTo(settings)).join();
+      RunRecord opened = client.admin().openRun(key.run, settings).join();
       if (!repeated && opened.settings().eventSpacing() > Math.max(1, eventSpacing)) {
         Output.note(
             "run %d takes the event spacing %d from the last long run with %s. Give --event-spacing if its numbers differ"
@@ -376,13 +344,7 @@ final class RunCommand {
       String incomplete = Values.count(ledger.incomplete(), "event") + " went on incomplete";
       List<GapView> gaps = GapView.of(client.admin().gaps(key.run, 0, -1).join());
       output.print(
-          view.text()
-              + "\n"
-              + table
-              + "\n"
-              + StageCommands.textOf(ledger)
-              + incomplete
-              + GapView.text(gaps),
+          view.text() + "\n" + table + "\n" + incomplete + GapView.text(gaps),
           new Shown(view, ledger, gaps));
       return Exit.OK;
     }

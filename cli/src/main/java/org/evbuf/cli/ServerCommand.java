@@ -8,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -127,25 +126,14 @@ final class ServerCommand implements Callable<Integer> {
     return Hardware.ofThisMachine(named).layOut(nodes, capacityBytes);
   }
 
-  /** A server that was killed has left its nodes running, with nobody to read their logs. */
-  private static void stopOrphans(List<Path> folders) throws InterruptedException {
-    Collection<ProcessHandle> running = NodeProcesses.running(folders).values();
-    Optional<ProcessHandle> server =
-        running.stream().flatMap(node -> NodeProcesses.serverOf(node).stream()).findAny();
-    if (server.isPresent()) {
-      throw new Failure(
-          "a server is running on these drives already, as process " + server.get().pid());
-    }
-    NodeProcesses.stop(running);
-  }
-
   private void supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
     List<Path> folders = layout.folders();
-    stopOrphans(folders);
+    // A server that was killed has left them running, with nobody to read their logs.
+    NodeProcesses.stop(NodeProcesses.running(folders).values());
     Supervisor supervisor =
         new Supervisor(
             layout.nodeBytes(),
-            NodeJvm.flagsByFolder(layout.nodeBytes(), layout.nodes(), first.credentials().tls()));
+            NodeJvm.flagsFor(layout.nodeBytes(), layout.nodes(), first.credentials().tls()));
     for (int node = 0; node < layout.nodes(); node++) {
       supervisor.keepRunning(
           Addresses.plusPorts(first.advertise(), node),

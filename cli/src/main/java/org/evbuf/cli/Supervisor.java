@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.evbuf.server.node.DataFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,13 +27,13 @@ final class Supervisor {
   private static final long MOST_PAUSE_S = 30;
 
   private final long nodeBytes;
-  private final Function<Path, String> jvmFlagsOf;
+  private final String jvmFlags;
   private final Map<Path, ProcessHandle> processes = new HashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
 
-  Supervisor(long nodeBytes, Function<Path, String> jvmFlagsOf) {
+  Supervisor(long nodeBytes, String jvmFlags) {
     this.nodeBytes = nodeBytes;
-    this.jvmFlagsOf = jvmFlagsOf;
+    this.jvmFlags = jvmFlags;
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "evbuf-stop"));
   }
 
@@ -103,8 +102,7 @@ final class Supervisor {
     if (!Files.exists(DataFolder.fileIn(folder))) {
       arguments.add("--capacity=" + nodeBytes + "B");
     }
-    Process process =
-        NodeProcesses.start(folder, Redirect.PIPE, jvmFlagsOf.apply(folder), arguments);
+    Process process = NodeProcesses.start(folder, Redirect.PIPE, jvmFlags, arguments);
     processes.put(folder, process.toHandle());
     return process;
   }

@@ -47,8 +47,7 @@ class StoredDataTest {
     "5, 858003187034",
     "6, 599759118840",
     "7, 507813409013",
-    "8, 815056790883",
-    "9, 564185848613"
+    "8, 815056790883"
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {

@@ -238,15 +238,13 @@ final class ClusterFindings {
     } else if (cause == BusySignal.Cause.OVERLOADED) {
       addBusy(cause, 1, "puts take too long", LOWER_LOAD);
     } else if (cause == BusySignal.Cause.STOPPED) {
-      if (map.runsLackingJudges().isEmpty()) {
-        addBusy(
-            cause,
-            1,
-            "too many groups have no owner",
-            mayGoOnWithoutStopped()
-                ? "To take data without those groups, open a new run or raise this one's --max-stopped."
-                : "Only the return of those groups will lower it.");
-      }
+      addBusy(
+          cause,
+          1,
+          "too many groups have no owner",
+          mayGoOnWithoutStopped()
+              ? "To take data without those groups, open a new run or raise this one's --max-stopped."
+              : "Only the return of those groups will lower it.");
     } else if (nearlyFull) {
       found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, makeRoom()));
     }

@@ -20,15 +20,12 @@ final class Findings {
     cluster.histories();
     cluster.majorities();
     salvage.silentSurvivors();
-    salvage.runsLackingJudges();
     salvage.forgottenRuns();
     salvage.fullHeirs();
     if (groupsStopped) {
       cluster.nodesMissing();
     }
     facts.runs().forEach(events::ranges);
-    facts.runs().forEach(events::share);
-    facts.runs().forEach(events::holds);
     cluster.refusals();
     facts.runs().forEach(readouts::holdup);
     moving.forEach(events::silent);

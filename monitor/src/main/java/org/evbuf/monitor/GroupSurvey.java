@@ -73,7 +73,7 @@ final class GroupSurvey {
       long copies = survey.copiesOf(group.id(), voters);
       boolean owned = survey.owners.containsKey(group.id());
       boolean hasMajority =
-          (owned && !members.joint())
+          (owned && !members.swapping())
               ? copies + count(survey.repairingOn, group.id(), voters) >= members.majority()
               : survey.logs.hasMajority(group.id());
       if (!hasMajority) {
@@ -130,7 +130,7 @@ final class GroupSurvey {
         .filter(
             node -> !mayReturn.contains(node.id()) && !node.lost() && !heardAt.test(node.address()))
         .forEach(node -> mayReturn.add(node.id()));
-    return groupsWhere(map, group -> !membersOf(group).isQuorum(mayReturn::contains)).stream()
+    return groupsWhose(map, members -> !members.isQuorum(mayReturn::contains)).stream()
         .filter(group -> !logs.hasMajority(group))
         .toList();
   }
@@ -140,16 +140,15 @@ final class GroupSurvey {
         map.nodes().stream()
             .filter(node -> !node.zone().isEmpty())
             .collect(toMap(ClusterMap.Node::id, ClusterMap.Node::zone));
-    return groupsWhere(
-        map,
-        group ->
-            membersOf(group)
-                .sharedZone(group.id(), id -> Optional.ofNullable(zones.get(id)))
-                .isPresent());
+    return groupsWhose(
+        map, members -> members.sharedZone(id -> Optional.ofNullable(zones.get(id))).isPresent());
   }
 
-  private static List<Integer> groupsWhere(ClusterMap map, Predicate<ClusterMap.Group> test) {
-    return map.groups().stream().filter(test).map(ClusterMap.Group::id).toList();
+  private List<Integer> groupsWhose(ClusterMap map, Predicate<Membership> test) {
+    return map.groups().stream()
+        .filter(group -> test.test(membersOf(group)))
+        .map(ClusterMap.Group::id)
+        .toList();
   }
 
   private Membership membersOf(ClusterMap.Group group) {

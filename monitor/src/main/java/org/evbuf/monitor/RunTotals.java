@@ -13,8 +13,6 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
-import org.evbuf.protocol.ShareSignal;
-import org.jspecify.annotations.Nullable;
 
 /** Adds the nodes' shares of each run up, with every event counted once. */
 final class RunTotals {
@@ -66,8 +64,7 @@ final class RunTotals {
                 total != null ? total : NodeReport.Run.empty(record.run()),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
                 total == null || turnedAway ? List.of() : ranked(lacking(total, disturbed)),
-                readouts.ofRun(record.run()),
-                shareOf(record, up)));
+                readouts.ofRun(record.run())));
       }
     }
     return runs;
@@ -95,9 +92,8 @@ final class RunTotals {
       NodeReport.Run total,
       Ledger twice,
       List<Summary.Lack> lacking,
-      List<Readout> readouts,
-      Summary.@Nullable Share share) {
-    Ledger ledger = total.ledger().minus(twice);
+      List<Readout> readouts) {
+    Ledger ledger = minus(total.ledger(), twice);
     Summary.Stuck stuck = Summary.Stuck.NONE;
     if (total.stuck().isPresent()) {
       NodeReport.Stuck found = total.stuck().get();
@@ -137,29 +133,7 @@ final class RunTotals {
             .toList(),
         total.quarantined().stream().map(Long::toUnsignedString).toList(),
         total.holdup().map(holdup -> describe(holdup, total.sinceCompleteMs())).orElse(null),
-        readouts,
-        share,
-        new Summary.Holds(
-            record.settings().stages().heldNames(),
-            Math.min(ledger.ready(), total.filtering().withheld()),
-            record.settings().stages().claimAfterMs(),
-            record.settings().keptSpans().stream().map(Object::toString).toList()),
-        record.settings().headStartMs());
-  }
-
-  private static Summary.@Nullable Share shareOf(RunRecord record, List<NodeReport> up) {
-    if (!record.settings().hasShare() || record.state() != RunRecord.State.OPEN) {
-      return null;
-    }
-    List<ShareSignal> heard =
-        up.stream()
-            .flatMap(node -> node.costs().shares().stream())
-            .filter(share -> share.run() == record.run())
-            .toList();
-    return new Summary.Share(
-        record.settings().maxFillPercent(),
-        heard.stream().mapToInt(ShareSignal::fillPermille).max().orElse(0),
-        heard.stream().anyMatch(ShareSignal::busy));
+        readouts);
   }
 
   private static Summary.Holdup describe(Holdup holdup, long sinceCompleteMs) {
@@ -202,5 +176,20 @@ final class RunTotals {
         .mapToObj(subdetector -> new Summary.Lack(subdetector, counts[subdetector]))
         .sorted(Comparator.comparingLong(Summary.Lack::events).reversed())
         .toList();
+  }
+
+  private static Ledger minus(Ledger a, Ledger b) {
+    return new Ledger(
+        a.begun() - b.begun(),
+        a.filling() - b.filling(),
+        a.ready() - b.ready(),
+        a.claimed() - b.claimed(),
+        a.kept() - b.kept(),
+        a.quarantined() - b.quarantined(),
+        a.deleted() - b.deleted(),
+        a.archived() - b.archived(),
+        a.incomplete() - b.incomplete(),
+        a.discarded() - b.discarded(),
+        a.replayed() - b.replayed());
   }
 }

@@ -9,7 +9,6 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
-import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 
@@ -52,20 +51,6 @@ final class SalvageFindings {
             .filter(node -> node.reason().contains(SalvageState.DISK_KEPT))
             .map(ClusterStatus.Unheard::address)
             .toList();
-  }
-
-  void runsLackingJudges() {
-    List<Long> runs = map.runsLackingJudges().stream().map(RunRecord::run).toList();
-    if (!runs.isEmpty()) {
-      found.add(
-          Finding.acute(
-              "judges",
-              runs.size(),
-              named("run", runs)
-                  + verb(runs.size(), " refuses", " refuse")
-                  + " some new events for good, since their judges were salvaged",
-              "Open a new run, and close what is named. The busy signal falls only then."));
-    }
   }
 
   void silentSurvivors() {

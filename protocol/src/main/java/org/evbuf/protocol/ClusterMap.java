@@ -4,8 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -172,7 +170,6 @@ public record ClusterMap(
     /** Whether its replicas are where the controller wants them. */
     public boolean settled() {
       return members.learners().isEmpty()
-          && !members.joint()
           && members.voters().size() == target.size()
           && members.voters().containsAll(target);
     }
@@ -228,33 +225,6 @@ public record ClusterMap(
       }
     }
     return false;
-  }
-
-  /**
-   * The open runs in which both judges of some slot have been salvaged. That slot refuses its new
-   * ranges for the rest of the run, though every group may be served.
-   */
-  public List<RunRecord> runsLackingJudges() {
-    return groups.stream().allMatch(group -> group.members.generation() == 0)
-        ? List.of()
-        : runTable().unclosed().stream().filter(this::lacksJudges).toList();
-  }
-
-  private boolean lacksJudges(RunRecord run) {
-    if (run.state() != RunRecord.State.OPEN || !run.judges().exist()) {
-      return false;
-    }
-    int[] list = groupListOf(run);
-    Judges.Table judges = run.judges().unpack(list.length);
-    IntPredicate salvaged =
-        slot ->
-            list[slot] < groups.size()
-                && groups.get(list[slot]).members.generation()
-                    > judges.generations().getOrDefault(list[slot], 0L);
-    return IntStream.range(0, list.length)
-        .anyMatch(
-            slot ->
-                salvaged.test(judges.standIns()[slot]) && salvaged.test(judges.referees()[slot]));
   }
 
   public Placement placementOf(RunRecord run) {

@@ -45,11 +45,9 @@ public record LoggedRun(
     }
     boolean open = record.state() == RunRecord.State.OPEN;
     boolean same =
-        open != closed
-            && settings.equals(record.settings())
-            && leavesOut != record.leftOut().isEmpty();
-    boolean ignored = revision > record.revision() || (revision == record.revision() && !same);
-    boolean behind = closed ? open || (ignored && heldEvents > 0) : ignored;
+        open && settings.equals(record.settings()) && leavesOut != record.leftOut().isEmpty();
+    boolean behind =
+        closed ? open : revision > record.revision() || (revision == record.revision() && !same);
     return behind ? InMap.BEHIND : InMap.CURRENT;
   }
 
@@ -57,7 +55,6 @@ public record LoggedRun(
   public boolean isCutLike(RunSettings other, int otherSlots) {
     return slots == otherSlots
         && settings.subdetectors() == other.subdetectors()
-        && settings.stages().names().equals(other.stages().names())
         && settings.rangeWidth() == other.rangeWidth();
   }
 }

@@ -40,9 +40,8 @@ public record NodeReport(
    * @param unservedPuts since then, those that clients say ended in {@code NO_MAJORITY} or {@code
    *     UNKNOWN}; 0 unless it holds a replica of the controller
    */
-  public record Costs(
-      BusySignal.Cause busy, BusyTime busyTime, long unservedPuts, List<ShareSignal> shares) {
-    public static final Costs NONE = new Costs(BusySignal.Cause.NONE, BusyTime.NONE, 0, List.of());
+  public record Costs(BusySignal.Cause busy, BusyTime busyTime, long unservedPuts) {
+    public static final Costs NONE = new Costs(BusySignal.Cause.NONE, BusyTime.NONE, 0);
   }
 
   /**
@@ -260,17 +259,15 @@ public record NodeReport(
    *     have
    * @param lastHeldMs how long the claim that was finished last had been held, the longest of the
    *     groups'
-   * @param withheld how many ready events are held, or wait out the run's claim-after time
    */
-  public record Filtering(long oldestReadyMs, long sinceClaimMs, long lastHeldMs, long withheld) {
-    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0, 0);
+  public record Filtering(long oldestReadyMs, long sinceClaimMs, long lastHeldMs) {
+    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0);
 
     Filtering plus(Filtering other) {
       return new Filtering(
           Math.max(oldestReadyMs, other.oldestReadyMs),
           Math.min(sinceClaimMs, other.sinceClaimMs),
-          Math.max(lastHeldMs, other.lastHeldMs),
-          withheld + other.withheld);
+          Math.max(lastHeldMs, other.lastHeldMs));
     }
   }
 

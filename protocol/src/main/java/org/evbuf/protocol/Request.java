@@ -306,13 +306,6 @@ public sealed interface Request {
   record FetchLatestMap(long knownVersion) implements ToController {}
 
   /**
-   * {@link Reply.Done} once the controller has committed an entry. It may answer reads and yet be
-   * unable to.
-   */
-  @Tag(124)
-  record TryCommit() implements ToController {}
-
-  /**
    * Opens a run: {@link Reply.Run}. Repeating it with the same settings succeeds while the run is
    * open. {@link Reply.Busy} while the cluster is still forming.
    */
@@ -453,15 +446,8 @@ public sealed interface Request {
       int leaseMs,
       long worker,
       Selection with,
-      String name,
-      String stage)
+      String name)
       implements ToOwner {
-    public ClaimEvent {
-      if (!stage.isEmpty()) {
-        Stages.checkName(stage);
-      }
-    }
-
     public Claim asClaim() {
       return new Claim(queue, 1, leaseMs, worker, with, Optional.empty(), 0, 0, true, name);
     }
@@ -480,16 +466,12 @@ public sealed interface Request {
   }
 
   /**
-   * The cluster's {@link Reply.Signal}, as soon as its cause or its busy runs are not the known
-   * ones, or else after {@link #WAIT_MS}.
+   * The cluster's {@link Reply.Signal}, as soon as its cause is not the known one, or else after
+   * {@link #WAIT_MS}.
    */
   @Tag(50)
-  record AwaitBusy(Optional<BusySignal.Cause> known, List<Long> knownBusyRuns) implements Request {
+  record AwaitBusy(Optional<BusySignal.Cause> known) implements Request {
     public static final int WAIT_MS = 250;
-
-    public AwaitBusy(Optional<BusySignal.Cause> known) {
-      this(known, List.of());
-    }
   }
 
   /**

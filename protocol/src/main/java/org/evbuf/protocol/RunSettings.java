@@ -1,9 +1,5 @@
 package org.evbuf.protocol;
 
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 
 /**
@@ -23,9 +19,6 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
  *     The automatic width follows from it
  * @param maxStoppedPercent the busy signal is up while more of the open run's groups are stopped
- * @param maxFillPercent the run's share of each node. There it begins no more events, and shortly
- *     before it a busy signal of its own rises. At 100 it has no share
- * @param headStartMs claims take its events as if they had waited this much longer
  */
 public record RunSettings(
     int subdetectors,
@@ -36,12 +29,7 @@ public record RunSettings(
     int quarantineAfter,
     long eventSpacing,
     int maxStoppedPercent,
-    StandIns standIns,
-    Stages stages,
-    int maxFillPercent,
-    int headStartMs,
-    Blocks blocks,
-    List<KeptSpan> keptSpans) {
+    StandIns standIns) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -54,11 +42,8 @@ public record RunSettings(
   /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
 
-  static final Codec<RunSettings> CODEC = Codec.of(RunSettings.class);
-
   private static final StandIns DEFAULT_STAND_INS = StandIns.IF_ENOUGH_NODES;
 
-  private static final int WHOLE_BUFFER = 100;
   private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -77,38 +62,6 @@ public record RunSettings(
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
     check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
     check("max-stopped percentage", maxStoppedPercent, 0, 100);
-    check("max-fill percentage", maxFillPercent, 1, WHOLE_BUFFER);
-    check("head start in ms", headStartMs, 0, Integer.MAX_VALUE);
-    keptSpans = KeptSpan.joined(keptSpans);
-  }
-
-  /** With the defaults for the rest. */
-  @FormerComponents(before = 10)
-  public RunSettings(
-      int subdetectors,
-      long rangeWidth,
-      int incompleteAfterMs,
-      int storedFullAfterMs,
-      int retryWindowMs,
-      int quarantineAfter,
-      long eventSpacing,
-      int maxStoppedPercent,
-      StandIns standIns) {
-    this(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        retryWindowMs,
-        quarantineAfter,
-        eventSpacing,
-        maxStoppedPercent,
-        standIns,
-        Stages.DEFAULT,
-        WHOLE_BUFFER,
-        0,
-        Blocks.NONE,
-        List.of());
   }
 
   /** With the default for the rest. */
@@ -174,15 +127,42 @@ public record RunSettings(
 
   /** With a window that holds in full. 5 minutes get 1 ms more, to tell them from the default. */
   public RunSettings withRetryWindowMs(int ms) {
-    return with(draft -> draft.retryWindowMs = ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withRangeWidth(long width) {
-    return with(draft -> draft.rangeWidth = width);
+    return new RunSettings(
+        subdetectors,
+        width,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withIncompleteAfterMs(int ms) {
-    return with(draft -> draft.incompleteAfterMs = ms);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        ms,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        standIns);
   }
 
   /**
@@ -196,33 +176,55 @@ public record RunSettings(
   /** 30 s get 1 ms more, to tell them from never. */
   public RunSettings withFullAfterMs(int ms) {
     check("full-after time in ms", ms, 0, Integer.MAX_VALUE);
-    return with(
-        draft ->
-            draft.storedFullAfterMs = ms == 0 ? NO_FULL_AFTER : ms == NO_FULL_AFTER ? ms + 1 : ms);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        ms == 0 ? NO_FULL_AFTER : ms == NO_FULL_AFTER ? ms + 1 : ms,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withQuarantineAfter(int claims) {
-    return with(draft -> draft.quarantineAfter = claims);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        claims,
+        eventSpacing,
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withEventSpacing(long spacing) {
-    return with(draft -> draft.eventSpacing = spacing);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        spacing,
+        maxStoppedPercent,
+        standIns);
   }
 
   public RunSettings withMaxStoppedPercent(int percent) {
-    return with(draft -> draft.maxStoppedPercent = percent);
-  }
-
-  public RunSettings withMaxFillPercent(int percent) {
-    return with(draft -> draft.maxFillPercent = percent);
-  }
-
-  public boolean hasShare() {
-    return maxFillPercent < WHOLE_BUFFER;
-  }
-
-  public RunSettings withHeadStartMs(int ms) {
-    return with(draft -> draft.headStartMs = ms);
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        percent,
+        standIns);
   }
 
   public RunSettings withStandIns(boolean wanted) {
@@ -230,40 +232,16 @@ public record RunSettings(
   }
 
   public RunSettings withStandIns(StandIns wanted) {
-    return with(draft -> draft.standIns = wanted);
-  }
-
-  /** With blocks of so many event numbers, none of them closed. 0, the default, is for none. */
-  public RunSettings withBlockSize(long size) {
-    return withBlocks(new Blocks(size, 0));
-  }
-
-  public RunSettings withBlocks(Blocks wanted) {
-    return with(draft -> draft.blocks = wanted);
-  }
-
-  /** With these filter stages, in this order, and none of them held. */
-  public RunSettings withStages(List<String> names) {
-    return with(draft -> draft.stages = new Stages(names, 0, stages.claimAfterMs()));
-  }
-
-  /** With a stage held or resumed. See {@link RunChange.Hold}. */
-  public RunSettings withHold(String stage, boolean held) {
-    return with(draft -> draft.stages = stages.withHold(stage, held));
-  }
-
-  /** An event that has been built waits so long for its first claim: the time to keep a span. */
-  public RunSettings withClaimAfterMs(int ms) {
-    return with(draft -> draft.stages = new Stages(stages.names(), stages.held(), ms));
-  }
-
-  public RunSettings withKeptSpans(List<KeptSpan> spans) {
-    return with(draft -> draft.keptSpans = spans);
-  }
-
-  /** With one more kept span. */
-  public RunSettings keeping(KeptSpan span) {
-    return withKeptSpans(Stream.concat(keptSpans.stream(), Stream.of(span)).toList());
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        wanted);
   }
 
   /** These settings, with the given width unless they name one. */
@@ -274,52 +252,6 @@ public record RunSettings(
   /** These settings, with the given spacing unless they name one. */
   public RunSettings withDefaultSpacing(long spacing) {
     return eventSpacing == UNKNOWN_SPACING ? withEventSpacing(spacing) : this;
-  }
-
-  /** What they take in a log or a checkpoint. */
-  public int storedBytes() {
-    return CODEC.size(this);
-  }
-
-  private RunSettings with(Consumer<Draft> change) {
-    Draft draft = new Draft();
-    change.accept(draft);
-    return draft.settings();
-  }
-
-  /** A copy that can be changed, so that only it lists the components. */
-  private final class Draft {
-    long rangeWidth = rangeWidth();
-    int incompleteAfterMs = incompleteAfterMs();
-    int storedFullAfterMs = storedFullAfterMs();
-    int retryWindowMs = retryWindowMs();
-    int quarantineAfter = quarantineAfter();
-    long eventSpacing = eventSpacing();
-    int maxStoppedPercent = maxStoppedPercent();
-    StandIns standIns = standIns();
-    Stages stages = stages();
-    Blocks blocks = blocks();
-    int maxFillPercent = maxFillPercent();
-    int headStartMs = headStartMs();
-    List<KeptSpan> keptSpans = keptSpans();
-
-    RunSettings settings() {
-      return new RunSettings(
-          subdetectors,
-          rangeWidth,
-          incompleteAfterMs,
-          storedFullAfterMs,
-          retryWindowMs,
-          quarantineAfter,
-          eventSpacing,
-          maxStoppedPercent,
-          standIns,
-          stages,
-          maxFillPercent,
-          headStartMs,
-          blocks,
-          keptSpans);
-    }
   }
 
   private static void check(String name, long value, long min, long max) {

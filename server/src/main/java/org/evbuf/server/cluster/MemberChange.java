@@ -1,6 +1,5 @@
 package org.evbuf.server.cluster;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +16,7 @@ import org.evbuf.server.replica.Replica;
 /**
  * Chooses an owner's next change of its group's members. A filled learner takes the place of one
  * leaver, in a {@linkplain Membership swap}, and of the one in its own zone if there is one. So no
- * step gives a zone more votes than the target does. The controller goes between three voters and
- * five by a pair at once.
+ * step gives a zone two votes.
  */
 final class MemberChange {
   private final MapMachine cachedMap;
@@ -32,7 +30,6 @@ final class MemberChange {
   private final List<Long> survivors;
 
   private final boolean gathering;
-  private final int group;
 
   MemberChange(
       MapMachine cachedMap,
@@ -43,7 +40,6 @@ final class MemberChange {
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.leadership = leadership;
-    group = replica.group;
     members = replica.members();
     this.target = target;
     voters = members.voters();
@@ -77,57 +73,9 @@ final class MemberChange {
             .toList();
     if (members.swapping()) {
       return endSwap(!filled.isEmpty());
-    } else if (!members.pair().isEmpty()) {
-      return endResize();
-    } else if (resizes(3, 5) && leavers().stream().noneMatch(this::replaced)) {
-      return promotePair(filled);
-    } else if (resizes(5, 3)) {
-      return learners.isEmpty() ? removePair() : filled.stream().anyMatch(this::promote);
     }
     return (voters.size() > target.size() && removeOne(surplus()))
         || filled.stream().anyMatch(this::promote);
-  }
-
-  private boolean resizes(int from, int to) {
-    return group == ClusterMap.CONTROLLER && voters.size() == from && target.size() == to;
-  }
-
-  private boolean promotePair(List<Long> filled) {
-    List<Long> pair = new ArrayList<>();
-    for (long learner : filled) {
-      long beside =
-          Stream.concat(voters.stream(), pair.stream())
-              .filter(other -> inOneZone(learner, other))
-              .count();
-      if (pair.size() < 2 && beside < Membership.mostInOneZone(group, target.size())) {
-        pair.add(learner);
-      }
-    }
-    if (pair.size() == 2) {
-      leadership.beginResize(List.copyOf(pair));
-    }
-    return pair.size() == 2;
-  }
-
-  /** An owner that is one of the two hands over first. */
-  private boolean removePair() {
-    List<Long> pair = leavers();
-    boolean spared =
-        !pair.contains(peers.selfId()) && pair.stream().allMatch(each -> canSpare(target, each));
-    if (spared) {
-      leadership.beginResize(pair);
-    }
-    return spared;
-  }
-
-  /** Either side can do with fewer nodes than both together, so it waits for nothing. */
-  private boolean endResize() {
-    if (members.pair().stream().anyMatch(each -> target.contains(each) || each == peers.selfId())) {
-      leadership.keepBoth();
-    } else {
-      leadership.changeMembers(members.votersWithoutPair(), members.learners());
-    }
-    return true;
   }
 
   private boolean setLearners(List<Long> wanted) {
@@ -147,13 +95,7 @@ final class MemberChange {
       return removeOne(replaced);
     }
     List<Long> promoted = Stream.concat(voters.stream(), Stream.of(learner)).toList();
-    // Of three voters, two in one zone would be a majority.
-    boolean tooSoon =
-        voters.size() < 3
-            && target.size() > 3
-            && group == ClusterMap.CONTROLLER
-            && voters.stream().anyMatch(voter -> inOneZone(voter, learner));
-    if (tooSoon || !leadership.holders().majorityFilled(promoted)) {
+    if (!leadership.holders().majorityFilled(promoted)) {
       return false;
     }
     Optional<Long> partner =
@@ -182,7 +124,6 @@ final class MemberChange {
     long self = peers.selfId();
     if (target.contains(members.leaving())
         && target.contains(members.joining())
-        && !inOneZone(members.leaving(), members.joining())
         && mostAreSound(voters)) {
       // The leaver has been given another voter's place.
       leadership.keepBoth();

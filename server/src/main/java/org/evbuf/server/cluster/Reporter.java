@@ -204,8 +204,7 @@ public final class Reporter {
         runs(owned),
         changingOwner(),
         history.recent(clockMs.getAsLong()),
-        new NodeReport.Costs(
-            gossip.signal().cause(), gossip.busyTime(), unservedPuts(), gossip.shares()),
+        new NodeReport.Costs(gossip.signal().cause(), gossip.busyTime(), unservedPuts()),
         forgotten());
   }
 

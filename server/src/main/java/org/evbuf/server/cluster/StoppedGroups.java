@@ -36,7 +36,6 @@ final class StoppedGroups {
   private BitSet served = new BitSet();
   private boolean outdated;
   private boolean tooMany;
-  private boolean lacksJudges;
   private boolean reachesMost;
 
   StoppedGroups(long self) {
@@ -51,12 +50,9 @@ final class StoppedGroups {
     return served;
   }
 
-  /**
-   * Whether some open run has more stopped groups than its settings allow. A slot without judges
-   * never recovers, so one is too many, unless the run allows all.
-   */
+  /** Whether some open run has more stopped groups than its settings allow. */
   boolean tooMany() {
-    return tooMany || lacksJudges;
+    return tooMany;
   }
 
   /** If not, the other nodes may be serving every group, out of this one's hearing. */
@@ -115,9 +111,6 @@ final class StoppedGroups {
         ownedMs.put(group, nowMs);
       }
       map = newest;
-      lacksJudges =
-          map.runsLackingJudges().stream()
-              .anyMatch(run -> run.settings().maxStoppedPercent() < 100);
       outdated = true;
     }
   }

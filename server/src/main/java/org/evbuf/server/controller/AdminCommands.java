@@ -130,9 +130,7 @@ public final class AdminCommands {
       return chosen.equals(
               settings
                   .withDefaultWidth(chosen.rangeWidth())
-                  .withDefaultSpacing(chosen.eventSpacing())
-                  .withKeptSpans(
-                      settings.keptSpans().isEmpty() ? chosen.keptSpans() : settings.keptSpans()))
+                  .withDefaultSpacing(chosen.eventSpacing()))
           ? new Reply.Run(old)
           : invalid("run " + run + " is already open, with " + difference(chosen, settings));
     }
@@ -273,21 +271,13 @@ public final class AdminCommands {
   }
 
   private Reply change(RunRecord run, RunChange change) {
-    if (run.state() != State.OPEN && change.needsOpenRun()) {
+    if (run.state() != State.OPEN) {
       return closed(run);
     }
-    RunSettings settings;
-    try {
-      settings = change.applyTo(run.settings());
-    } catch (IllegalArgumentException e) {
-      return invalid(String.valueOf(e.getMessage()));
-    }
-    if (settings.storedBytes() > run.settings().storedBytes() && mapBytes() > MAX_MAP_BYTES) {
-      return mapIsFull("runs", MAX_MAP_BYTES);
-    }
+    RunSettings settings = change.applyTo(run.settings());
     return settings.equals(run.settings())
         ? new Reply.Run(run)
-        : revise(run, settings, run.state(), run.leftOut());
+        : revise(run, settings, State.OPEN, run.leftOut());
   }
 
   private static Reply closed(RunRecord run) {

@@ -162,16 +162,12 @@ final class Assignment {
 
   /** A replacement may share the zone of the member that it replaces, and no other's. */
   boolean fits(Group group, long leaving, Load to) {
-    return to.node.id() != leaving && othersInZone(group, leaving, to) == 0;
-  }
-
-  /** How many of the target, other than the one that leaves, are in that node's zone. */
-  int othersInZone(Group group, long leaving, Load to) {
-    int count = 0;
     for (long member : group.target()) {
-      count += member != leaving && loadOf(member).node.zone().equals(to.node.zone()) ? 1 : 0;
+      if (member != leaving && loadOf(member).node.zone().equals(to.node.zone())) {
+        return false;
+      }
     }
-    return count;
+    return to.node.id() != leaving;
   }
 
   /** With how many of its {@link Partners} the group would share a majority after the move. */

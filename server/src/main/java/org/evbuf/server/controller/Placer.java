@@ -4,17 +4,14 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
 import org.evbuf.protocol.ClusterRoom;
 import org.evbuf.protocol.Limits;
-import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.Assignment.Load;
 import org.evbuf.server.controller.Assignment.Tier;
 
@@ -24,7 +21,8 @@ import org.evbuf.server.controller.Assignment.Tier;
  * Each group's owner then gets there a step at a time.
  */
 final class Placer {
-  private static final int MOST_CONTROLLER_VOTERS = 5;
+  /** A cluster of this many zones gets five controller replicas. */
+  private static final int LARGE_CLUSTER_ZONES = 7;
 
   private static final Comparator<Load> SPARSEST_WITH_ONE_MORE =
       Comparator.comparingDouble(Load::densityWithOneMore);
@@ -83,7 +81,7 @@ final class Placer {
     if (hasMajority(assignment.group(id))) {
       // One that shares a zone may stay, once the other has gone.
       for (long member : assignment.group(id).target()) {
-        if (mustLeave(member)) {
+        if (assignment.loadOf(member).node.draining() || dead.contains(member)) {
           replace(assignment.group(id), member);
         }
       }
@@ -146,79 +144,28 @@ final class Placer {
         .anyMatch(other -> assignment.loadOf(other).node.zone().equals(zone));
   }
 
-  /**
-   * The controller has as many voters as the nodes allow. It grows by the usable ones, and shrinks
-   * by those too that are only quiet or out. Dead ones keep their votes while too few zones live.
-   */
+  /** It grows with the cluster, and gives up the members for which there are no longer zones. */
   private void resizeController() {
-    List<Node> staying = map.nodes().stream().filter(node -> !node.draining()).toList();
-    List<Node> living = staying.stream().filter(node -> !dead.contains(node.id())).toList();
-    List<Node> counted = votersAmong(living) >= 3 ? living : staying;
-    int most = Math.max(votersAmong(counted), map.shape().replicas());
-    int least = votersAmong(assignment.usable.stream().map(load -> load.node).toList());
-    // The first three must be in three zones before any zone gets a second vote.
-    int next = controller().members().voters().size() < 3 ? 3 : least;
-    for (int size = controller().target().size(); size < next && zones >= 3; size++) {
-      replace(controller(), 0);
+    Group controller = assignment.group(ClusterMap.CONTROLLER);
+    int members = controller.target().size();
+    int size = zones >= LARGE_CLUSTER_ZONES || map.shape().replicas() == 5 ? 5 : 3;
+    // Unlike the usable zones, these include one that is only quiet or out.
+    long livingZones =
+        map.nodes().stream()
+            .filter(node -> !node.draining() && !dead.contains(node.id()))
+            .map(Node::zone)
+            .distinct()
+            .count();
+    if (members < size && zones >= 3) {
+      replace(controller, 0);
+    } else if (members > Math.max(livingZones, map.shape().replicas()) && hasMajority(controller)) {
+      controller.target().stream()
+          .filter(
+              member ->
+                  assignment.loadOf(member).node.draining() || doublesZone(controller, member))
+          .findFirst()
+          .ifPresent(member -> assignment.remove(controller, member));
     }
-    while (controller().target().size() > most && hasMajority(controller())) {
-      assignment.remove(controller(), leastUsefulVoter(counted));
-    }
-  }
-
-  private Group controller() {
-    return assignment.group(ClusterMap.CONTROLLER);
-  }
-
-  /** Five if those would survive the loss of any zone, or else one in each of up to three zones. */
-  private static int votersAmong(List<Node> nodes) {
-    Map<String, Set<String>> byZone =
-        nodes.stream()
-            .collect(
-                Collectors.groupingBy(
-                    Node::zone, Collectors.mapping(Node::address, Collectors.toSet())));
-    int each = Membership.mostInOneZone(ClusterMap.CONTROLLER, MOST_CONTROLLER_VOTERS);
-    long places =
-        byZone.values().stream().mapToLong(addresses -> Math.min(addresses.size(), each)).sum();
-    return places >= MOST_CONTROLLER_VOTERS ? MOST_CONTROLLER_VOTERS : Math.min(3, byZone.size());
-  }
-
-  private long leastUsefulVoter(List<Node> counted) {
-    Group controller = controller();
-    Predicate<Load> gone = load -> dead.contains(load.node.id()) && !counted.contains(load.node);
-    return Collections.max(
-        controller.target(),
-        Comparator.comparing(
-            assignment::loadOf,
-            Comparator.comparing(gone::test)
-                .thenComparingLong(
-                    load -> assignment.othersInZone(controller, load.node.id(), load))
-                .thenComparing(load -> load.node.draining())
-                .thenComparing(load -> !load.usable)
-                .thenComparingInt(load -> controller.target().indexOf(load.node.id()))));
-  }
-
-  /**
-   * Only the controller has two votes in a zone, and a member that may stay moves only to a zone
-   * that has fewer than its own.
-   */
-  private boolean zoneAllows(Group group, long member, Load to) {
-    int size = group.target().size();
-    int most =
-        Membership.mostInOneZone(
-            group.id(), member == 0 && size >= 3 ? MOST_CONTROLLER_VOTERS : size);
-    long others = assignment.othersInZone(group, member, to);
-    if (others >= most || group.target().contains(to.node.id())) {
-      return false;
-    }
-    return others == 0
-        || member == 0
-        || mustLeave(member)
-        || others < assignment.othersInZone(group, member, assignment.loadOf(member));
-  }
-
-  private boolean mustLeave(long member) {
-    return assignment.loadOf(member).node.draining() || dead.contains(member);
   }
 
   /**
@@ -228,7 +175,7 @@ final class Placer {
   private void replace(Group group, long member) {
     List<Load> candidates =
         assignment.usable.stream()
-            .filter(load -> zoneAllows(group, member, load) && !awaitsItsServer(load, member))
+            .filter(load -> assignment.fits(group, member, load) && !awaitsItsServer(load, member))
             .toList();
     if (candidates.isEmpty()) {
       return;
@@ -236,8 +183,7 @@ final class Placer {
     Load sparsest = Collections.min(candidates, SPARSEST_WITH_ONE_MORE);
     candidates.stream()
         .min(
-            Comparator.comparingInt((Load load) -> assignment.othersInZone(group, member, load))
-                .thenComparing(load -> !group.members().includes(load.node.id()))
+            Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
                 .thenComparing(sparsest::outsizes)
                 .thenComparing(load -> !load.room.ample())
                 .thenComparingInt(load -> assignment.partnersTooClose(group, member, load))

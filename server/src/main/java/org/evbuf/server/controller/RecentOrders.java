@@ -19,8 +19,7 @@ public final class RecentOrders {
     OPENING,
     INCOMPLETE_AFTER,
     QUARANTINE_AFTER,
-    MAX_STOPPED,
-    HOLDS
+    MAX_STOPPED
   }
 
   /** {@code part} is a {@link Part}, or the number of a subdetector. */
@@ -87,7 +86,6 @@ public final class RecentOrders {
       change.change().incompleteAfterMs().ifPresent(any -> parts.add(Part.INCOMPLETE_AFTER));
       change.change().quarantineAfter().ifPresent(any -> parts.add(Part.QUARANTINE_AFTER));
       change.change().maxStoppedPercent().ifPresent(any -> parts.add(Part.MAX_STOPPED));
-      change.change().hold().ifPresent(any -> parts.add(Part.HOLDS));
       return settings(change.run(), parts);
     }
     return List.of();

@@ -342,8 +342,7 @@ final class ActiveNode implements NodeState {
         number,
         capacity.nearlyFull(),
         requests.nearlyOverloaded(),
-        capacity.health().fillPermille(),
-        capacity.shares());
+        capacity.health().fillPermille());
     requests.answerBusyWatches();
     reporter.tick();
     controllerClient.tick();

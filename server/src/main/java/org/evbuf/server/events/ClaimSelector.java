@@ -17,7 +17,6 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
-import org.evbuf.protocol.Stages;
 import org.evbuf.server.store.Reader;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +42,8 @@ public final class ClaimSelector {
 
   private final EventIndex index;
 
-  /** For each stage, the last event that has been read ahead. */
-  private final long[] readAheadOrders = new long[Stages.ARCHIVE + 1];
+  /** For each queue, the last event that has been read ahead. */
+  private final long[] readAheadOrders = new long[Queue.values().length];
 
   /**
    * Call at the start of an owner's term. Earlier terms' claims have been applied or lost by then.
@@ -76,21 +75,15 @@ public final class ClaimSelector {
   /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
   public long oldestSinceMs(Queue queue, Optional<Runs> runs, boolean suspects) {
     Event first = first(queue, runs, suspects);
-    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(EventQueue.turnMs(first));
+    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
   }
 
   public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
     return oldestSinceMs(queue, runs, true);
   }
 
-  /** Likewise, for any run and stage. */
   public long oldestSinceMs(Queue queue) {
-    if (queue == Queue.KEPT || index.active.mostFilterStages() == 1) {
-      return oldestSinceMs(queue, Optional.empty());
-    }
-    long oldestMs =
-        index.active.inUse().stream().mapToLong(Run::oldestOfferedMs).min().orElse(Long.MAX_VALUE);
-    return oldestMs == Long.MAX_VALUE ? oldestMs : index.clockMs.toLocalMs(oldestMs);
+    return oldestSinceMs(queue, Optional.empty());
   }
 
   /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
@@ -118,7 +111,7 @@ public final class ClaimSelector {
       index.promised.addLast(event);
     }
     if (!events.isEmpty()
-        && events.get(events.size() - 1).order > readAheadOrders[events.get(0).stage]) {
+        && events.get(events.size() - 1).order > readAheadOrders[request.queue().ordinal()]) {
       readAhead(events, request, reader);
     }
     return chosen(events, request, chosenBytes);
@@ -128,9 +121,8 @@ public final class ClaimSelector {
   public boolean waits(Request.ClaimEvent request) {
     Event event = index.find(request.run(), request.event());
     return event != null
-        && event.state == EventState.WAITING
-        && event.stage == event.run.stageFor(request.queue(), request.stage())
-        && event.sinceMs <= index.clockMs.getAsLong()
+        && event.stage == Stage.waitingIn(request.queue())
+        && event.run.offers(request.queue())
         && !awaitsMap(event)
         && !index.promised.equals(event.list);
   }
@@ -188,7 +180,7 @@ public final class ClaimSelector {
 
   /** An archiver gathers many claims into one file, so it gains nothing by taking events singly. */
   private static boolean goesAlone(Event event) {
-    return event.waitsForFilter() && event.failures.suspect();
+    return event.stage == Stage.READY && event.failures.suspect();
   }
 
   /** Whether a filter is told that it is a suspect. */
@@ -209,9 +201,11 @@ public final class ClaimSelector {
 
   /** Describes a claim. Call it just as the claim has been applied. */
   public Granted granted(Command.Claim claim, Selection selection) {
-    List<Event> events = Claims.stillOffered(index, claim);
+    List<Event> events = new ArrayList<>(claim.events().size());
     int rows = 0;
-    for (Event event : events) {
+    for (Command.Key key : Claims.stillOffered(index, claim)) {
+      Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
+      events.add(event);
       rows += rowsOf(event, selection);
     }
     FragmentSet fragments = new FragmentSet(index.payloads, rows);
@@ -245,10 +239,10 @@ public final class ClaimSelector {
         event.absent(false),
         event.absent(true),
         event.quarantined,
-        Decision.of(event.streams(), event.result),
+        Decision.of(event.stream, event.result),
         event.failures.workers(),
-        event.isWithFilter() && mayHaveKilled(event),
-        Math.max(0, index.clockMs.getAsLong() - event.sinceMs),
+        event.stage == Stage.CLAIMED && mayHaveKilled(event),
+        index.clockMs.getAsLong() - event.sinceMs,
         inline,
         rows);
   }
@@ -291,7 +285,7 @@ public final class ClaimSelector {
     long bytes = 0;
     for (int i = 0; i < events.size() && bytes < MAX_READ_AHEAD_BYTES; i++) {
       Event event = events.get(i);
-      readAheadOrders[event.stage] = event.order;
+      readAheadOrders[request.queue().ordinal()] = event.order;
       for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
         if (event.stores(subdetector) && request.with().includes(subdetector)) {
           if (!index.payloads.inMemory(event.position(subdetector))) {

@@ -8,10 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
-import org.evbuf.protocol.Stages;
 import org.evbuf.server.rulings.Rulings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
@@ -92,10 +90,11 @@ final class EventIndex {
 
   /** The list for the event to join. */
   EventList listOf(Event event) {
-    return switch (event.state) {
+    return switch (event.stage) {
       case FILLING -> event.run.filling;
-      case WAITING -> waitingIn(event.queue()).joinedBy(event);
-      case CLAIMED -> leased;
+      case READY -> ready.joinedIn(event.run);
+      case KEPT -> kept.joinedIn(event.run);
+      case CLAIMED, ARCHIVING -> leased;
       case GONE -> event.run.gone;
     };
   }
@@ -114,7 +113,7 @@ final class EventIndex {
     begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);
     run.count(event, 1);
-    advance(event, EventState.FILLING, 0);
+    advance(event, Stage.FILLING);
     return event;
   }
 
@@ -122,43 +121,26 @@ final class EventIndex {
     counts[kind.ordinal()] += events;
   }
 
-  /**
-   * Makes the event wait at the back of a later stage: this one, unless a kept span overrules it.
-   */
-  void moveOn(Event event, int wanted) {
-    int stage = event.run.keptSpans.cover(event.number) ? Stages.ARCHIVE : wanted;
-    advance(event, EventState.WAITING, stage);
-    event.laterAttempts = 0;
-    event.dueMs = 0;
-    // Archivers are told who failed on the event. A later filter starts afresh.
-    event.failures = event.isKept() ? event.failures.inNextQueue() : Failures.NONE;
-    if (event.isKept()) {
+  /** Moves the event to the back of its next stage's list. */
+  void advance(Event event, Stage stage) {
+    if (stage == Stage.KEPT) {
       payloads.fetchSoon(event);
-      count(RecentCounts.Count.KEPT, event.quarantined ? 0 : 1);
-    } else if (stage == 0 && event.run.stages().claimAfterMs() > 0) {
-      delay(event, event.run.stages().claimAfterMs());
-      // Its age counts from then, so that the wait is taken for no backlog.
-      event.sinceMs = event.dueMs;
     }
-  }
-
-  /** Moves the event to the back of its next list. */
-  private void advance(Event event, EventState state, int stage) {
     snapshot.touch(event);
     event.order = ++counters.orders;
     event.sinceMs = counters.timeMs;
     snapshot.touch(counters);
     snapshot.touch(event.run);
-    place(event, state, stage);
+    setStage(event, stage);
     listOf(event).addLast(event);
   }
 
   /**
    * Moves the event between a queue and a claim. It keeps its age, and so its place at the front.
    */
-  void swap(Event event, EventState state) {
+  void swap(Event event, Stage stage) {
     snapshot.touch(event);
-    place(event, state, event.stage);
+    setStage(event, stage);
     listOf(event).addFirst(event);
   }
 
@@ -182,19 +164,15 @@ final class EventIndex {
     endDelays(counters.timeMs);
   }
 
-  private void place(Event event, EventState state, int stage) {
+  private void setStage(Event event, Stage stage) {
     event.run.count(event, -1);
-    event.state = state;
     event.stage = stage;
     event.run.count(event, 1);
   }
 
   void delete(Event event) {
     payloads.release(event);
-    advance(event, EventState.GONE, 0);
-    event.failures = Failures.NONE;
-    event.stream = "";
-    event.result = Decision.NO_RESULT;
+    advance(event, Stage.GONE);
     event.dropPositions();
     event.run.events.onGone(event);
   }
@@ -203,7 +181,6 @@ final class EventIndex {
     Run run = event.run;
     run.shareOf(event.number).onForgotten(event.number);
     snapshot.remove(event);
-    run.count(event, -1);
     run.events.remove(event);
     EventList.unlink(event);
     if (run.events.isEmpty()) {
@@ -215,7 +192,6 @@ final class EventIndex {
     if (run.config().closed() && run.events.isEmpty() && !run.retired) {
       CoverageMark.RUN_RETIRED.reached();
       run.retired = true;
-      run.shares().forEach(Share::keepHoles);
       active.remove(run);
       runs.pack(run);
     }
@@ -321,6 +297,10 @@ final class EventIndex {
         backoff.add(event);
       } else {
         listOf(event).addLast(event);
+      }
+      if (event.stage != Stage.GONE) {
+
+        event.run.decisionBytes += event.decisionBytes();
       }
     }
     unlinked.clear();

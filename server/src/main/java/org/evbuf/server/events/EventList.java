@@ -53,10 +53,6 @@ final class EventList {
     return found;
   }
 
-  void onStreamsChanged() {
-    passed = null;
-  }
-
   /** Its first event, and the first that each recent choice of streams has not passed over. */
   Stream<Event> heads() {
     Stream<Event> ofStreams =
@@ -74,7 +70,7 @@ final class EventList {
   }
 
   static boolean isInStreamsOf(Runs wanted, Event event) {
-    return wanted.includesStreams(event.streams(), event.quarantined);
+    return wanted.includesStreams(event.stream, event.quarantined);
   }
 
   /** A copy, so that the caller may move the events. */

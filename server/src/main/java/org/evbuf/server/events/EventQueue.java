@@ -5,13 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
-import org.evbuf.protocol.Stages;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a group has for filters, or for archivers. Each stage of each run has a list of its own, so
- * a claim never walks past other events.
- */
+/** One queue of a group. Each run has a list of its own, so a claim never walks past other runs. */
 final class EventQueue {
   private final Queue queue;
 
@@ -22,18 +18,17 @@ final class EventQueue {
     this.queue = queue;
   }
 
-  /** The list that the event is about to join. */
-  EventList joinedBy(Event event) {
-    Run run = event.run;
-    EventList list = run.waitingIn(event.stage);
+  /** The run's list, for an event that is about to join it. */
+  EventList joinedIn(Run run) {
+    EventList list = listOf(run);
     if (list.size == 0 && !runs.contains(run)) {
-      runs.removeIf(other -> other.waitingLists().allMatch(each -> each.size == 0));
+      runs.removeIf(other -> listOf(other).size == 0);
       runs.add(run);
     }
     return list;
   }
 
-  /** Of the runs' first events, the one whose turn is first. */
+  /** Of the runs' first events, the one that joined the queue first. */
   @Nullable Event first(Optional<Runs> wanted) {
     return first(wanted, true);
   }
@@ -41,29 +36,18 @@ final class EventQueue {
   @Nullable Event first(Optional<Runs> wanted, boolean suspects) {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
-      EventList list = offered(runs.get(i), wanted);
-      Event first = list == null ? null : firstOf(list, wanted);
+      Event first = includes(wanted, runs.get(i)) ? firstOf(listOf(runs.get(i)), wanted) : null;
       while (!suspects
           && first != null
           && queue == Queue.READY
           && ClaimSelector.mayHaveKilled(first)) {
         first = first.next;
       }
-      if (first != null && (oldest == null || goesBefore(first, oldest))) {
+      if (first != null && (oldest == null || first.order < oldest.order)) {
         oldest = first;
       }
     }
     return oldest;
-  }
-
-  /** When it joined its queue in log time, less its run's head start. */
-  static long turnMs(Event event) {
-    return event.sinceMs - event.run.config().settings().headStartMs();
-  }
-
-  private static boolean goesBefore(Event event, Event other) {
-    long leadMs = turnMs(other) - turnMs(event);
-    return leadMs == 0 ? event.order < other.order : leadMs > 0;
   }
 
   private @Nullable Event firstOf(EventList list, Optional<Runs> wanted) {
@@ -76,24 +60,20 @@ final class EventQueue {
   int size(Optional<Runs> wanted) {
     int size = 0;
     for (int i = 0; i < runs.size(); i++) {
-      EventList list = offered(runs.get(i), wanted);
-      size += list == null ? 0 : list.size;
+      size += includes(wanted, runs.get(i)) ? listOf(runs.get(i)).size : 0;
     }
     return size;
   }
 
   void addListsTo(List<EventList> lists) {
-    for (Run run : runs) {
-      for (int stage = 0; stage < (queue == Queue.KEPT ? 1 : run.stages().filters()); stage++) {
-        lists.add(run.waitingIn(queue == Queue.KEPT ? Stages.ARCHIVE : stage));
-      }
-    }
+    runs.forEach(run -> lists.add(listOf(run)));
   }
 
-  /** The run's list from which such a claim may take events now. */
-  private @Nullable EventList offered(Run run, Optional<Runs> wanted) {
-    Runs choice = wanted.orElse(Runs.ALL);
-    int stage = choice.includes(run.number) ? run.stageFor(queue, choice.stage()) : Stages.NONE;
-    return stage == Stages.NONE ? null : run.waitingIn(stage);
+  private EventList listOf(Run run) {
+    return queue == Queue.READY ? run.ready : run.kept;
+  }
+
+  private boolean includes(Optional<Runs> wanted, Run run) {
+    return run.offers(queue) && (wanted.isEmpty() || wanted.get().includes(run.number));
   }
 }

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import org.evbuf.protocol.Holdup;
-import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.jspecify.annotations.Nullable;
@@ -167,27 +166,23 @@ public final class Offers {
 
   /**
    * None begins while one is ready: the filters can then make room, and if they have stopped, it
-   * would only be used up. A share has no reserve that would end this, so there none begins while
-   * any is built.
+   * would only be used up.
    */
   private boolean mayHaveRoom(long event) {
-    if (run.config().settings().hasShare() && run.events.heldCount() > run.filling.size) {
-      return begun(event);
-    }
-    return !run.awaitsFilters() || begun(event);
+    return run.ready.size == 0 || begun(event);
   }
 
   /** What it takes to build a covered event. */
   public Room roomFor(long event) {
     Room fragments = new Room(offeredBytes(event), 0);
-    return begun(event) ? fragments : fragments.plus(roomToBegin(run.config().settings()));
+    return begun(event) ? fragments : fragments.plus(roomToBegin(run.subdetectors()));
   }
 
   /** What an event's index takes. */
-  public static Room roomToBegin(RunSettings settings) {
+  public static Room roomToBegin(int subdetectors) {
     return new Room(
-        Space.takenByIndexBytes(Footprint.ofSavedEvent(settings)),
-        Footprint.ofEvent(settings.subdetectors()));
+        Space.takenByIndexBytes(Footprint.ofSavedEvent(subdetectors)),
+        Footprint.ofEvent(subdetectors));
   }
 
   /** What the event needs if nothing but room holds it up, and else 0. */
@@ -292,6 +287,6 @@ public final class Offers {
     Event begun = run.events.get(event);
     return begun == null
         ? !run.config().closed() && !run.forgot(event)
-        : begun.state == EventState.FILLING;
+        : begun.stage == Stage.FILLING;
   }
 }

@@ -3,9 +3,7 @@ package org.evbuf.server.events;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
@@ -17,8 +15,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
-import org.evbuf.protocol.Stages;
-import org.evbuf.server.store.Room;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +67,9 @@ public final class Queries {
     }
     int subdetector = rows.subdetector(row);
     if (!event.has(subdetector)) {
-      return event.state == EventState.FILLING ? null : Answer.EVENT_CLOSED;
+      return event.stage == Stage.FILLING ? null : Answer.EVENT_CLOSED;
     }
-    if (event.state == EventState.GONE) {
+    if (event.stage == Stage.GONE) {
       CoverageMark.RETRY_AFTER_DELETE.reached();
     }
     boolean same =
@@ -106,7 +102,7 @@ public final class Queries {
     if (event == null) {
       return 0;
     }
-    boolean awaited = event.state == EventState.FILLING && !event.has(rows.subdetector(row));
+    boolean awaited = event.stage == Stage.FILLING && !event.has(rows.subdetector(row));
     return awaited ? index.clockMs.getAsLong() - event.sinceMs : -1;
   }
 
@@ -126,7 +122,7 @@ public final class Queries {
   /** Whether the event has begun, and waits for no fragments but these. */
   public boolean waitsOnlyFor(long run, long event, int[] subdetectors) {
     Event found = index.find(run, event);
-    if (found == null || found.state != EventState.FILLING) {
+    if (found == null || found.stage != Stage.FILLING) {
       return found != null;
     } else if (found.fragments + subdetectors.length + found.run.leftOut().of(event).cardinality()
         < found.subdetectors) {
@@ -251,31 +247,9 @@ public final class Queries {
     return new Listings(index);
   }
 
-  /** What the results and lists of streams of all events take. */
+  /** What the results and lists of streams of kept events take. */
   public long decisionBytes() {
     return index.active.inUse().stream().mapToLong(run -> run.decisionBytes).sum();
-  }
-
-  /** The same for the events of one stage. */
-  public long decisionBytes(int stage) {
-    return index.active.inUse().stream().mapToLong(run -> run.decisionBytesIn[stage]).sum();
-  }
-
-  /** The most that any of its runs has. */
-  public int mostFilterStages() {
-    return index.active.mostFilterStages();
-  }
-
-  /**
-   * The stage that the action would take its result to, or {@link Stages#NONE} if it would fail.
-   */
-  public int stageAfter(Action action) {
-    Event event = index.find(action.run(), action.event());
-    if (event == null || action.token() == 0 || event.token != action.token()) {
-      return Stages.NONE;
-    }
-    int stage = Claims.stageAfter(event, action);
-    return stage != Stages.NONE && event.isSpared() ? Stages.ARCHIVE : stage;
   }
 
   /** What a checkpoint takes for the runs that are not yet retired, without their events. */
@@ -327,16 +301,6 @@ public final class Queries {
   /** The payloads that archivers will free. */
   public long keptBytes() {
     return index.active.inUse().stream().mapToLong(run -> run.keptBytes).sum();
-  }
-
-  /** Tells what the held events take, of each open run that has a share of the buffer. */
-  public void forEachRunWithShare(BiConsumer<RunConfig, Room> action) {
-    for (Run run : index.active.inUse()) {
-      if (run.config().settings().hasShare() && !run.config().closed()) {
-        long indexBytes = Footprint.of(run).heldBytes() - run.finishedBytes();
-        action.accept(run.config(), new Room(run.payloadBytes + indexBytes, indexBytes));
-      }
-    }
   }
 
   public Footprint footprint() {

@@ -244,8 +244,7 @@ public sealed interface PeerMessage {
       int[] fillWithin,
       BusyTime busyTime,
       long uptimeMs,
-      Optional<Distances> distances,
-      List<ShareGossip.News> shares)
+      Optional<Distances> distances)
       implements PeerMessage {}
 
   /** Says nothing, and tests whether a link carries large packets. */

@@ -28,11 +28,10 @@ final class Followers {
    */
   long reachedByMajority(long own, ToLongFunction<Progress> value) {
     Membership members = log.members();
-    return members.joint()
-        ? members.sides().stream()
-            .mapToLong(side -> reachedBy(side, own, value))
-            .min()
-            .orElseThrow()
+    return members.swapping()
+        ? Math.min(
+            reachedBy(members.votersWithout(members.joining()), own, value),
+            reachedBy(members.votersAfterSwap(), own, value))
         : reachedBy(members.voters(), own, value);
   }
 

@@ -145,15 +145,18 @@ public final class Leadership<E extends LogEntry> {
     Membership old = log.members();
     boolean same = voters.equals(old.voters());
     Invariant.check(
-        same || !old.joint() || old.sides().contains(voters),
-        "a joint change ends with other voters than those before or after it");
+        same
+            || !old.swapping()
+            || voters.equals(old.votersAfterSwap())
+            || voters.equals(old.votersWithout(old.joining())),
+        "a swap ends with other voters than those before or after it");
     change(
         same
-            ? new Membership(0, voters, learners, old.leaving(), old.joining(), old.pair())
+            ? new Membership(0, voters, learners, old.leaving(), old.joining())
             : new Membership(0, voters, learners));
   }
 
-  /** Ends a joint change with both its voters. Any majority of all is a quorum of a swap too. */
+  /** Ends a swap with both its voters. Any majority of those is a quorum of the swap too. */
   public void keepBoth() {
     change(new Membership(0, log.members().voters(), log.members().learners()));
   }
@@ -172,23 +175,6 @@ public final class Leadership<E extends LogEntry> {
             old.learners().stream().filter(learner -> learner != joining).toList(),
             leaving,
             joining));
-  }
-
-  /**
-   * Begins to promote two learners, or to remove two voters. It ends as a swap does. Only for a
-   * group without payloads.
-   */
-  public void beginResize(List<Long> pair) {
-    Membership old = log.members();
-    Invariant.check(!old.joint(), "two joint changes at once");
-    change(
-        new Membership(
-            0,
-            Stream.concat(old.voters().stream(), pair.stream()).distinct().toList(),
-            old.learners().stream().filter(learner -> !pair.contains(learner)).toList(),
-            0,
-            0,
-            pair));
   }
 
   private void change(Membership change) {
@@ -218,8 +204,7 @@ public final class Leadership<E extends LogEntry> {
               change.voters(),
               change.learners(),
               change.leaving(),
-              change.joining(),
-              change.pair());
+              change.joining());
       log.append(host.write(releasedIndex, term, members));
       followers.trackMembers();
     } else if (!holders.majorityFilled(change.voters())) {

@@ -110,7 +110,6 @@ public final class OwnerState {
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
-    timers.followShares(peers.shares::busyForMs);
     reservations = new Reservations(node, ledger, replica, this::answeringMembers);
     grants = new RoomGrants(node, replica.events(), reservations, () -> grantable(ledger));
     ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);
@@ -199,11 +198,6 @@ public final class OwnerState {
     boolean full = fillPermille >= BusySignal.FALL_PERMILLE || grants.hasOffers(run);
     return survey.describe(
         run, quietMs, maxCounts, full ? grants.holdup(run, maxCounts) : Optional.empty());
-  }
-
-  /** Whether the run has taken all of its share of some node, and so may begin no event. */
-  public boolean hasUsedItsShare(long run) {
-    return peers.shares.isUsedUp(run);
   }
 
   public boolean lasts() {
@@ -381,9 +375,7 @@ public final class OwnerState {
     }
     RunConfig known = knownConfig(config.run());
     RunConfig bare = config.withLeftOutInMap();
-    if (known == null
-        && !config.closed()
-        && !hasRoomForRuns(growthOf(bare, null) + newReserveBytes(config))) {
+    if (known == null && !config.closed() && !hasRoomForRuns(growthOf(bare, null))) {
       runsWait = true;
       return null;
     } else if (config.leftOut().isEmpty()) {
@@ -393,13 +385,6 @@ public final class OwnerState {
     timers.lastStepToward(config).ifPresent(marks -> propose(marks, reply -> {}));
     requireMap(reply -> {});
     return configure(bare, growthOf(bare, known));
-  }
-
-  /** Each stage has a reserve for results, which the group's runs share. */
-  private long newReserveBytes(RunConfig config) {
-    long newStages =
-        Math.max(0, config.settings().stages().filters() - queries().mostFilterStages());
-    return newStages * store.sizes().resultReserveBytes();
   }
 
   private static long growthOf(RunConfig config, @Nullable RunConfig known) {
@@ -471,11 +456,6 @@ public final class OwnerState {
         .lastSalvage()
         .gapsDueBy(cachedMap.map(), replica.group, members -> members.index() >= start)
         .forEach(command -> propose(command, reply -> {}));
-  }
-
-  /** Whether the run is closed, and the group has nothing left of it that a change could affect. */
-  public boolean hasEnded(long run) {
-    return cachedMap.map().run(run).filter(this::endedHere).isPresent();
   }
 
   /** A new owner asks this of every run there ever was, so it unpacks no retired one. */

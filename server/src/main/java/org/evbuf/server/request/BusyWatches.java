@@ -2,7 +2,6 @@ package org.evbuf.server.request;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -10,7 +9,6 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.ShareSignal;
 import org.evbuf.server.cluster.BusyGossip;
 
 /** The clients that wait for the busy signal to change. */
@@ -27,7 +25,6 @@ public final class BusyWatches {
   private final Deque<Watch> watches = new ArrayDeque<>();
 
   private BusySignal.Cause told = BusySignal.Cause.NONE;
-  private List<Long> toldBusyRuns = List.of();
 
   public BusyWatches(LongSupplier clockMs, BusyGossip gossip) {
     this.clockMs = clockMs;
@@ -38,9 +35,7 @@ public final class BusyWatches {
     if (request.known().equals(Optional.of(BusySignal.Cause.STOPPED))) {
       gossip.onStopBelieved();
     }
-    if (answers()
-        && request.known().equals(Optional.of(told))
-        && request.knownBusyRuns().equals(toldBusyRuns)) {
+    if (answers() && request.known().equals(Optional.of(told))) {
       watches.add(new Watch(clockMs.getAsLong() + Request.AwaitBusy.WAIT_MS, caller));
     } else {
       caller.accept(answer());
@@ -49,9 +44,7 @@ public final class BusyWatches {
 
   /** Call after the gossip's tick. */
   void tick() {
-    List<Long> busyRuns = ShareSignal.busyRuns(gossip.shares());
-    boolean changed = told != gossip.signal().cause() || !busyRuns.equals(toldBusyRuns);
-    toldBusyRuns = busyRuns;
+    boolean changed = told != gossip.signal().cause();
     told = gossip.signal().cause();
     while (!watches.isEmpty() && (changed || clockMs.getAsLong() >= watches.element().untilMs)) {
       watches.remove().caller.accept(answer());

@@ -28,7 +28,7 @@ class LargeServersTest {
       assertThat(cluster.shares(cluster.dataGroups(), firstMembers).getMax())
           .isEqualTo(8 * firstMembers);
     }
-    assertThat(cluster.map.groups().get(0).target()).hasSize(5);
+    assertThat(cluster.map.groups().get(0).target()).hasSize(servers < 7 ? 3 : 5);
     assertApart(cluster);
   }
 
@@ -101,8 +101,7 @@ class LargeServersTest {
   }
 
   private static void assertApart(ModelCluster cluster) {
-    assertThat(cluster.controllerVotesByZone()).hasSizeGreaterThan(2).allMatch(votes -> votes <= 2);
-    for (Group group : cluster.dataGroups()) {
+    for (Group group : cluster.map.groups()) {
       assertThat(group.target())
           .extracting(member -> cluster.map.node(member).orElseThrow().zone())
           .doesNotHaveDuplicates();

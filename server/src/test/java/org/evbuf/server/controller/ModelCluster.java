@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
@@ -236,13 +234,5 @@ final class ModelCluster {
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
         List.of());
-  }
-
-  Collection<Long> controllerVotesByZone() {
-    return map.groups().get(ClusterMap.CONTROLLER).target().stream()
-        .collect(
-            Collectors.groupingBy(
-                member -> map.node(member).orElseThrow().zone(), Collectors.counting()))
-        .values();
   }
 }

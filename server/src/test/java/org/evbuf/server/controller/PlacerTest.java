@@ -29,13 +29,9 @@ class PlacerTest {
   }
 
   @Test
-  void theControllerHasFiveReplicasWhereThoseSurviveAZonesLoss() {
-    assertThat(ModelCluster.formed(4).controllerVotesByZone()).containsExactly(1L, 1L, 1L);
-    assertThat(ModelCluster.formed(10, 3, 2).controllerVotesByZone()).hasSize(5).containsOnly(1L);
-    assertThat(ModelCluster.formed(16, 3, 4).controllerVotesByZone())
-        .containsExactlyInAnyOrder(2L, 1L, 1L, 1L);
-    assertThat(ModelCluster.formed(12, 3, 4).controllerVotesByZone())
-        .containsExactlyInAnyOrder(2L, 2L, 1L);
+  void theControllerHasFiveReplicasFromSevenZonesUp() {
+    assertThat(ModelCluster.formed(6).map.groups().get(0).target()).hasSize(3);
+    assertThat(ModelCluster.formed(7).map.groups().get(0).target()).hasSize(5);
   }
 
   @Test

@@ -145,8 +145,7 @@ class PlannerTest {
     cluster.restartIn(3, "zone-1");
     cluster.settle();
 
-    assertThat(cluster.controllerVotesByZone()).containsExactlyInAnyOrder(2L, 1L, 1L, 1L);
-    assertThat(cluster.dataGroups())
+    assertThat(cluster.map.groups())
         .allSatisfy(
             group ->
                 assertThat(group.target())

@@ -133,9 +133,7 @@ public final class Trial {
       simulation.awaitFullCopies();
       simulation.awaitSpace();
       if (random.chance(0.1)) {
-        new FullBufferDrain(simulation, random.fork()).demand(false);
-      } else if (random.chance(0.1)) {
-        new FullBufferDrain(simulation, random.fork()).demand(true);
+        new FullBufferDrain(simulation, random.fork()).demand();
       }
     }
     return faults.holdersLost();

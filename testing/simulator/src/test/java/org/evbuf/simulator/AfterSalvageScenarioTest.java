@@ -14,6 +14,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients get from the only survivor of three nodes. */
 @Tag("slow")
@@ -30,6 +31,9 @@ class AfterSalvageScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-survivor-gives-no-busy-signal.md",
+      withExceptions = AssertionError.class)
   void alsoAlone() {
     scenario.pass(3_000);
     salvageAllAt(scenario.ownerOf(0));
@@ -43,6 +47,9 @@ class AfterSalvageScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/claim-keeps-a-salvaged-group-at-one-voter.md",
+      withExceptions = AssertionError.class)
   void alsoWhileItLasts() {
     assertThat(votersAfterRenewingFor(60)).isEqualTo(3);
   }

@@ -194,9 +194,9 @@ public class MembershipScenarioTest {
         .filter(node -> !holders.contains(node))
         .forEach(node -> stalls.add(node.disk().stall()));
     stalls.add(stallOnceItHasJoined(wiped));
-    // The fifth node gives the controller five replicas, none of which can be filled yet.
+    // The seventh zone gives the controller five replicas, none of which can be filled yet.
     cluster.addNodes(1);
-    stalls.add(stallOnceItHasJoined(cluster.nodes().get(4)));
+    stalls.add(stallOnceItHasJoined(cluster.nodes().get(6)));
     scenario.awaitThat(
         "it is to grow, without the wiped voter",
         () -> {
@@ -237,7 +237,7 @@ public class MembershipScenarioTest {
   }
 
   private SimNode formAndPickAFollowerOfTheController() {
-    form(4, 3);
+    form(6, 3);
     group = ClusterMap.CONTROLLER;
     SimNode owner = scenario.cluster.ownerOf(group).orElseThrow();
     return scenario.cluster.holdersOf(group).stream()

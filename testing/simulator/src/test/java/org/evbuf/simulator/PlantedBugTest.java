@@ -107,7 +107,7 @@ class PlantedBugTest {
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(
         new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),
-    DROPPING_A_RESULT(new Patch("events.Claims", "handOn", "$3 = new byte[0];")),
+    DROPPING_A_RESULT(new Patch("events.Claims", "keep", "$3 = new byte[0];")),
     COUNTING_HALF_A_SPAN(
         new Patch("events.SpanCounter", "includes", "if (($1 & 1L) == 1L) return false;")),
     ENDING_A_READ_ON_ONE_GROUPS_NO(
@@ -224,12 +224,6 @@ class PlantedBugTest {
         new Catcher(
             LostPayloadScenarioTest.class, "theLastIntactCopyStaysWithAMember", NO_MAJORITY),
         new Patch("raft.PayloadHolders", "mayHaveLost", "if ($1 != 0L) return false;")),
-    RESIZING_THE_CONTROLLER_A_VOTER_AT_A_TIME(
-        new Catcher(
-            ControllerVotersScenarioTest.class,
-            "noStepBetweenFiveVotersAndThreeNeedsAZone",
-            "a quorum without"),
-        new Patch("cluster.MemberChange", "resizes", "if ($1 > 0) return false;")),
     ANSWERING_MISSING_FOR_AN_UNFETCHED_PAYLOAD(
         new Patch("events.FragmentSet", "add", "if ($1.lacks($2)) return true;")),
     SETTING_NO_ROOM_ASIDE(

@@ -31,7 +31,6 @@ import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
@@ -93,9 +92,6 @@ class SalvageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restarted-heir-stands-late.md",
-      withExceptions = AssertionError.class)
   void theLedgerCountsEachEventThatLostFragmentsOnce() {
     Scenario scenario = new Scenario(5, RunSettings.of(2).withRangeWidth(4096));
     scenario.pass(3_000);
@@ -261,15 +257,7 @@ class SalvageScenarioTest {
     survivor.start();
     scenario.pass(3_000);
     assertThat(survivor.report().replicas()).anyMatch(replica -> replica.heldEvents() > 0);
-    // The survivor is no seed, so only a client that has the map finds it.
-    Simulation simulation = scenario.simulation;
-    simulation.checker().onSalvage();
-    String heir = survivor.host().address();
-    simulation.insist(
-        () ->
-            simulation
-                .operator()
-                .admin("salvage", admin -> admin.salvage(heir, ClusterMap.CONTROLLER, List.of())));
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
     scenario.pass(3_000);
     return survivor.map().runs().stream().map(RunRecord::run).toList();
   }

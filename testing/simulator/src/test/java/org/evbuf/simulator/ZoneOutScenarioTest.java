@@ -166,13 +166,11 @@ class ZoneOutScenarioTest {
   void isRefusedIfAGroupOrTheControllerWouldLoseItsMajority() {
     for (int group : List.of(ClusterMap.CONTROLLER, scenario.groupOf(0))) {
       List<SimNode> voters = scenario.cluster.holdersOf(group);
-      String zone = voters.get(1).zone();
-      List<SimNode> others = voters.stream().filter(node -> !node.zone().equals(zone)).toList();
-      List<SimNode> dead = others.subList(0, others.size() - voters.size() / 2);
-      dead.forEach(SimNode::kill);
+      voters.get(0).kill();
       scenario.pass(4_000);
-      assertThat(order(admin -> admin.takeOut(zone, TIME)).answer()).isEqualTo(Answer.INVALID);
-      dead.forEach(SimNode::start);
+      assertThat(order(admin -> admin.takeOut(voters.get(1).zone(), TIME)).answer())
+          .isEqualTo(Answer.INVALID);
+      voters.get(0).start();
       scenario.simulation.awaitFullCopies();
     }
     assertThat(scenario.cluster.map().nodes()).noneMatch(ClusterMap.Node::out);

@@ -35,11 +35,10 @@ public final class FragmentDecoder {
     Fragment damaged = null;
     for (int end = row + count; row < end; row++) {
       byte[] value = new byte[rows.length(row)];
-      int start = values.readerIndex();
       values.readBytes(value);
       Fragment fragment = new Fragment(rows.event(row), rows.subdetector(row), value);
       fragments.add(fragment);
-      if (FragmentHasher.hashOfCopy(value, values, start) != rows.hash(row)) {
+      if (FragmentHasher.hash(value, 0, value.length) != rows.hash(row)) {
         damaged = fragment;
       }
     }

@@ -48,7 +48,6 @@ class ActionInDoubtTest {
       case RENEW -> claim.renew();
       case RELEASE, GIVE_BACK -> claim.release();
       case DELETE -> claim.delete();
-      case PASS -> claim.pass("", new byte[0]);
       case KEEP -> claim.keep();
     };
   }
