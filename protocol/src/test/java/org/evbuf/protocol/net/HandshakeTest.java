@@ -77,21 +77,21 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 9 to clients and 11 to nodes, not 99"
+                "the node speaks protocol version 10 to clients and 12 to nodes, not 99"
                     + "; the node is in no cluster"));
   }
 
   @Test
   void aNodeThatSpeaksTheClientsVersionIsRefused() {
     assertThat(greetedAsAClient(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("11 to nodes, not 9");
+    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("12 to nodes, not 10");
   }
 
   private static Party greetedAsAClient(Role role) {
     byte[] introduction =
         Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
     Party acceptor = new Party(Credentials.none(Role.NODE));
-    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 9, introduction)));
+    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 10, introduction)));
     return acceptor;
   }
 

@@ -30,8 +30,8 @@ public record Superblock(
     long salt,
     Tail tail,
     List<Extent> manifest) {
-  /** What is written. Formats 1 to 5 are still read. */
-  public static final int FORMAT_VERSION = 9;
+  /** What is written. Every earlier format is still read. */
+  public static final int FORMAT_VERSION = 10;
 
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
