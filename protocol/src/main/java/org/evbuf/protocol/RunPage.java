@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.evbuf.protocol.wire.Codec;
 
 /**
  * Consecutive records of a {@link RunTable}, with their packed form. Runs are much alike, so a
@@ -25,7 +24,6 @@ final class RunPage {
   /** Part of the format. */
   static final int RUNS = 256;
 
-  private static final Codec<RunSettings> SETTINGS = Codec.of(RunSettings.class);
   private static final LeftOuts.Form LEFT_OUTS = new LeftOuts.Form();
 
   /** The commonest first. */
@@ -33,7 +31,7 @@ final class RunPage {
       List.of(RunRecord.State.CLOSED, RunRecord.State.OPEN, RunRecord.State.CLOSING);
 
   /** More than any settings take. */
-  private static final int MAX_SETTINGS_BYTES = 255;
+  private static final int MAX_SETTINGS_BYTES = 1 << 15;
 
   final List<RunRecord> records;
   final byte[] packed;
@@ -58,7 +56,7 @@ final class RunPage {
               STATES.indexOf(record.state()) + (record.judges().exist() ? STATES.size() : 0))
           .writeSmall(record.revision());
       if (isNew(out, settings, record.settings())) {
-        writeSettings(out, SETTINGS.encode(record.settings()), lastSettings);
+        writeSettings(out, RunSettings.CODEC.encode(record.settings()), lastSettings);
       }
       byte[] leftOut = LEFT_OUTS.pack(record.leftOut());
       if (isNew(out, leftOuts, ByteBuffer.wrap(leftOut))) {
@@ -138,7 +136,7 @@ final class RunPage {
     for (int at = 0; at < length; at++) {
       last[at] = in.readFlag() ? (byte) in.readBits(Byte.SIZE) : last[at];
     }
-    return SETTINGS.decode(Arrays.copyOf(last, length));
+    return RunSettings.CODEC.decode(Arrays.copyOf(last, length));
   }
 
   private static byte[] readBytes(BitReader in) {

@@ -1,5 +1,7 @@
 package org.evbuf.protocol;
 
+import java.util.function.Consumer;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 
 /**
@@ -29,7 +31,8 @@ public record RunSettings(
     int quarantineAfter,
     long eventSpacing,
     int maxStoppedPercent,
-    StandIns standIns) {
+    StandIns standIns,
+    Stages stages) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -41,6 +44,8 @@ public record RunSettings(
 
   /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
+
+  static final Codec<RunSettings> CODEC = Codec.of(RunSettings.class);
 
   private static final StandIns DEFAULT_STAND_INS = StandIns.IF_ENOUGH_NODES;
 
@@ -62,6 +67,31 @@ public record RunSettings(
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
     check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
     check("max-stopped percentage", maxStoppedPercent, 0, 100);
+  }
+
+  /** With the defaults for the rest. */
+  @FormerComponents(before = 10)
+  public RunSettings(
+      int subdetectors,
+      long rangeWidth,
+      int incompleteAfterMs,
+      int storedFullAfterMs,
+      int retryWindowMs,
+      int quarantineAfter,
+      long eventSpacing,
+      int maxStoppedPercent,
+      StandIns standIns) {
+    this(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        storedFullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent,
+        standIns,
+        Stages.DEFAULT);
   }
 
   /** With the default for the rest. */
@@ -127,42 +157,15 @@ public record RunSettings(
 
   /** With a window that holds in full. 5 minutes get 1 ms more, to tell them from the default. */
   public RunSettings withRetryWindowMs(int ms) {
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms,
-        quarantineAfter,
-        eventSpacing,
-        maxStoppedPercent,
-        standIns);
+    return with(draft -> draft.retryWindowMs = ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms);
   }
 
   public RunSettings withRangeWidth(long width) {
-    return new RunSettings(
-        subdetectors,
-        width,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        retryWindowMs,
-        quarantineAfter,
-        eventSpacing,
-        maxStoppedPercent,
-        standIns);
+    return with(draft -> draft.rangeWidth = width);
   }
 
   public RunSettings withIncompleteAfterMs(int ms) {
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        ms,
-        storedFullAfterMs,
-        retryWindowMs,
-        quarantineAfter,
-        eventSpacing,
-        maxStoppedPercent,
-        standIns);
+    return with(draft -> draft.incompleteAfterMs = ms);
   }
 
   /**
@@ -176,55 +179,21 @@ public record RunSettings(
   /** 30 s get 1 ms more, to tell them from never. */
   public RunSettings withFullAfterMs(int ms) {
     check("full-after time in ms", ms, 0, Integer.MAX_VALUE);
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        ms == 0 ? NO_FULL_AFTER : ms == NO_FULL_AFTER ? ms + 1 : ms,
-        retryWindowMs,
-        quarantineAfter,
-        eventSpacing,
-        maxStoppedPercent,
-        standIns);
+    return with(
+        draft ->
+            draft.storedFullAfterMs = ms == 0 ? NO_FULL_AFTER : ms == NO_FULL_AFTER ? ms + 1 : ms);
   }
 
   public RunSettings withQuarantineAfter(int claims) {
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        retryWindowMs,
-        claims,
-        eventSpacing,
-        maxStoppedPercent,
-        standIns);
+    return with(draft -> draft.quarantineAfter = claims);
   }
 
   public RunSettings withEventSpacing(long spacing) {
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        retryWindowMs,
-        quarantineAfter,
-        spacing,
-        maxStoppedPercent,
-        standIns);
+    return with(draft -> draft.eventSpacing = spacing);
   }
 
   public RunSettings withMaxStoppedPercent(int percent) {
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        retryWindowMs,
-        quarantineAfter,
-        eventSpacing,
-        percent,
-        standIns);
+    return with(draft -> draft.maxStoppedPercent = percent);
   }
 
   public RunSettings withStandIns(boolean wanted) {
@@ -232,16 +201,7 @@ public record RunSettings(
   }
 
   public RunSettings withStandIns(StandIns wanted) {
-    return new RunSettings(
-        subdetectors,
-        rangeWidth,
-        incompleteAfterMs,
-        storedFullAfterMs,
-        retryWindowMs,
-        quarantineAfter,
-        eventSpacing,
-        maxStoppedPercent,
-        wanted);
+    return with(draft -> draft.standIns = wanted);
   }
 
   /** These settings, with the given width unless they name one. */
@@ -252,6 +212,44 @@ public record RunSettings(
   /** These settings, with the given spacing unless they name one. */
   public RunSettings withDefaultSpacing(long spacing) {
     return eventSpacing == UNKNOWN_SPACING ? withEventSpacing(spacing) : this;
+  }
+
+  /** What they take in a log or a checkpoint. */
+  public int storedBytes() {
+    return CODEC.size(this);
+  }
+
+  private RunSettings with(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.settings();
+  }
+
+  /** A copy that can be changed, so that only it lists the components. */
+  private final class Draft {
+    long rangeWidth = rangeWidth();
+    int incompleteAfterMs = incompleteAfterMs();
+    int storedFullAfterMs = storedFullAfterMs();
+    int retryWindowMs = retryWindowMs();
+    int quarantineAfter = quarantineAfter();
+    long eventSpacing = eventSpacing();
+    int maxStoppedPercent = maxStoppedPercent();
+    StandIns standIns = standIns();
+    Stages stages = stages();
+
+    RunSettings settings() {
+      return new RunSettings(
+          subdetectors,
+          rangeWidth,
+          incompleteAfterMs,
+          storedFullAfterMs,
+          retryWindowMs,
+          quarantineAfter,
+          eventSpacing,
+          maxStoppedPercent,
+          standIns,
+          stages);
+    }
   }
 
   private static void check(String name, long value, long min, long max) {

@@ -22,7 +22,7 @@ final class Run extends Item {
   /** Estimates for a run without its events. */
   static final int HEAP_BYTES = 1600;
 
-  static final int SNAPSHOT_BYTES = 143;
+  static final int SNAPSHOT_BYTES = 101 + RunConfig.PLAIN_SETTINGS_BYTES;
 
   /** Its {@link Duties}, and the {@link Share} of its guests. */
   static final int JUDGED_BYTES = Duties.BYTES + 3 * Long.BYTES;

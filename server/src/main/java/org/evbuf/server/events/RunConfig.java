@@ -35,6 +35,8 @@ public record RunConfig(
     Optional<Duties> anyDuties,
     Judges judges) {
 
+  static final int PLAIN_SETTINGS_BYTES = RunSettings.of(1).storedBytes();
+
   public RunConfig {
     leftOut = LeftOuts.of(leftOut);
   }
@@ -152,9 +154,11 @@ public record RunConfig(
     return LeftOuts.of(leftOut).packedBytes();
   }
 
-  /** The same, with what judges add to the run's record. */
+  /** The same, with what judges and lists of settings add to the run's record. */
   int variableBytes() {
-    return leftOutBytes() + (judged() ? Run.JUDGED_BYTES + judges.packed().length : 0);
+    return leftOutBytes()
+        + (settings.storedBytes() - PLAIN_SETTINGS_BYTES)
+        + (judged() ? Run.JUDGED_BYTES + judges.packed().length : 0);
   }
 
   LoggedRun loggedBy(int group, long heldEvents) {
