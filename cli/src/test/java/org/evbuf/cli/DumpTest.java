@@ -53,7 +53,7 @@ class DumpTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 5, 6, 7, 8})
+  @ValueSource(ints = {1, 2, 5, 6, 7, 8, 9})
   void everyFormatComesBackWhole(int format, @TempDir Path untouched) throws IOException {
     StoredData.unpack("/format-" + format + "/data.gz", data);
     StoredData.unpack("/format-" + format + "/data.gz", untouched);

@@ -47,7 +47,8 @@ class StoredDataTest {
     "5, 858003187034",
     "6, 599759118840",
     "7, 507813409013",
-    "8, 815056790883"
+    "8, 815056790883",
+    "9, 564185848613"
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
