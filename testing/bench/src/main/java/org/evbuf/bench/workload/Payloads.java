@@ -58,13 +58,14 @@ public final class Payloads {
 
   public byte[] value(int index, int subdetector) {
     byte[] value = new byte[length(index, subdetector)];
-    long state = contents.bits(key(index, subdetector));
+    long word = contents.bits(key(index, subdetector));
+    long step = step(index, subdetector);
     int at = 0;
     for (; at <= value.length - Long.BYTES; at += Long.BYTES) {
-      WORDS.set(value, at, word(state));
-      state += KeyedRandom.GAMMA;
+      WORDS.set(value, at, word);
+      word += step;
     }
-    for (long last = word(state); at < value.length; at++, last >>>= Byte.SIZE) {
+    for (long last = word; at < value.length; at++, last >>>= Byte.SIZE) {
       value[at] = (byte) last;
     }
     return value;
@@ -85,22 +86,25 @@ public final class Payloads {
     if (value.length != length(index, subdetector)) {
       return false;
     }
-    long state = contents.bits(key(index, subdetector));
+    long word = contents.bits(key(index, subdetector));
+    long step = step(index, subdetector);
     long differences = 0;
     int at = 0;
     for (; at <= value.length - Long.BYTES; at += Long.BYTES) {
-      differences |= (long) WORDS.get(value, at) ^ word(state);
-      state += KeyedRandom.GAMMA;
+      differences |= (long) WORDS.get(value, at) ^ word;
+      word += step;
     }
-    for (long last = word(state); at < value.length; at++, last >>>= Byte.SIZE) {
+    for (long last = word; at < value.length; at++, last >>>= Byte.SIZE) {
       differences |= value[at] ^ (byte) last;
     }
     return differences == 0;
   }
 
-  /** One multiplication is enough to defeat a compressor, at half the cost of SplitMix64. */
-  private static long word(long state) {
-    long z = (state ^ (state >>> 32)) * 0xd6e8feb86659fd93L;
-    return z ^ (z >>> 32);
+  /**
+   * A fragment's words rise by this from a random first one. So each depends on all of the key and
+   * on its place, at the cost of one addition. It is odd, so that no word comes twice.
+   */
+  private long step(int index, int subdetector) {
+    return contents.bits(~key(index, subdetector)) | 1;
   }
 }
