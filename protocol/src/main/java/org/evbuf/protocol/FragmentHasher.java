@@ -47,6 +47,14 @@ public final class FragmentHasher {
         : XXH3.hashBytesToLong(value, offset, length);
   }
 
+  /** For a value that was just copied from {@code source}: hashes whichever is quicker. */
+  public static long hashOfCopy(byte[] value, ByteBuf source, int index) {
+    Vectorised quick = vectorisedFor(value.length);
+    return quick != null && source.isDirect() && source.isContiguous()
+        ? quick.hash(source, index, value.length)
+        : hash(value, 0, value.length);
+  }
+
   /** For a value that comes in pieces, and is not kept. */
   public static HashStream64 stream() {
     return XXH3.hashStream();

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentHasher;
+import org.jspecify.annotations.Nullable;
 import org.lwjgl.system.Configuration;
 import org.lwjgl.system.MemoryUtil;
 import org.lwjgl.util.xxhash.XXHash;
@@ -20,6 +21,24 @@ import org.slf4j.LoggerFactory;
 final class NativeXxh3 implements FragmentHasher.Vectorised {
   private static final AtomicBoolean asked = new AtomicBoolean();
   private static boolean loaded;
+
+  private static final int SCRATCH_BYTES = 32 << 10;
+
+  /** Native code can't read an array, and allocating for each copy cost as much as the hash. */
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+  /** A thread that hashes only a few values, as a virtual one may, gets no memory of its own. */
+  private static final class Scratch {
+    private int usesToGo = 256;
+    private @Nullable ByteBuffer buffer;
+
+    @Nullable ByteBuffer use() {
+      if (buffer == null && --usesToGo == 0) {
+        buffer = ByteBuffer.allocateDirect(SCRATCH_BYTES + 64).alignedSlice(64);
+      }
+      return buffer;
+    }
+  }
 
   private NativeXxh3() {}
 
@@ -95,6 +114,10 @@ final class NativeXxh3 implements FragmentHasher.Vectorised {
 
   @Override
   public long hash(byte[] value, int offset, int length) {
+    ByteBuffer scratch = length <= SCRATCH_BYTES ? SCRATCH.get().use() : null;
+    if (scratch != null) {
+      return XXHash.XXH3_64bits(scratch.limit(length).put(0, value, offset, length));
+    }
     ByteBuffer copy = MemoryUtil.memAlloc(length);
     try {
       return XXHash.XXH3_64bits(copy.put(0, value, offset, length));

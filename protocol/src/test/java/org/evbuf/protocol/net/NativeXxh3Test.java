@@ -1,11 +1,14 @@
 package org.evbuf.protocol.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
@@ -14,6 +17,22 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 class NativeXxh3Test {
+  @Test
+  void aBusyThreadHashesValuesOfAnySizeAsJavaDoes() {
+    assumeTrue(NativeXxh3.load());
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 1_000; i++) {
+      byte[] value = new byte[i % 10 == 0 ? 32 << 10 : random.nextInt(40_000)];
+      random.nextBytes(value);
+      long expected = FragmentHasher.stream().putBytes(value).getAsLong();
+      ByteBuf source = Transport.ALLOCATOR.directBuffer().writeZero(i).writeBytes(value);
+
+      assertEquals(expected, FragmentHasher.hash(value, 0, value.length));
+      assertEquals(expected, FragmentHasher.hashOfCopy(value, source, i));
+      source.release();
+    }
+  }
+
   @Test
   @EnabledOnOs(OS.LINUX)
   void theNativeCodeGivesJavasHashes() {

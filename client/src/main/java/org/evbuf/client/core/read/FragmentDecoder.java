@@ -35,10 +35,11 @@ public final class FragmentDecoder {
     Fragment damaged = null;
     for (int end = row + count; row < end; row++) {
       byte[] value = new byte[rows.length(row)];
+      int start = values.readerIndex();
       values.readBytes(value);
       Fragment fragment = new Fragment(rows.event(row), rows.subdetector(row), value);
       fragments.add(fragment);
-      if (FragmentHasher.hash(value, 0, value.length) != rows.hash(row)) {
+      if (FragmentHasher.hashOfCopy(value, values, start) != rows.hash(row)) {
         damaged = fragment;
       }
     }
