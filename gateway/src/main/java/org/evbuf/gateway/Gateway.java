@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -213,6 +214,8 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     server
         .group(loops)
+        // The adaptive default zeroes new memory for many of the large reads.
+        .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
         .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BYTES)
         .childOption(ChannelOption.RECVBUF_ALLOCATOR, Inlet.readBuffers(memory))
         .childHandler(

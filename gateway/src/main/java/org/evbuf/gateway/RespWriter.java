@@ -16,10 +16,12 @@ final class RespWriter {
   private static final short CRLF = '\r' << 8 | '\n';
   private static final int PIECE_BYTES = 64 << 10;
   private static final int LARGE_VALUE_BYTES = 8 << 10;
+  private static final int LONGEST_NUMBER_LINE = (":" + Long.MAX_VALUE + "\r\n").length();
 
   private final int version;
   private final List<ByteBuf> pieces = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
+  private final byte[] numberLine = new byte[LONGEST_NUMBER_LINE];
   private ByteBuf out = Unpooled.buffer(0);
   private long piecesBytes;
   private long inheritedBytes;
@@ -70,7 +72,7 @@ final class RespWriter {
   }
 
   RespWriter integer(long value) {
-    return line(':', Long.toString(value));
+    return value < 0 ? line(':', Long.toString(value)) : line(':', value);
   }
 
   /** A Redis integer is signed, so event numbers travel as decimal strings. */
@@ -83,7 +85,7 @@ final class RespWriter {
   }
 
   RespWriter bytes(byte[] value) {
-    line('$', Integer.toString(value.length));
+    line('$', value.length);
     if (value.length >= LARGE_VALUE_BYTES) {
       endPiece(0);
       add(Unpooled.wrappedBuffer(value));
@@ -99,12 +101,12 @@ final class RespWriter {
   }
 
   RespWriter array(int count) {
-    return line('*', Integer.toString(count));
+    return line('*', count);
   }
 
   /** In version 2, an array in which names and values alternate. */
   RespWriter map(int pairs) {
-    return version == 2 ? array(2 * pairs) : line('%', Integer.toString(pairs));
+    return version == 2 ? array(2 * pairs) : line('%', pairs);
   }
 
   RespWriter integers(int[] values) {
@@ -127,10 +129,30 @@ final class RespWriter {
     piecesBytes += piece.capacity();
   }
 
-  private RespWriter line(char type, String text) {
+  private void endPieceIfFull() {
     if (out.readableBytes() > PIECE_BYTES - LARGE_VALUE_BYTES - Long.SIZE) {
       endPiece(PIECE_BYTES);
     }
+  }
+
+  /** For a number that isn't negative. A fragment has two, so each is one write, and no string. */
+  private RespWriter line(char type, long number) {
+    endPieceIfFull();
+    int start = numberLine.length;
+    numberLine[--start] = '\n';
+    numberLine[--start] = '\r';
+    long rest = number;
+    do {
+      numberLine[--start] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    } while (rest > 0);
+    numberLine[--start] = (byte) type;
+    out.writeBytes(numberLine, start, numberLine.length - start);
+    return this;
+  }
+
+  private RespWriter line(char type, String text) {
+    endPieceIfFull();
     out.writeByte(type);
     ByteBufUtil.writeUtf8(out, text);
     out.writeShort(CRLF);
