@@ -142,7 +142,7 @@ public final class JvmFlags {
    * A node sleeps hundreds of times a second and wakes with cold caches, so it spends much of its
    * time translating addresses. Small nodes do without, as huge pages take more memory.
    */
-  private static Stream<String> hugePageFlags(boolean wanted) {
+  public static Stream<String> hugePageFlags(boolean wanted) {
     try {
       return wanted && !Files.readString(HUGE_PAGE_MODE).contains("[never]")
           ? Stream.of("-XX:+UseTransparentHugePages")

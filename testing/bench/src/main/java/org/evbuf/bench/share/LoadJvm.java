@@ -1,8 +1,10 @@
 package org.evbuf.bench.share;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.bench.load.HeapLimit;
 import org.evbuf.bench.workload.Workload;
+import org.evbuf.server.node.JvmFlags;
 
 /** How to start the JVM of a share of the load, whose every pause counts as a put's wait. */
 public final class LoadJvm {
@@ -56,28 +58,31 @@ public final class LoadJvm {
     boolean longQueues = neededMib > usualMib && neededMib <= startMib;
     long youngMib = longQueues ? startMib * 4 / 5 : startMib / 2;
     int survivorRatio = longQueues ? 1 : 6;
-    return List.of(
-        // G1's short pauses would cost a quarter of the processor.
-        "-XX:+UseParallelGC",
-        "-XX:-UseAdaptiveSizePolicy",
-        "-Xmx" + Math.max(MIN_LIMIT_MIB, ownMib) + "m",
-        "-Xms" + startMib + "m",
-        "-Xmn" + youngMib + "m",
-        "-XX:SurvivorRatio=" + survivorRatio,
-        // A full collection leaves the survivor spaces empty, and hardly grows the heap.
-        "-D" + HeapLimit.ROOM_MIB + "=" + (startMib - 2 * youngMib / (survivorRatio + 2)),
-        // On virtual machines the first touch of a page is slow.
-        "-XX:+AlwaysPreTouch",
-        "-XX:ActiveProcessorCount=" + cores,
-        // It compiles as a node does, so that code outlasts the warm-up.
-        "-XX:PerMethodTrapLimit=0",
-        "-XX:PerBytecodeTrapLimit=0",
-        "-XX:FreqInlineSize=100",
-        "-XX:MaxInlineLevel=9",
-        "-XX:InlineSmallCode=1000",
-        "-XX:-UsePerfData",
-        "-XX:+ExitOnOutOfMemoryError",
-        "--enable-native-access=ALL-UNNAMED",
-        "-Dio.netty.leakDetection.level=disabled");
+    Stream<String> flags =
+        Stream.of(
+            // G1's short pauses would cost a quarter of the processor.
+            "-XX:+UseParallelGC",
+            "-XX:-UseAdaptiveSizePolicy",
+            "-Xmx" + Math.max(MIN_LIMIT_MIB, ownMib) + "m",
+            "-Xms" + startMib + "m",
+            "-Xmn" + youngMib + "m",
+            "-XX:SurvivorRatio=" + survivorRatio,
+            // A full collection leaves the survivor spaces empty, and hardly grows the heap.
+            "-D" + HeapLimit.ROOM_MIB + "=" + (startMib - 2 * youngMib / (survivorRatio + 2)),
+            // On virtual machines the first touch of a page is slow.
+            "-XX:+AlwaysPreTouch",
+            "-XX:ActiveProcessorCount=" + cores,
+            // It compiles as a node does, so that code outlasts the warm-up.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:FreqInlineSize=100",
+            "-XX:MaxInlineLevel=9",
+            "-XX:InlineSmallCode=1000",
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dio.netty.leakDetection.level=disabled");
+    // Every payload passes through fresh heap twice.
+    return Stream.concat(flags, JvmFlags.hugePageFlags(true)).toList();
   }
 }
