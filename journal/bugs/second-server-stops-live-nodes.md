@@ -1,6 +1,6 @@
 # A second server on the same drives stops the first one's nodes
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester, a model.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The lock is in `--dir`. Any node that runs on the drives is taken for the orphan of a killed server.
 
-**A way to fix it.** Refuse to start if such a node's parent is a running server.
+**Fix.** A server refuses to start if such a node's parent is a running server.
 
-**Test.** `ServerIT.aSecondServerOnTheSameDrivesLeavesTheNodesAlone` is expected to fail.
+**Test.** `ServerIT.aSecondServerOnTheSameDrivesLeavesTheNodesAlone`.

@@ -19,8 +19,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description = "Run one node until it is stopped; or drain nodes, or declare them lost.",
-    subcommands = {DrainCommand.class, DeclareLostCommand.class})
+    description = "Run one node until it is stopped; or resize or drain nodes, or declare them lost.",
+    subcommands = {ResizeCommand.class, DrainCommand.class, DeclareLostCommand.class})
 final class NodeCommand implements Callable<Integer> {
 
   // Not marked as required, or `node drain` would need it too.
@@ -62,8 +62,6 @@ final class NodeCommand implements Callable<Integer> {
 
   /** The size that its data file has or will have; 0 if the settings don't say. */
   long expectedCapacityBytes() {
-    return capacityBytes != NodeOptions.AS_ON_DISK || dir == null
-        ? capacityBytes
-        : DataFolder.fileIn(dir).toFile().length();
+    return dir == null ? capacityBytes : DataFolder.capacityBytes(dir, capacityBytes);
   }
 }

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.util.Objects;
 import org.evbuf.server.node.JvmFlags;
 import picocli.CommandLine;
+import java.util.function.Function;
+import java.nio.file.Path;
+import org.evbuf.server.node.DataFolder;
 import picocli.CommandLine.ParameterException;
 
 /** Tells the launcher a node's JVM flags, which depend on its capacity, its cores and TLS. */
@@ -25,6 +28,11 @@ public final class NodeJvm {
       return;
     }
     System.out.println(flagsFor(node.expectedCapacityBytes(), 1, tls));
+  }
+
+  /** By data folder, since a node may have been resized. */
+  static Function<Path, String> flagsByFolder(long firstBytes, int nodes, boolean tls) {
+    return folder -> flagsFor(DataFolder.capacityBytes(folder, firstBytes), nodes, tls);
   }
 
   /** For each of so many nodes that share this machine. */

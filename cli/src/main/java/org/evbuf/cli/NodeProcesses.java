@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -39,6 +40,12 @@ final class NodeProcesses {
       }
     }
     return found;
+  }
+
+  /** The {@code evbuf server} that looks after a node, unless that has been killed. */
+  static Optional<ProcessHandle> serverOf(ProcessHandle node) {
+    List<String> mark = List.of(Main.class.getName(), "server");
+    return node.parent().filter(parent -> Collections.indexOfSubList(commandLineOf(parent), mark) >= 0);
   }
 
   /** {@link ProcessHandle#info} gives no arguments at all once they fill more than a page. */

@@ -17,6 +17,7 @@ import org.evbuf.server.node.NodeOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import java.util.Collection;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -126,14 +127,24 @@ final class ServerCommand implements Callable<Integer> {
     return Hardware.ofThisMachine(named).layOut(nodes, capacityBytes);
   }
 
+  /** A server that was killed has left its nodes running, with nobody to read their logs. */
+  private static void stopOrphans(List<Path> folders) throws InterruptedException {
+    Collection<ProcessHandle> running = NodeProcesses.running(folders).values();
+    Optional<ProcessHandle> server =
+        running.stream().flatMap(node -> NodeProcesses.serverOf(node).stream()).findAny();
+    if (server.isPresent()) {
+      throw new Failure("a server is running on these drives already, as process " + server.get().pid());
+    }
+    NodeProcesses.stop(running);
+  }
+
   private void supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
     List<Path> folders = layout.folders();
-    // A server that was killed has left them running, with nobody to read their logs.
-    NodeProcesses.stop(NodeProcesses.running(folders).values());
+    stopOrphans(folders);
     Supervisor supervisor =
         new Supervisor(
             layout.nodeBytes(),
-            NodeJvm.flagsFor(layout.nodeBytes(), layout.nodes(), first.credentials().tls()));
+            NodeJvm.flagsByFolder(layout.nodeBytes(), layout.nodes(), first.credentials().tls()));
     for (int node = 0; node < layout.nodes(); node++) {
       supervisor.keepRunning(
           Addresses.plusPorts(first.advertise(), node),

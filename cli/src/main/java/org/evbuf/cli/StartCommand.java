@@ -110,11 +110,11 @@ final class StartCommand implements Callable<Integer> {
       if (existing.isEmpty()) {
         folder.create(layout);
       }
-      String jvmFlags = NodeJvm.flagsFor(layout.capacityBytes(), layout.nodes(), operator.tls());
+      var jvmFlagsOf = NodeJvm.flagsByFolder(layout.capacityBytes(), layout.nodes(), operator.tls());
       try (Launch launch = new Launch(folder, layout, existing.isEmpty())) {
         for (int node = 0; node < layout.nodes(); node++) {
           if (!running.containsKey(node)) {
-            launch.start(node, jvmFlags, optionsOf(layout, node));
+            launch.start(node, jvmFlagsOf.apply(folder.dataOf(node)), optionsOf(layout, node));
           }
         }
         awaitCluster(layout, operator, launch, existing.isPresent());

@@ -21,7 +21,7 @@ final class StoppedNode {
   /** No node can start on the folder meanwhile. */
   <T> T read(Reader<T> reader) throws IOException {
     try (FileDisk disk = DataFolder.openReadOnly(dir)) {
-      return reader.read(disk, StoreSizes.forCapacity(DataFolder.madeBytes(dir, disk.sizeBytes())));
+      return reader.read(disk, DataFolder.sizesOf(dir, disk.sizeBytes()));
     } catch (UnusableDiskException | IllegalArgumentException e) {
       throw new Failure("can't use the data in " + dir + ": " + e.getMessage(), e);
     }

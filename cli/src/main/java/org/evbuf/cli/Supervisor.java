@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.server.node.DataFolder;
 import org.slf4j.Logger;
+import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a server's nodes running, joins their logs, and stops them when this process ends. */
@@ -27,13 +28,13 @@ final class Supervisor {
   private static final long MOST_PAUSE_S = 30;
 
   private final long nodeBytes;
-  private final String jvmFlags;
+  private final Function<Path, String> jvmFlagsOf;
   private final Map<Path, ProcessHandle> processes = new HashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
 
-  Supervisor(long nodeBytes, String jvmFlags) {
+  Supervisor(long nodeBytes, Function<Path, String> jvmFlagsOf) {
     this.nodeBytes = nodeBytes;
-    this.jvmFlags = jvmFlags;
+    this.jvmFlagsOf = jvmFlagsOf;
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "evbuf-stop"));
   }
 
@@ -102,7 +103,7 @@ final class Supervisor {
     if (!Files.exists(DataFolder.fileIn(folder))) {
       arguments.add("--capacity=" + nodeBytes + "B");
     }
-    Process process = NodeProcesses.start(folder, Redirect.PIPE, jvmFlags, arguments);
+    Process process = NodeProcesses.start(folder, Redirect.PIPE, jvmFlagsOf.apply(folder), arguments);
     processes.put(folder, process.toHandle());
     return process;
   }

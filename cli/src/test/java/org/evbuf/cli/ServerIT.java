@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers of two nodes on two drives. As they share this host, they go by their zones' names. */
 class ServerIT {
@@ -122,9 +121,6 @@ class ServerIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A server takes every node on its drives for the orphan of a killed one",
-      withExceptions = AssertionError.class)
   void aSecondServerOnTheSameDrivesLeavesTheNodesAlone() throws Exception {
     List<ProcessHandle> nodes = awaitNodes(start(0, FIRST_START)).process().children().toList();
 
@@ -134,9 +130,33 @@ class ServerIT {
         .atMost(Shell.PATIENCE)
         .until(() -> !second.process().isAlive() || !nodes.get(0).isAlive());
     second.process().destroy();
-    second.finish();
+    second.finish().exits(Exit.FAILED, "running on these drives already");
 
     assertThat(nodes).allMatch(ProcessHandle::isAlive);
+  }
+
+  @Test
+  void aResizedNodeComesBackWithItsIdentityAndItsNewCapacity() throws Exception {
+    Shell.Job server = start(0, FIRST_START);
+    start(1, FIRST_START);
+    start(2, FIRST_START);
+    shell.evbuf("cluster init --nodes 6 --wait 2m").ok();
+    try (EvbufClient client = connect();
+        Load load = new Load(connect(), false)) {
+      List<ClusterMap.Node> nodes = client.admin().map().join().nodes();
+      load.awaitProgress();
+      shell.evbuf("node resize a0/node0 --capacity 200M").exits(Exit.FAILED, "in use");
+
+      stop(server);
+      shell.evbuf("node resize a0/node0 b0/node1 --capacity 200M").ok();
+      assertThat(shell.evbuf("inspect b0/node1").ok().out()).contains("capacity 200M", "INTACT");
+      start(0, FIRST_START);
+
+      shell.evbuf("cluster wait s0").ok();
+      assertThat(client.admin().map().join().nodes()).isEqualTo(nodes);
+      load.finishAndCheck();
+      assertThat(load.notSaved()).isEmpty();
+    }
   }
 
   private Shell.Job start(int server, String options) throws IOException, InterruptedException {

@@ -71,11 +71,10 @@ public final class DataFolder {
     try {
       if (!Files.exists(file)) {
         create(folder, sizeBytes);
-      } else if (capacityBytes != NodeOptions.AS_ON_DISK
-          && StoreSizes.fileBytes(madeBytes(folder, Files.size(file))) != sizeBytes) {
+      } else if (capacityBytes != NodeOptions.AS_ON_DISK && !hasHad(folder, sizeBytes)) {
         throw new IOException(
-            "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or use a new folder"
-                .formatted(folder, madeBytes(folder, Files.size(file)), sizeBytes));
+            "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or enlarge it with `evbuf node resize`"
+                .formatted(folder, Files.size(file), sizeBytes));
       }
       OwnerOnly.restrict(file);
       addLastBlock(folder);
@@ -90,6 +89,44 @@ public final class DataFolder {
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
+    }
+  }
+
+  /** So a node's old settings still start it after a {@link #resize}. */
+  private static boolean hasHad(Path folder, long sizeBytes) throws IOException {
+    long presentBytes = Files.size(fileIn(folder));
+    long firstBytes = StoreSizes.fileBytes(madeBytes(folder, presentBytes));
+    return sizeBytes >= firstBytes && sizeBytes <= StoreSizes.fileBytes(presentBytes);
+  }
+
+  /** The capacity with which a node starts in this folder, if it is given this one. */
+  public static long capacityBytes(Path folder, long givenBytes) {
+    return Math.max(givenBytes, fileIn(folder).toFile().length());
+  }
+
+  /** Those of the store in a folder's file, which has {@code fileBytes}. */
+  public static StoreSizes sizesOf(Path folder, long fileBytes) throws IOException {
+    return StoreSizes.forCapacity(fileBytes, madeBytes(folder, fileBytes));
+  }
+
+  /**
+   * Gives a stopped node a larger capacity, and changes no byte that its file has. After a crash
+   * the node starts with either capacity, and a repeat ends the job.
+   */
+  public static void resize(Path folder, long capacityBytes) throws IOException {
+    openReadOnly(folder).close();
+    long presentBytes;
+    try (DataFile file = open(folder, NodeOptions.AS_ON_DISK)) {
+      presentBytes = file.sizeBytes();
+    }
+    long sizeBytes = StoreSizes.fileBytes(capacityBytes, madeBytes(folder, presentBytes));
+    if (sizeBytes < presentBytes) {
+      throw new IOException(
+          "%s has %,d MiB, and can only grow. To shrink a node, drain it and start it on an empty folder"
+              .formatted(folder, presentBytes >> 20));
+    } else if (sizeBytes > presentBytes) {
+      enlarge(folder, sizeBytes - presentBytes);
+      open(folder, NodeOptions.AS_ON_DISK).close();
     }
   }
 
@@ -117,11 +154,9 @@ public final class DataFolder {
       long freeBytes = Files.getFileStore(file).getUsableSpace();
       if (freeBytes < moreBytes + FILL_BYTES) {
         throw new IOException(
-            "the data in %s needs %,d MiB more for its reserves, and %,d MiB are free there"
+            "the data in %s needs %,d MiB more, and %,d MiB are free there"
                 .formatted(folder, (moreBytes + FILL_BYTES) >> 20, freeBytes >> 20));
       }
-      LOG.warn(
-          "The data in {} has used up its reserves, and gets {} MiB more", folder, moreBytes >> 20);
       Path draft = draftIn(folder);
       Files.deleteIfExists(draft);
       Files.writeString(

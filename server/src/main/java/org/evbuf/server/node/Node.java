@@ -128,6 +128,10 @@ public final class Node implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       node.close();
       if (e.getCause() instanceof OverfilledDiskException overfilled) {
+        LOG.warn(
+            "The data in {} has used up its reserves, and gets {} MiB more",
+            checked.dataFolder(),
+            overfilled.shortBytes() >> 20);
         DataFolder.enlarge(checked.dataFolder(), overfilled.shortBytes());
         return start(options, wiring, warming);
       }
@@ -145,7 +149,7 @@ public final class Node implements AutoCloseable {
     Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(ioThreads));
     Link.Deputy deputy =
         (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
-    long madeBytes = DataFolder.madeBytes(options.dataFolder(), disk.sizeBytes());
+    StoreSizes sizes = DataFolder.sizesOf(options.dataFolder(), disk.sizeBytes());
     markers = wiring.markers(options.dataFolder());
     DumpReceipt dumped = DumpReceiptFile.read(options.dataFolder());
     Runnable recovery =
@@ -156,7 +160,7 @@ public final class Node implements AutoCloseable {
                   options.zone(),
                   options.seeds(),
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
-                  StoreSizes.forCapacity(madeBytes).withRing(SHARE.ringBytes(madeBytes)),
+                  sizes.withRing(SHARE.ringBytes(disk.sizeBytes())),
                   ByteLimits.DEFAULT,
                   warming,
                   new KernelProcessors(Path.of("/"), clockMs),

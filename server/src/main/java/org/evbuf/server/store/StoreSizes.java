@@ -22,8 +22,13 @@ public record StoreSizes(
   private static final int READ_BLOCK_BYTES = 8 << 10;
 
   public static StoreSizes forCapacity(long capacityBytes) {
+    return forCapacity(capacityBytes, capacityBytes);
+  }
+
+  /** A file that has grown keeps the segments that it was made with. */
+  public static StoreSizes forCapacity(long capacityBytes, long madeBytes) {
     // One or three of the largest records fit, with their tables.
-    int segmentBytes = (capacityBytes < 4L << 30 ? 1 : 3) * (Limits.MAX_BATCH_BYTES + (256 << 10));
+    int segmentBytes = (madeBytes < 4L << 30 ? 1 : 3) * (Limits.MAX_BATCH_BYTES + (256 << 10));
     long ringBytes = Math.min(capacityBytes / 4, 256 << 20);
     return new StoreSizes(
         segmentBytes,
@@ -46,8 +51,13 @@ public record StoreSizes(
    * that the segments would leave none for the last superblock.
    */
   public static long fileBytes(long capacityBytes) {
+    return fileBytes(capacityBytes, capacityBytes);
+  }
+
+  /** Likewise, for a file that was made with {@code madeBytes}. */
+  public static long fileBytes(long capacityBytes, long madeBytes) {
     long bytes = capacityBytes - capacityBytes % Disk.BLOCK_BYTES;
-    long leftBytes = (bytes - SuperblockCopies.LEADING_BYTES) % forCapacity(bytes).segmentBytes;
+    long leftBytes = (bytes - SuperblockCopies.LEADING_BYTES) % forCapacity(madeBytes).segmentBytes;
     return leftBytes == 0 ? bytes + Disk.BLOCK_BYTES : bytes;
   }
 

@@ -18,6 +18,7 @@ import java.util.Set;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
+import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
@@ -135,6 +136,42 @@ class DataFolderTest {
       assertThat(DataFolder.fileIn(folder)).hasSize((1L + times) * SIZE_BYTES);
       assertThatTheFileHasNoHole();
     }
+  }
+
+  @Test
+  void aResizeKeepsEveryByteAndMovesTheLastSuperblock() throws IOException {
+    byte[] before = new byte[SIZE_BYTES];
+    new Random(1).nextBytes(before);
+    Files.write(DataFolder.fileIn(folder), before);
+    int wholeSegments = 2 * BLOCK_BYTES + 3 * StoreSizes.forCapacity(SIZE_BYTES).segmentBytes();
+
+    DataFolder.resize(folder, wholeSegments);
+    DataFolder.resize(folder, wholeSegments);
+
+    byte[] after = Arrays.copyOf(before, wholeSegments + BLOCK_BYTES);
+    System.arraycopy(before, SIZE_BYTES - BLOCK_BYTES, after, wholeSegments, BLOCK_BYTES);
+    assertThat(Arrays.mismatch(Files.readAllBytes(DataFolder.fileIn(folder)), after)).isEqualTo(-1);
+    assertThatTheFileHasNoHole();
+    DataFolder.open(folder, SIZE_BYTES).close();
+    DataFolder.open(folder, wholeSegments).close();
+    assertThat(DataFolder.sizesOf(folder, 1L << 40).segmentBytes())
+        .isEqualTo(StoreSizes.forCapacity(SIZE_BYTES).segmentBytes());
+  }
+
+  @Test
+  void aRefusedResizeChangesNothing() throws IOException {
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.resize(folder, SIZE_BYTES))
+        .withMessageContaining("no node's data");
+    assertThat(folder).isEmptyDirectory();
+    DataFolder.open(folder, SIZE_BYTES).close();
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.resize(folder, SIZE_BYTES / 2))
+        .withMessageContaining("can only grow");
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.resize(folder, 1L << 60))
+        .withMessageContaining("are free there");
+    assertThat(DataFolder.fileIn(folder)).hasSize(SIZE_BYTES);
   }
 
   private void assertThatTheFileHasNoHole() throws IOException {
