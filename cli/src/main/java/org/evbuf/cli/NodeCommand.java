@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description = "Run one node until it is stopped; or resize or drain nodes, or declare them lost.",
+    description =
+        "Run one node until it is stopped; or resize or drain nodes, or declare them lost.",
     subcommands = {ResizeCommand.class, DrainCommand.class, DeclareLostCommand.class})
 final class NodeCommand implements Callable<Integer> {
 

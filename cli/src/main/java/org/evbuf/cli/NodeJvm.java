@@ -1,12 +1,12 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Function;
+import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.JvmFlags;
 import picocli.CommandLine;
-import java.util.function.Function;
-import java.nio.file.Path;
-import org.evbuf.server.node.DataFolder;
 import picocli.CommandLine.ParameterException;
 
 /** Tells the launcher a node's JVM flags, which depend on its capacity, its cores and TLS. */

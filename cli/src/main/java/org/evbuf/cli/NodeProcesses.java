@@ -45,7 +45,8 @@ final class NodeProcesses {
   /** The {@code evbuf server} that looks after a node, unless that has been killed. */
   static Optional<ProcessHandle> serverOf(ProcessHandle node) {
     List<String> mark = List.of(Main.class.getName(), "server");
-    return node.parent().filter(parent -> Collections.indexOfSubList(commandLineOf(parent), mark) >= 0);
+    return node.parent()
+        .filter(parent -> Collections.indexOfSubList(commandLineOf(parent), mark) >= 0);
   }
 
   /** {@link ProcessHandle#info} gives no arguments at all once they fill more than a page. */

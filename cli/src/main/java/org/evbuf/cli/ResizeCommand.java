@@ -34,7 +34,8 @@ final class ResizeCommand implements Callable<Integer> {
       DataFolder.resize(dir, capacityBytes);
     }
     output.print(
-        "Resized %s to %s.".formatted(Values.count(dirs.size(), "node"), Values.size(capacityBytes)),
+        "Resized %s to %s."
+            .formatted(Values.count(dirs.size(), "node"), Values.size(capacityBytes)),
         new Resized(dirs.stream().map(Path::toString).toList(), capacityBytes));
     return Exit.OK;
   }

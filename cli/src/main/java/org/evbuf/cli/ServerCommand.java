@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,7 +18,6 @@ import org.evbuf.server.node.NodeOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import java.util.Collection;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -133,7 +133,8 @@ final class ServerCommand implements Callable<Integer> {
     Optional<ProcessHandle> server =
         running.stream().flatMap(node -> NodeProcesses.serverOf(node).stream()).findAny();
     if (server.isPresent()) {
-      throw new Failure("a server is running on these drives already, as process " + server.get().pid());
+      throw new Failure(
+          "a server is running on these drives already, as process " + server.get().pid());
     }
     NodeProcesses.stop(running);
   }

@@ -110,7 +110,8 @@ final class StartCommand implements Callable<Integer> {
       if (existing.isEmpty()) {
         folder.create(layout);
       }
-      var jvmFlagsOf = NodeJvm.flagsByFolder(layout.capacityBytes(), layout.nodes(), operator.tls());
+      var jvmFlagsOf =
+          NodeJvm.flagsByFolder(layout.capacityBytes(), layout.nodes(), operator.tls());
       try (Launch launch = new Launch(folder, layout, existing.isEmpty())) {
         for (int node = 0; node < layout.nodes(); node++) {
           if (!running.containsKey(node)) {

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.evbuf.server.node.DataFolder;
 import org.slf4j.Logger;
-import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a server's nodes running, joins their logs, and stops them when this process ends. */
@@ -103,7 +103,8 @@ final class Supervisor {
     if (!Files.exists(DataFolder.fileIn(folder))) {
       arguments.add("--capacity=" + nodeBytes + "B");
     }
-    Process process = NodeProcesses.start(folder, Redirect.PIPE, jvmFlagsOf.apply(folder), arguments);
+    Process process =
+        NodeProcesses.start(folder, Redirect.PIPE, jvmFlagsOf.apply(folder), arguments);
     processes.put(folder, process.toHandle());
     return process;
   }

@@ -14,11 +14,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
-import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
