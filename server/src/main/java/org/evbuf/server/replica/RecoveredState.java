@@ -100,11 +100,18 @@ public final class RecoveredState {
   private void replayUnapplied(Manifest.Replica saved) {
     for (Manifest.Place place : saved.unapplied()) {
       Frame frame = Frame.at(recovery.read(place.position(), place.length()), 0, place.length());
-      if (frame == null) {
+      if (frame == null || !isNextEntry(frame, saved.group())) {
         throw new DamagedDiskException("an entry of group " + saved.group() + " is damaged");
       }
       replay(frame, place.position());
     }
+  }
+
+  /** A block that was written to the wrong place can hold another record, whole. */
+  private boolean isNextEntry(Frame frame, int group) {
+    return frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry head
+        && head.group() == group
+        && head.index() == replicaOf(group, RaftState.BLANK).raft.log().lastIndex() + 1;
   }
 
   public void replay(Frame frame, long position) {
