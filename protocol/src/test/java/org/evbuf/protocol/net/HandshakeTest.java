@@ -91,7 +91,8 @@ class HandshakeTest {
     byte[] introduction =
         Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
     Party acceptor = new Party(Credentials.none(Role.NODE));
-    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 10, introduction)));
+    acceptor.receive(
+        Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 10, introduction)));
     return acceptor;
   }
 
