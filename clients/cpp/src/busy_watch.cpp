@@ -36,7 +36,8 @@ Options impatient(Options options) {
 
 class BusyWatch::Follower {
  public:
-  explicit Follower(const Options& connection) : client_(impatient(connection)) {
+  Follower(const Options& connection, std::optional<Run> run)
+      : client_(impatient(connection)), run_(run) {
     const SignalsBlocked no_handler;  // One that destroyed the watch would wait for its own thread.
     thread_ = std::thread([this] { follow(); });
   }
@@ -74,7 +75,7 @@ class BusyWatch::Follower {
   void follow() {
     while (!stopping_ && !failed_) {
       try {
-        set(client_.wait_for_busy(!busy_, kPoll).busy, std::nullopt);
+        set(client_.wait_for_busy(!busy_, kPoll, run_).busy, std::nullopt);
       } catch (const Refused& refusal) {
         set(true, refusal.what());
         failure_ = std::current_exception();
@@ -98,6 +99,7 @@ class BusyWatch::Follower {
   }
 
   Client client_;
+  const std::optional<Run> run_;
   const unsigned forks_ = count_forks();
   std::atomic<bool> busy_{true};
   std::atomic<bool> stopping_{false};
@@ -109,8 +111,8 @@ class BusyWatch::Follower {
   std::thread thread_;
 };
 
-BusyWatch::BusyWatch(const Options& connection)
-    : follower_(std::make_unique<Follower>(connection)) {}
+BusyWatch::BusyWatch(const Options& connection, std::optional<Run> run)
+    : follower_(std::make_unique<Follower>(connection, run)) {}
 
 BusyWatch::BusyWatch(BusyWatch&&) noexcept = default;
 

@@ -179,13 +179,17 @@ std::vector<Outcome> Client::receive_outcomes() { return link_->receive_outcomes
 
 std::size_t Client::batches_in_flight() const { return link_->batches_in_flight(); }
 
-BusyWatch Client::watch_busy() const { return BusyWatch(link_->options()); }
+BusyWatch Client::watch_busy(std::optional<Run> run) const { return {link_->options(), run}; }
 
-BusySignal Client::busy() { return wait_for_busy(true, {}); }
+BusySignal Client::busy(std::optional<Run> run) { return wait_for_busy(true, {}, run); }
 
-BusySignal Client::wait_for_busy(bool wanted, std::chrono::milliseconds wait) {
+BusySignal Client::wait_for_busy(bool wanted, std::chrono::milliseconds wait,
+                                 std::optional<Run> run) {
   const std::string_view change = wanted ? "RISES" : "FALLS";
-  Reply reply = link_->call(Command("EV.BUSY", change, wait.count()), wait);
+  Command command("EV.BUSY");
+  if (run) command.add("RUN", *run);
+  command.add(change, wait.count());
+  Reply reply = link_->call(command, wait);
   BusySignal signal{field(*reply, "busy").integer != 0, std::nullopt,
                     static_cast<double>(field(*reply, "fill").integer) / 1000};
   if (signal.busy) signal.cause = text_of(field(*reply, "cause"));
@@ -321,6 +325,8 @@ void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds 
 void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& settings) {
   Command command("EV.ORDER", "EV.OPEN", run, subdetectors);
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
+  if (settings.max_fill_percent) command.add("MAX-FILL", *settings.max_fill_percent);
+  if (settings.head_start) command.add("HEAD-START", settings.head_start->count());
   if (settings.full_after) command.add("FULL-AFTER", settings.full_after->count());
   link_->order(with_settings(command, settings));
 }

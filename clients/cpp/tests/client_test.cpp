@@ -101,7 +101,16 @@ void a_run_is_opened_changed_and_discarded(evbuf::Client& client, evbuf::Run run
   evbuf::RunSettings settings;
   settings.event_spacing = 5'000'000'000;
   settings.max_stopped_percent = 25;
+  settings.max_fill_percent = 30;
+  settings.head_start = std::chrono::seconds(1);
+  CHECK(refusal_of([&] { client.busy(other); }) == Answer::invalid);
   client.open_run_with(other, 2, settings);
+  CHECK(client.watch_busy(other).wait_until_clear(std::chrono::minutes(1)));
+  evbuf::RunSettings unshared = settings, unhurried = settings;
+  unshared.max_fill_percent.reset();
+  unhurried.head_start.reset();
+  CHECK(refusal_of([&] { client.open_run_with(other, 2, unshared); }) == Answer::invalid);
+  CHECK(refusal_of([&] { client.open_run_with(other, 2, unhurried); }) == Answer::invalid);
   settings.full_after = std::chrono::seconds(30);
   CHECK(refusal_of([&] { client.open_run_with(other, 2, settings); }) == Answer::invalid);
   settings.full_after = std::chrono::seconds(0);

@@ -53,6 +53,16 @@ class ClientTest(unittest.TestCase):
         self.client.delete(kept)
         self.assertIsNone(self.client.get(self.run_number, LAST_EVENT, 0))
 
+    def test_a_run_has_a_share_a_head_start_and_a_signal(self) -> None:
+        run = next(RUNS)
+        with self.assertRaisesRegex(RefusedError, "INVALID"):
+            self.client.busy(run)
+        self.client.open_run(run, 2, max_fill_percent=30, head_start_ms=500)
+        with self.assertRaisesRegex(RefusedError, "maxFillPercent=30, headStartMs=500"):
+            self.client.open_run(run, 2)
+        with self.client.watch_busy(run) as watch:
+            self.assertTrue(watch.wait_until_clear(60_000))
+
     def test_a_run_is_opened_changed_and_discarded(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, event_spacing=5_000_000_000, max_stopped_percent=25)

@@ -31,7 +31,7 @@ class BusyWatch {
   friend class Client;
   class Follower;
 
-  explicit BusyWatch(const Options& connection);
+  BusyWatch(const Options& connection, std::optional<Run> run);
 
   std::unique_ptr<Follower> follower_;
 };

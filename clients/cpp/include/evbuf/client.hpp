@@ -65,14 +65,16 @@ class Client {
 
   std::size_t batches_in_flight() const;
 
-  // A trigger's way to follow the busy signal, with a connection of its own.
-  [[nodiscard]] BusyWatch watch_busy() const;
+  // A trigger's way to follow the busy signal, with a connection of its own. A run's signal is also
+  // up while that run has nearly used up its share of the buffer.
+  [[nodiscard]] BusyWatch watch_busy(std::optional<Run> run = {}) const;
 
   // Whether the trigger should pause.
-  BusySignal busy();
+  BusySignal busy(std::optional<Run> run = {});
 
   // Returns once the signal is up, or down, as wanted, or else after the wait.
-  BusySignal wait_for_busy(bool wanted, std::chrono::milliseconds wait);
+  BusySignal wait_for_busy(bool wanted, std::chrono::milliseconds wait,
+                           std::optional<Run> run = {});
 
   // How full the fullest node is now. New events are refused at 1.
   double fill();

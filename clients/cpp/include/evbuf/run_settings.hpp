@@ -18,6 +18,9 @@ struct RunSettings : RunChange {
   std::optional<std::uint64_t> event_spacing;  // How far apart its numbers are, on average.
   // As incomplete_after, but only while the buffer is nearly full. 0 is for ever.
   std::optional<std::chrono::milliseconds> full_after;
+  std::optional<unsigned> max_fill_percent;  // Its share of the buffer.
+  // Its events go ahead of other runs' that have waited up to this much longer.
+  std::optional<std::chrono::milliseconds> head_start;
 };
 
 }  // namespace evbuf

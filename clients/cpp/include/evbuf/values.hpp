@@ -157,10 +157,10 @@ struct Ledger {
   std::optional<Event> finished_through;
 };
 
-// Whether the trigger should pause. It holds for the whole cluster.
+// Whether the trigger should pause. It holds for the whole cluster, or for one run.
 struct BusySignal {
   bool busy;
-  std::optional<std::string> cause;  // "FULL", "OVERLOADED" or "STOPPED", if it is busy.
+  std::optional<std::string> cause;  // "FULL", "OVERLOADED", "STOPPED" or "SHARE", if it is busy.
   double fill;                       // Of the fullest node. New events are refused at 1.
 };
 

@@ -19,9 +19,10 @@ SILENCE_S = 1
 _INHERITED = "this watch was made before the fork: make a new one in the child"
 
 
-def ask_busy(link: Link, wanted: bool, wait_ms: int) -> BusySignal:
+def ask_busy(link: Link, wanted: bool, wait_ms: int, run: int | None) -> BusySignal:
+    of_run = () if run is None else ("RUN", run)
     change = "RISES" if wanted else "FALLS"
-    reply = link.call("EV.BUSY", change, wait_ms, wait_s=max(0, wait_ms) / 1000)
+    reply = link.call("EV.BUSY", *of_run, change, wait_ms, wait_s=max(0, wait_ms) / 1000)
     fields = dict(zip(reply[::2], reply[1::2], strict=True))
     busy = bool(fields[b"busy"])
     return BusySignal(busy, fields[b"cause"].decode() if busy else None, fields[b"fill"] / 1000)
@@ -35,9 +36,10 @@ class BusyWatch:
     busy, and `wait_until_clear` raises.
     """
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, run: int | None) -> None:
         link.timeout_s = SILENCE_S
         self._link = link
+        self._run = run
         self._process = os.getpid()
         self._busy = True
         self._trouble: str | None = None
@@ -93,7 +95,7 @@ class BusyWatch:
 
     def _poll(self) -> None:
         try:
-            busy = ask_busy(self._link, not self._busy, POLL_MS).busy
+            busy = ask_busy(self._link, not self._busy, POLL_MS, self._run).busy
             self._trouble = None
             self._busy = busy
         except (RefusedError, ConnectionError) as error:

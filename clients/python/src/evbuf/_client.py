@@ -139,17 +139,20 @@ class Client:
         """Its number in `Claim.failed_workers`. It stays the same when the client reconnects."""
         return self._link.worker
 
-    def watch_busy(self) -> BusyWatch:
-        """A trigger's way to follow the busy signal, with a connection of its own."""
-        return BusyWatch(self._link.another())
+    def watch_busy(self, run: int | None = None) -> BusyWatch:
+        """A trigger's way to follow the busy signal, with a connection of its own.
 
-    def busy(self) -> BusySignal:
+        A run's signal is also up while that run has nearly used up its share of the buffer.
+        """
+        return BusyWatch(self._link.another(), None if run is None else index(run))
+
+    def busy(self, run: int | None = None) -> BusySignal:
         """Whether the trigger should pause."""
-        return ask_busy(self._link, True, 0)
+        return self.wait_for_busy(True, 0, run)
 
-    def wait_for_busy(self, wanted: bool, wait_ms: int) -> BusySignal:
+    def wait_for_busy(self, wanted: bool, wait_ms: int, run: int | None = None) -> BusySignal:
         """Returns once the signal is up, or down, as wanted, or else after the wait."""
-        return ask_busy(self._link, wanted, index(wait_ms))
+        return ask_busy(self._link, wanted, index(wait_ms), None if run is None else index(run))
 
     def fill(self) -> float:
         """How full the fullest node is now. New events are refused at 1."""
@@ -281,11 +284,17 @@ class Client:
         event_spacing: int | None = None,
         incomplete_after_ms: int = 0,
         full_after_ms: int = 0,
+        max_fill_percent: int | None = None,
+        head_start_ms: int = 0,
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
         """`event_spacing` is how far apart its event numbers are, on average."""
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
+        if max_fill_percent is not None:
+            settings += ["MAX-FILL", index(max_fill_percent)]
+        if head_start_ms:
+            settings += ["HEAD-START", index(head_start_ms)]
         if full_after_ms:
             settings += ["FULL-AFTER", index(full_after_ms)]
         if event_spacing is not None:

@@ -167,11 +167,11 @@ class Ledger(NamedTuple):
 
 
 class BusySignal(NamedTuple):
-    """Whether the trigger should pause. It holds for the whole cluster."""
+    """Whether the trigger should pause. It holds for the whole cluster, or for one run."""
 
     busy: bool
     cause: str | None
-    """One of "FULL", "OVERLOADED" and "STOPPED", if it is busy."""
+    """One of "FULL", "OVERLOADED", "STOPPED" and "SHARE", if it is busy."""
     fill: float
     """Of the fullest node. New events are refused at 1."""
 

@@ -30,15 +30,27 @@ final class BusyCommand extends ClientCommand {
       description = "How long to wait for it. Default: 10m.")
   Duration wait = Duration.ofMinutes(10);
 
+  @Option(
+      names = "--run",
+      paramLabel = "RUN",
+      converter = Values.Run.class,
+      description =
+          "The signal for this run's trigger, which also follows its share of the buffer.")
+  @Nullable Long run;
+
   record Shown(boolean busy, BusySignal.Cause cause, int fillPermille) {}
 
   @Override
   int run(EvbufClient client) {
     boolean wanted = until == Until.busy;
-    BusySignal signal = (until == null ? client.busy() : client.awaitBusy(wanted, wait)).join();
+    Duration longest = until == null ? Duration.ZERO : wait;
+    BusySignal signal =
+        (run == null ? client.awaitBusy(wanted, longest) : client.awaitBusy(run, wanted, longest))
+            .join();
+    String what = run == null ? "the fullest node" : "the room for run " + run;
     String state = signal.busy() ? "busy (" + Values.word(signal.cause()) + ")" : "clear";
     output.print(
-        "%s; the fullest node is %.1f%% full".formatted(state, signal.fillPermille() / 10.0),
+        "%s; %s is %.1f%% full".formatted(state, what, signal.fillPermille() / 10.0),
         new Shown(signal.busy(), signal.cause(), signal.fillPermille()));
     return until == null || signal.busy() == wanted ? Exit.OK : Exit.NOTHING;
   }

@@ -57,6 +57,14 @@ final class RunCommand {
       if (settings.eventSpacing() > 1) {
         text.append(" and an event spacing of ").append(settings.eventSpacing());
       }
+      if (settings.hasShare()) {
+        text.append("\nits share of the buffer is ").append(settings.maxFillPercent()).append('%');
+      }
+      if (settings.headStartMs() > 0) {
+        text.append("\nits events have a head start of ")
+            .append(settings.headStartMs())
+            .append("ms");
+      }
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
       return text.toString();
     }
@@ -154,6 +162,22 @@ final class RunCommand {
     int maxStoppedPercent = DEFAULTS.maxStoppedPercent();
 
     @Option(
+        names = "--max-fill",
+        paramLabel = "PERCENT",
+        converter = Values.Percent.class,
+        description =
+            "The run's share of the buffer. Its trigger must follow `busy --run`. Default: 100%%.")
+    int maxFillPercent = DEFAULTS.maxFillPercent();
+
+    @Option(
+        names = "--head-start",
+        paramLabel = "TIME",
+        converter = Values.Time.class,
+        description =
+            "Its events go ahead of other runs' that have waited up to this much longer. Default: 0s.")
+    Duration headStart = Duration.ofMillis(DEFAULTS.headStartMs());
+
+    @Option(
         names = "--stand-ins",
         paramLabel = "true|false",
         arity = "1",
@@ -173,6 +197,8 @@ final class RunCommand {
                   quarantineAfter,
                   eventSpacing,
                   maxStoppedPercent)
+              .withMaxFillPercent(maxFillPercent)
+              .withHeadStartMs((int) headStart.toMillis())
               .withFullAfterMs((int) fullAfter.toMillis())
               .withStandIns(standIns);
       if (retryWindow != null) {

@@ -73,6 +73,17 @@ public interface EvbufClient extends AutoCloseable {
    */
   CompletableFuture<BusySignal> awaitBusy(boolean wanted, Duration wait);
 
+  /**
+   * The signal for one run's trigger. It is up while the cluster's is, and while the run has nearly
+   * used up its share of the buffer. It fails with {@code INVALID} if there is no such run.
+   */
+  default CompletableFuture<BusySignal> busy(long run) {
+    return awaitBusy(run, true, Duration.ZERO);
+  }
+
+  /** As {@link #awaitBusy(boolean, Duration)}, for {@link #busy(long) a run's signal}. */
+  CompletableFuture<BusySignal> awaitBusy(long run, boolean wanted, Duration wait);
+
   /** A fragment's bytes, or nothing if the key has no value. */
   CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector);
 

@@ -20,6 +20,14 @@ final class BusyCommands {
       return session.client.busy().thenApply(BusyCommands::reply);
     }
     String keyword = arguments.keyword();
+    Long run = null;
+    if (keyword.equals("RUN")) {
+      run = arguments.run();
+      if (arguments.remaining() == 0) {
+        return session.client.busy(run).thenApply(BusyCommands::reply);
+      }
+      keyword = arguments.keyword();
+    }
     boolean busy =
         switch (keyword) {
           case "RISES" -> true;
@@ -28,7 +36,10 @@ final class BusyCommands {
         };
     Duration wait = Duration.ofMillis(arguments.count("wait-ms"));
     arguments.end();
-    CompletableFuture<BusySignal> signal = session.client.awaitBusy(busy, wait);
+    CompletableFuture<BusySignal> signal =
+        run == null
+            ? session.client.awaitBusy(busy, wait)
+            : session.client.awaitBusy(run, busy, wait);
     session.cancelOnClose(signal);
     return signal.thenApply(BusyCommands::reply);
   }

@@ -22,6 +22,8 @@ final class RunCommands {
     int fullAfterMs = defaults.fullAfterMs();
     int retryWindowMs = defaults.retryWindowMs();
     int quarantineAfter = defaults.quarantineAfter();
+    int maxFillPercent = defaults.maxFillPercent();
+    int headStartMs = defaults.headStartMs();
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -29,6 +31,8 @@ final class RunCommands {
         case "EVENT-SPACING" ->
             eventSpacing = arguments.number(keyword, 0, Limits.MAX_EVENT_SPACING);
         case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
+        case "MAX-FILL" -> maxFillPercent = arguments.count(keyword);
+        case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
         case "RETRY-WINDOW" ->
@@ -47,6 +51,8 @@ final class RunCommands {
                 quarantineAfter,
                 eventSpacing,
                 maxStoppedPercent)
+            .withMaxFillPercent(maxFillPercent)
+            .withHeadStartMs(headStartMs)
             .withFullAfterMs(fullAfterMs);
     return admin.openRun(run, settings).thenApply(opened -> Result.OK);
   }

@@ -89,7 +89,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.NONE,
               WriterWatch::introduce),
           of("EV.PREPARE run", PUT, Overlap.NONE, FragmentCommands::prepare),
-          forAnyRole("EV.BUSY [RISES|FALLS wait-ms]", BusyCommands::busy),
+          forAnyRole("EV.BUSY [RUN run] [RISES|FALLS wait-ms]", BusyCommands::busy),
           forAnyRole("EV.FILL", BusyCommands::fill),
           of("EV.GET run event subdetector", READ, Overlap.READS, FragmentCommands::get),
           of(
@@ -135,6 +135,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           order(
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
+                  + " [MAX-FILL percent] [HEAD-START ms]"
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
               RunCommands::open),
           order("EV.CLOSE run", RunCommands::close),

@@ -167,6 +167,22 @@ final class EventFindings {
     }
   }
 
+  void share(Summary.Run run) {
+    Summary.Share share = run.share();
+    if (share != null && share.busy()) {
+      found.add(
+          standing(
+              "share " + run.run(),
+              share.fillPermille(),
+              String.format(
+                  "run %s is told to pause, as it has taken %s of its share of the buffer",
+                  run.run(), Words.percent(share.fillPermille())),
+              "Filter and archive its events, or give it more: evbuf run change "
+                  + run.run()
+                  + " --max-fill PERCENT."));
+    }
+  }
+
   void timeouts() {
     long events = facts.recent().timedOut();
     if (events > 0) {

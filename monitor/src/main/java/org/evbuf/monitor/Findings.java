@@ -26,6 +26,7 @@ final class Findings {
       cluster.nodesMissing();
     }
     facts.runs().forEach(events::ranges);
+    facts.runs().forEach(events::share);
     cluster.refusals();
     facts.runs().forEach(readouts::holdup);
     moving.forEach(events::silent);

@@ -13,6 +13,8 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.ShareSignal;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the nodes' shares of each run up, with every event counted once. */
 final class RunTotals {
@@ -64,7 +66,8 @@ final class RunTotals {
                 total != null ? total : NodeReport.Run.empty(record.run()),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
                 total == null || turnedAway ? List.of() : ranked(lacking(total, disturbed)),
-                readouts.ofRun(record.run())));
+                readouts.ofRun(record.run()),
+                shareOf(record, up)));
       }
     }
     return runs;
@@ -92,7 +95,8 @@ final class RunTotals {
       NodeReport.Run total,
       Ledger twice,
       List<Summary.Lack> lacking,
-      List<Readout> readouts) {
+      List<Readout> readouts,
+      Summary.@Nullable Share share) {
     Ledger ledger = minus(total.ledger(), twice);
     Summary.Stuck stuck = Summary.Stuck.NONE;
     if (total.stuck().isPresent()) {
@@ -133,7 +137,24 @@ final class RunTotals {
             .toList(),
         total.quarantined().stream().map(Long::toUnsignedString).toList(),
         total.holdup().map(holdup -> describe(holdup, total.sinceCompleteMs())).orElse(null),
-        readouts);
+        readouts,
+        share,
+        record.settings().headStartMs());
+  }
+
+  private static Summary.@Nullable Share shareOf(RunRecord record, List<NodeReport> up) {
+    if (!record.settings().hasShare() || record.state() != RunRecord.State.OPEN) {
+      return null;
+    }
+    List<ShareSignal> heard =
+        up.stream()
+            .flatMap(node -> node.costs().shares().stream())
+            .filter(share -> share.run() == record.run())
+            .toList();
+    return new Summary.Share(
+        record.settings().maxFillPercent(),
+        heard.stream().mapToInt(ShareSignal::fillPermille).max().orElse(0),
+        heard.stream().anyMatch(ShareSignal::busy));
   }
 
   private static Summary.Holdup describe(Holdup holdup, long sinceCompleteMs) {

@@ -152,7 +152,12 @@ public record Summary(
       List<Overdue> overdue,
       List<String> quarantined,
       @Nullable Holdup holdup,
-      List<Readout> readouts) {}
+      List<Readout> readouts,
+      @Nullable Share share,
+      int headStartMs) {}
+
+  /** A run's share of the buffer, as in {@link org.evbuf.protocol.ShareSignal}. */
+  public record Share(int percent, int fillPermille, boolean busy) {}
 
   /**
    * What a run's unbuilt events wait for in a nearly full buffer.

@@ -127,6 +127,13 @@ public final class SummaryText {
         number((double) ledger.claimed()) + " claimed",
         number((double) ledger.kept()) + " kept",
         number((double) ledger.quarantined()) + " quarantined");
+    Summary.Share share = run.share();
+    if (share != null) {
+      row(
+          "  share",
+          share.percent() + "% of the buffer",
+          Words.percent(share.fillPermille()) + " used");
+    }
     if (!run.readouts().isEmpty()) {
       Map<Readout.State, Long> counts =
           run.readouts().stream().collect(groupingBy(Readout::state, TreeMap::new, counting()));

@@ -365,7 +365,7 @@ final class ModelCluster {
                 holdup)),
         changingOwner,
         recent(repairing > 0),
-        new NodeReport.Costs(busy, busyTime, unservedPuts),
+        new NodeReport.Costs(busy, busyTime, unservedPuts, List.of()),
         forgotten.stream().filter(logged -> logged.group() == node).toList());
   }
 

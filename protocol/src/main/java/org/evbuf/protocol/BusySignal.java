@@ -1,9 +1,10 @@
 package org.evbuf.protocol;
 
 /**
- * Whether the trigger should pause. It holds for the whole cluster.
+ * Whether the trigger should pause. It holds for the whole cluster, or for one run.
  *
- * @param fillPermille the fill level of the fullest live node; new events are refused at 1,000
+ * @param fillPermille the fill level of the fullest live node, or of the run's share, if that is
+ *     higher. New events are refused at 1,000
  */
 public record BusySignal(Cause cause, int fillPermille) {
   /** The fill level at which the signal rises, at the latest. */
@@ -22,7 +23,16 @@ public record BusySignal(Cause cause, int fillPermille) {
     /** Some node saves puts more slowly than they come. */
     OVERLOADED,
     /** More of an open run's groups than its settings allow have had no owner for three seconds. */
-    STOPPED
+    STOPPED,
+    /** The run is about to use up its share of some node. Only a run's signal has this cause. */
+    SHARE
+  }
+
+  /** A run's signal, given that this is the cluster's. The cluster's cause comes first. */
+  public BusySignal with(ShareSignal share) {
+    return new BusySignal(
+        share.busy() && !busy() ? Cause.SHARE : cause,
+        Math.max(fillPermille, share.fillPermille()));
   }
 
   public boolean busy() {

@@ -17,7 +17,7 @@ public record BusyTime(long fullMs, long overloadedMs, long stoppedMs) {
 
   public BusyTime plus(BusySignal.Cause cause, long ms) {
     return switch (cause) {
-      case NONE -> this;
+      case NONE, SHARE -> this;
       case FULL -> new BusyTime(fullMs + ms, overloadedMs, stoppedMs);
       case OVERLOADED -> new BusyTime(fullMs, overloadedMs + ms, stoppedMs);
       case STOPPED -> new BusyTime(fullMs, overloadedMs, stoppedMs + ms);

@@ -40,8 +40,9 @@ public record NodeReport(
    * @param unservedPuts since then, those that clients say ended in {@code NO_MAJORITY} or {@code
    *     UNKNOWN}; 0 unless it holds a replica of the controller
    */
-  public record Costs(BusySignal.Cause busy, BusyTime busyTime, long unservedPuts) {
-    public static final Costs NONE = new Costs(BusySignal.Cause.NONE, BusyTime.NONE, 0);
+  public record Costs(
+      BusySignal.Cause busy, BusyTime busyTime, long unservedPuts, List<ShareSignal> shares) {
+    public static final Costs NONE = new Costs(BusySignal.Cause.NONE, BusyTime.NONE, 0, List.of());
   }
 
   /**

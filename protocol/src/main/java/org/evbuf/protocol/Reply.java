@@ -220,7 +220,8 @@ public sealed interface Reply {
    * @param served while groups seem stopped, the bits of those that the node knows to have an owner
    */
   @Tag(50)
-  record Signal(BusySignal signal, boolean doubtful, byte[] served, long mapVersion)
+  record Signal(
+      BusySignal signal, boolean doubtful, byte[] served, long mapVersion, List<ShareSignal> shares)
       implements Reply {}
 
   @Tag(51)

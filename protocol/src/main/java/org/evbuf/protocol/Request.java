@@ -466,12 +466,16 @@ public sealed interface Request {
   }
 
   /**
-   * The cluster's {@link Reply.Signal}, as soon as its cause is not the known one, or else after
-   * {@link #WAIT_MS}.
+   * The cluster's {@link Reply.Signal}, as soon as its cause or its busy runs are not the known
+   * ones, or else after {@link #WAIT_MS}.
    */
   @Tag(50)
-  record AwaitBusy(Optional<BusySignal.Cause> known) implements Request {
+  record AwaitBusy(Optional<BusySignal.Cause> known, List<Long> knownBusyRuns) implements Request {
     public static final int WAIT_MS = 250;
+
+    public AwaitBusy(Optional<BusySignal.Cause> known) {
+      this(known, List.of());
+    }
   }
 
   /**

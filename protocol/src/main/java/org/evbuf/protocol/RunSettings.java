@@ -21,6 +21,9 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
  *     The automatic width follows from it
  * @param maxStoppedPercent the busy signal is up while more of the open run's groups are stopped
+ * @param maxFillPercent the run's share of each node. There it begins no more events, and shortly
+ *     before it a busy signal of its own rises. At 100 it has no share
+ * @param headStartMs claims take its events as if they had waited this much longer
  */
 public record RunSettings(
     int subdetectors,
@@ -32,7 +35,9 @@ public record RunSettings(
     long eventSpacing,
     int maxStoppedPercent,
     StandIns standIns,
-    Stages stages) {
+    Stages stages,
+    int maxFillPercent,
+    int headStartMs) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -49,6 +54,7 @@ public record RunSettings(
 
   private static final StandIns DEFAULT_STAND_INS = StandIns.IF_ENOUGH_NODES;
 
+  private static final int WHOLE_BUFFER = 100;
   private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -67,6 +73,8 @@ public record RunSettings(
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
     check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
     check("max-stopped percentage", maxStoppedPercent, 0, 100);
+    check("max-fill percentage", maxFillPercent, 1, WHOLE_BUFFER);
+    check("head start in ms", headStartMs, 0, Integer.MAX_VALUE);
   }
 
   /** With the defaults for the rest. */
@@ -91,7 +99,9 @@ public record RunSettings(
         eventSpacing,
         maxStoppedPercent,
         standIns,
-        Stages.DEFAULT);
+        Stages.DEFAULT,
+        WHOLE_BUFFER,
+        0);
   }
 
   /** With the default for the rest. */
@@ -196,6 +206,18 @@ public record RunSettings(
     return with(draft -> draft.maxStoppedPercent = percent);
   }
 
+  public RunSettings withMaxFillPercent(int percent) {
+    return with(draft -> draft.maxFillPercent = percent);
+  }
+
+  public boolean hasShare() {
+    return maxFillPercent < WHOLE_BUFFER;
+  }
+
+  public RunSettings withHeadStartMs(int ms) {
+    return with(draft -> draft.headStartMs = ms);
+  }
+
   public RunSettings withStandIns(boolean wanted) {
     return withStandIns(wanted ? StandIns.IF_ENOUGH_NODES : StandIns.NEVER);
   }
@@ -236,6 +258,8 @@ public record RunSettings(
     int maxStoppedPercent = maxStoppedPercent();
     StandIns standIns = standIns();
     Stages stages = stages();
+    int maxFillPercent = maxFillPercent();
+    int headStartMs = headStartMs();
 
     RunSettings settings() {
       return new RunSettings(
@@ -248,7 +272,9 @@ public record RunSettings(
           eventSpacing,
           maxStoppedPercent,
           standIns,
-          stages);
+          stages,
+          maxFillPercent,
+          headStartMs);
     }
   }
 

@@ -3,6 +3,7 @@ package org.evbuf.client.core;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -143,17 +144,35 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public CompletableFuture<BusySignal> busy() {
-    return context.start(result -> busy.await(any -> true, 0, result));
+    return context.start(result -> busy.await(OptionalLong.empty(), any -> true, 0, result));
   }
 
   @Override
   public CompletableFuture<BusySignal> awaitBusy(boolean wanted, Duration wait) {
+    return awaitBusy(OptionalLong.empty(), wanted, wait);
+  }
+
+  @Override
+  public CompletableFuture<BusySignal> awaitBusy(long run, boolean wanted, Duration wait) {
+    return awaitBusy(OptionalLong.of(run), wanted, wait);
+  }
+
+  private CompletableFuture<BusySignal> awaitBusy(OptionalLong run, boolean wanted, Duration wait) {
     return context.start(
         result -> {
           if (wait.isNegative()) {
             throw ClientContext.invalid("the wait can't be negative");
           }
-          busy.await(signal -> signal.busy() == wanted, PendingClaim.ms(wait), result);
+          Runnable await =
+              () ->
+                  busy.await(run, signal -> signal.busy() == wanted, PendingClaim.ms(wait), result);
+          run.ifPresentOrElse(
+              number ->
+                  ClientContext.when(
+                      runs.find(number, context.deadlineMs()),
+                      known -> await.run(),
+                      result::completeExceptionally),
+              await);
         });
   }
 

@@ -88,12 +88,16 @@ function runOf(run, counted) {
   const counts = counted ? fields.map((field) => `${number(run.ledger[field])} ${label(field)}`).join(" · ") : UNCOUNTED;
   const title = element("b", "", `Run ${run.run}, ${run.state.toLowerCase()}`);
   const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
+  const terms = [
+    run.share && `${Math.floor(run.share.fillPermille / 10)}% of its ${run.share.percent}% share used`,
+    run.headStartMs && `head start of ${number(run.headStartMs / 1000)} s`,
+  ].filter(Boolean);
   return element(
     "div",
     "run",
     element("p", "", title, element("span", "note", counts)),
     subdetectorsOf(run),
-    element("p", "note", tally),
+    element("p", "note", [tally, ...terms].join(" · ")),
   );
 }
 

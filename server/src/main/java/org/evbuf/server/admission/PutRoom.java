@@ -27,6 +27,7 @@ final class PutRoom {
   private final FragmentTable rows;
   private final Space space;
   private final NodeHealth health;
+  private final boolean shareUsedUp;
 
   /** As a rule there is ordinary room for the whole put, and no row is looked at. */
   private final boolean ample;
@@ -59,8 +60,10 @@ final class PutRoom {
     rows = fragments.rows();
     Room index = Offers.roomToBegin(config.settings().subdetectors());
     Room whole = roomFor(fragments.table().length + fragments.values().readableBytes(), index);
+    shareUsedUp = owner.hasUsedItsShare(run);
     ample =
         health.intake() == Intake.ALL
+            && !shareUsedUp
             && !owner.grants.hasOffers(run)
             && queue.refused.isEmpty()
             && owner.ordinaryRoom.covers(whole, health);
@@ -125,7 +128,10 @@ final class PutRoom {
 
   private boolean takes(int row, boolean begun) {
     return switch (health.intake()) {
-      case ALL -> begun || !queue.refused.lacksAnother(run, rows.event(row), rows.subdetector(row));
+      case ALL ->
+          begun
+              || !(shareUsedUp
+                  || queue.refused.lacksAnother(run, rows.event(row), rows.subdetector(row)));
       case BEGUN_EVENTS -> begun;
       case COMPLETING, NONE -> false;
     };

@@ -1,11 +1,13 @@
 package org.evbuf.server.capacity;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.ShareSignal;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Footprint;
@@ -22,7 +24,7 @@ import org.evbuf.server.support.RoomForRuns;
 public final class CapacityMonitor {
 
   /** A full node refuses new events until its fill is below this, or many would stay half built. */
-  private static final int RESUME_PERMILLE = 985;
+  static final int RESUME_PERMILLE = 985;
 
   /**
    * Deleted events may take free room up to this fill. The rest stays free for bursts and for a
@@ -41,6 +43,7 @@ public final class CapacityMonitor {
   private final Supplier<NodeLoad> load;
 
   private final FillWarning warning = new FillWarning();
+  private final ShareGauges shares = new ShareGauges();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
   private long comingBytes;
@@ -80,6 +83,7 @@ public final class CapacityMonitor {
   public boolean needsSurvey() {
     return fillPermille >= 500
         || nearlyFull()
+        || shares.anyHalfUsed()
         || space.writtenSinceSurveyBytes() >= space.capacityBytes() / 1000
         || space.index.grownSinceSurveyBytes() >= settings.indexBytes() / 1000;
   }
@@ -169,7 +173,14 @@ public final class CapacityMonitor {
     // and shows in full from three quarters on, well before the warning.
     shownPermille =
         Math.min(fillPermille, Math.max(heldPermille, 3 * (fillPermille - LENT_PERMILLE)));
-    countMovedIn(onDisk + diskRoomBytes + space.openSegmentsRoomBytes());
+    Room whole =
+        new Room(onDisk + diskRoomBytes + space.openSegmentsRoomBytes(), inMemory + indexRoomBytes);
+    countMovedIn(whole.diskBytes());
+    shares.survey(
+        replicas.ofEvents(),
+        whole.plus(new Room(excessOnDisk, excessBytes)),
+        load.get().expectedMs(),
+        clockMs.getAsLong());
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
         evenPermille - (int) movedInPermille,
@@ -321,6 +332,11 @@ public final class CapacityMonitor {
   /** Whether the trigger should pause for lack of space here. */
   public boolean nearlyFull() {
     return warning.raised() || intake != NodeHealth.Intake.ALL;
+  }
+
+  /** Of the open runs that have a share, and events here. */
+  public Collection<ShareSignal> shares() {
+    return shares.signals();
   }
 
   /** Whether it holds the trigger back, and no farm is making room. */

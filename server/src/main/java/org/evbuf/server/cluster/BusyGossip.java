@@ -2,6 +2,7 @@ package org.evbuf.server.cluster;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +14,13 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.ShareSignal;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.Uptime;
 import org.evbuf.server.peer.Distances;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.peer.ShareGossip;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.support.Ticks;
 
@@ -60,7 +63,7 @@ public final class BusyGossip {
   private long mapVersion = -1;
   private int hops = 1;
   private PeerMessage.Pressure sent =
-      new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE, 0, Optional.empty());
+      new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE, 0, Optional.empty(), List.of());
   private long distancesSentMs;
   private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
@@ -107,7 +110,11 @@ public final class BusyGossip {
   public Reply.Signal reply() {
     byte[] served =
         signal.cause() == BusySignal.Cause.STOPPED ? stopped.served().toByteArray() : new byte[0];
-    return new Reply.Signal(signal, doubtful(), served, mapVersion);
+    return new Reply.Signal(signal, doubtful(), served, mapVersion, shares());
+  }
+
+  public List<ShareSignal> shares() {
+    return peers.shares.signals();
   }
 
   /** A client holds that groups are stopped, so this is dead time even if it is doubtful here. */
@@ -171,7 +178,12 @@ public final class BusyGossip {
   /**
    * Merges this node's own state with what it has heard, and sends the result on if that is due.
    */
-  public void tick(long number, boolean full, boolean overloaded, int fillPermille) {
+  public void tick(
+      long number,
+      boolean full,
+      boolean overloaded,
+      int fillPermille,
+      Collection<ShareSignal> shares) {
     long nowMs = clockMs.getAsLong();
     followMap();
     heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
@@ -181,6 +193,7 @@ public final class BusyGossip {
     int overloadedHops = overloaded && working ? hops : 0;
     int[] fillWithin = new int[hops];
     Arrays.fill(fillWithin, working ? fillPermille : 0);
+    List<ShareGossip.News> heardShares = new ArrayList<>();
     for (Map.Entry<Long, Heard> each : heard.entrySet()) {
       if (peers.sick(each.getKey())) {
         continue;
@@ -188,11 +201,13 @@ public final class BusyGossip {
       Heard last = each.getValue();
       fullHops = Math.max(fullHops, last.pressure.fullHops() - 1);
       overloadedHops = Math.max(overloadedHops, last.pressure.overloadedHops() - 1);
+      heardShares.addAll(last.pressure.shares());
       int[] theirs = last.pressure.fillWithin();
       for (int hop = 1; hop < hops && theirs.length > 0; hop++) {
         fillWithin[hop] = Math.max(fillWithin[hop], theirs[Math.min(hop, theirs.length) - 1]);
       }
     }
+    boolean shareNews = peers.shares.merge(working ? shares : List.of(), heardShares, hops, nowMs);
     BusyTime counted = busyTime();
     boolean news = stopped.tick(cachedMap.map(), replicas.held(), hops, HEARTBEAT_MS, nowMs);
     Optional<Distances> distances =
@@ -201,12 +216,19 @@ public final class BusyGossip {
             : Optional.empty();
     PeerMessage.Pressure now =
         new PeerMessage.Pressure(
-            fullHops, overloadedHops, fillWithin, counted, clusterUptimeMs, distances);
+            fullHops,
+            overloadedHops,
+            fillWithin,
+            counted,
+            clusterUptimeMs,
+            distances,
+            peers.shares.news());
     informed =
         cachedMap.map().clusterId() != 0
             && (targets.isEmpty() || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
     signal = new BusySignal(causeOf(now), fillWithin[hops - 1]);
     if (news
+        || shareNews
         || fullHops != sent.fullHops()
         || overloadedHops != sent.overloadedHops()
         || number

@@ -204,7 +204,8 @@ public final class Reporter {
         runs(owned),
         changingOwner(),
         history.recent(clockMs.getAsLong()),
-        new NodeReport.Costs(gossip.signal().cause(), gossip.busyTime(), unservedPuts()),
+        new NodeReport.Costs(
+            gossip.signal().cause(), gossip.busyTime(), unservedPuts(), gossip.shares()),
         forgotten());
   }
 

@@ -342,7 +342,8 @@ final class ActiveNode implements NodeState {
         number,
         capacity.nearlyFull(),
         requests.nearlyOverloaded(),
-        capacity.health().fillPermille());
+        capacity.health().fillPermille(),
+        capacity.shares());
     requests.answerBusyWatches();
     reporter.tick();
     controllerClient.tick();

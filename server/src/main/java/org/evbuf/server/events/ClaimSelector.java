@@ -75,7 +75,7 @@ public final class ClaimSelector {
   /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
   public long oldestSinceMs(Queue queue, Optional<Runs> runs, boolean suspects) {
     Event first = first(queue, runs, suspects);
-    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
+    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(EventQueue.turnMs(first));
   }
 
   public long oldestSinceMs(Queue queue, Optional<Runs> runs) {

@@ -179,6 +179,7 @@ final class Event extends Item {
     LONG.set(cells, subdetector * ROW_BYTES + Integer.BYTES, hash);
     setPosition(subdetector, position);
     fragments++;
+    run.payloadBytes += length;
   }
 
   void drop(int subdetector) {

@@ -28,7 +28,7 @@ final class EventQueue {
     return list;
   }
 
-  /** Of the runs' first events, the one that joined the queue first. */
+  /** Of the runs' first events, the one whose turn is first. */
   @Nullable Event first(Optional<Runs> wanted) {
     return first(wanted, true);
   }
@@ -43,11 +43,21 @@ final class EventQueue {
           && ClaimSelector.mayHaveKilled(first)) {
         first = first.next;
       }
-      if (first != null && (oldest == null || first.order < oldest.order)) {
+      if (first != null && (oldest == null || goesBefore(first, oldest))) {
         oldest = first;
       }
     }
     return oldest;
+  }
+
+  /** When it joined its queue in log time, less its run's head start. */
+  static long turnMs(Event event) {
+    return event.sinceMs - event.run.config().settings().headStartMs();
+  }
+
+  private static boolean goesBefore(Event event, Event other) {
+    long leadMs = turnMs(other) - turnMs(event);
+    return leadMs == 0 ? event.order < other.order : leadMs > 0;
   }
 
   private @Nullable Event firstOf(EventList list, Optional<Runs> wanted) {

@@ -166,9 +166,13 @@ public final class Offers {
 
   /**
    * None begins while one is ready: the filters can then make room, and if they have stopped, it
-   * would only be used up.
+   * would only be used up. A share has no reserve that would end this, so there none begins while
+   * any is built.
    */
   private boolean mayHaveRoom(long event) {
+    if (run.config().settings().hasShare() && run.events.heldCount() > run.filling.size) {
+      return begun(event);
+    }
     return run.ready.size == 0 || begun(event);
   }
 

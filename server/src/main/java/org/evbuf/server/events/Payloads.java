@@ -275,6 +275,7 @@ public final class Payloads {
     long lackedBefore = lackingBytes;
     for (int subdetector = from; subdetector < to; subdetector++) {
       int length = Math.max(0, event.length(subdetector));
+      event.run.payloadBytes += length;
       long position = event.position(subdetector);
       if (position < 0) {
         countLacking(event, subdetector, 1);
@@ -296,6 +297,7 @@ public final class Payloads {
     long digest = digestOf(event);
     for (int subdetector = from; subdetector < to; subdetector++) {
       int length = Math.max(0, event.length(subdetector));
+      event.run.payloadBytes -= length;
       long position = event.position(subdetector);
       if (position == Event.LACKING && length > 0) {
         lackingBytes -= length;

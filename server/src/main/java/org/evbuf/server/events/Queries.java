@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -15,6 +16,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.server.store.Room;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -301,6 +303,16 @@ public final class Queries {
   /** The payloads that archivers will free. */
   public long keptBytes() {
     return index.active.inUse().stream().mapToLong(run -> run.keptBytes).sum();
+  }
+
+  /** Tells what the held events take, of each open run that has a share of the buffer. */
+  public void forEachRunWithShare(BiConsumer<RunConfig, Room> action) {
+    for (Run run : index.active.inUse()) {
+      if (run.config().settings().hasShare() && !run.config().closed()) {
+        long indexBytes = Footprint.of(run).heldBytes() - run.finishedBytes();
+        action.accept(run.config(), new Room(run.payloadBytes + indexBytes, indexBytes));
+      }
+    }
   }
 
   public Footprint footprint() {

@@ -137,6 +137,9 @@ final class Run extends Item {
   /** The payloads of the events that an archiver has yet to delete, held here or not. */
   long keptBytes;
 
+  /** The same of all its events. */
+  long payloadBytes;
+
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;

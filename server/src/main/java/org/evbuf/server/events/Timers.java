@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
@@ -45,6 +46,8 @@ public final class Timers {
   /** When the fullest replica was last seen under 85%. */
   private long roomyMs;
 
+  private LongUnaryOperator shareBusyForMs = run -> 0;
+
   private int nextRun;
 
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
@@ -71,6 +74,11 @@ public final class Timers {
   public void onServing(long unreadMs, boolean full) {
     this.full = full;
     deadlines.onServing(unreadMs);
+  }
+
+  /** Takes, by run, for how long its share of the buffer has been nearly used up. */
+  public void followShares(LongUnaryOperator busyForMs) {
+    shareBusyForMs = busyForMs;
   }
 
   /** The log entry for a command that is being proposed. */
@@ -243,7 +251,9 @@ public final class Timers {
   /** Likewise. While the filters have events to take, they can make room. */
   private int markForSpace(Run run, long nowMs, int step, List<Command> commands) {
     int afterMs = run.config().settings().fullAfterMs();
-    if (nowMs - roomyMs <= Math.min(afterMs, STALE_FILL_MS) || run.ready.size > 0) {
+    long fullForMs =
+        afterMs == 0 ? 0 : Math.max(nowMs - roomyMs, shareBusyForMs.applyAsLong(run.number));
+    if (fullForMs <= Math.min(afterMs, STALE_FILL_MS) || run.ready.size > 0) {
       return 0;
     }
     List<Event> overdue = olderThan(afterMs, run, step);

@@ -244,7 +244,8 @@ public sealed interface PeerMessage {
       int[] fillWithin,
       BusyTime busyTime,
       long uptimeMs,
-      Optional<Distances> distances)
+      Optional<Distances> distances,
+      List<ShareGossip.News> shares)
       implements PeerMessage {}
 
   /** Says nothing, and tests whether a link carries large packets. */

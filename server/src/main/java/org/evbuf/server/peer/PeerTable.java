@@ -50,6 +50,8 @@ public final class PeerTable {
   /** A longer step of the clock is a pause of this node, and says nothing about its links. */
   private static final int MAX_STEP_MS = 300;
 
+  public final ShareGossip shares = new ShareGossip();
+
   private final Packet.Sender self;
   private final RollbackDetector rollbackDetector;
   private final PeerLinks links;

@@ -110,6 +110,7 @@ public final class OwnerState {
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
+    timers.followShares(peers.shares::busyForMs);
     reservations = new Reservations(node, ledger, replica, this::answeringMembers);
     grants = new RoomGrants(node, replica.events(), reservations, () -> grantable(ledger));
     ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);
@@ -198,6 +199,11 @@ public final class OwnerState {
     boolean full = fillPermille >= BusySignal.FALL_PERMILLE || grants.hasOffers(run);
     return survey.describe(
         run, quietMs, maxCounts, full ? grants.holdup(run, maxCounts) : Optional.empty());
+  }
+
+  /** Whether the run has taken all of its share of some node, and so may begin no event. */
+  public boolean hasUsedItsShare(long run) {
+    return peers.shares.isUsedUp(run);
   }
 
   public boolean lasts() {

@@ -2,6 +2,7 @@ package org.evbuf.server.request;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -9,6 +10,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.ShareSignal;
 import org.evbuf.server.cluster.BusyGossip;
 
 /** The clients that wait for the busy signal to change. */
@@ -25,6 +27,7 @@ public final class BusyWatches {
   private final Deque<Watch> watches = new ArrayDeque<>();
 
   private BusySignal.Cause told = BusySignal.Cause.NONE;
+  private List<Long> toldBusyRuns = List.of();
 
   public BusyWatches(LongSupplier clockMs, BusyGossip gossip) {
     this.clockMs = clockMs;
@@ -35,7 +38,9 @@ public final class BusyWatches {
     if (request.known().equals(Optional.of(BusySignal.Cause.STOPPED))) {
       gossip.onStopBelieved();
     }
-    if (answers() && request.known().equals(Optional.of(told))) {
+    if (answers()
+        && request.known().equals(Optional.of(told))
+        && request.knownBusyRuns().equals(toldBusyRuns)) {
       watches.add(new Watch(clockMs.getAsLong() + Request.AwaitBusy.WAIT_MS, caller));
     } else {
       caller.accept(answer());
@@ -44,7 +49,9 @@ public final class BusyWatches {
 
   /** Call after the gossip's tick. */
   void tick() {
-    boolean changed = told != gossip.signal().cause();
+    List<Long> busyRuns = ShareSignal.busyRuns(gossip.shares());
+    boolean changed = told != gossip.signal().cause() || !busyRuns.equals(toldBusyRuns);
+    toldBusyRuns = busyRuns;
     told = gossip.signal().cause();
     while (!watches.isEmpty() && (changed || clockMs.getAsLong() >= watches.element().untilMs)) {
       watches.remove().caller.accept(answer());

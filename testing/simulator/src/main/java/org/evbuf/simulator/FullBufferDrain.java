@@ -3,21 +3,33 @@ package org.evbuf.simulator;
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.OrderedLoad;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.Violation;
 
 /**
  * One subdetector fills a healthy buffer with half-built events, and the others come late. The
  * buffer must never stop, though nodes restart and frames are lost. Its runs have no timeout and
- * stay open, so the checker accepts only whole events.
+ * stay open, so the checker accepts only whole events. If they have shares, they fill only those,
+ * and hold up no other run.
  */
 final class FullBufferDrain {
   private static final long FIRST_RUN = 2_000;
+
+  /**
+   * News of a share takes a few ticks, in which a readout without pauses would fill these disks.
+   */
+  private static final int SHARE_GAP_MS = 50;
 
   private final Simulation simulation;
   private final SeededRandom random;
@@ -27,11 +39,12 @@ final class FullBufferDrain {
     this.random = random;
   }
 
-  void demand() {
+  void demand(boolean withShares) {
     int subdetectors = random.between(2, 6);
     // Deleted events hold room for their retry window, which must be within the patience.
     RunSettings settings =
         RunSettings.of(subdetectors)
+            .withMaxFillPercent(withShares ? random.between(2, 15) : 100)
             .withRangeWidth(random.oneOf(1, 4, 64))
             .withRetryWindowMs(random.spread(500, 20_000));
     List<Long> runs =
@@ -40,8 +53,17 @@ final class FullBufferDrain {
     // With the ends of segments that its fragments may leave unused, an event fits one segment.
     int eventBytes = simulation.cluster().layout().sizes().segmentBytes() * 5 / 8;
     OrderedLoad load =
-        new OrderedLoad(random.fork(), simulation::newClient, runs, subdetectors, eventBytes);
+        new OrderedLoad(
+            random.fork(),
+            simulation::newClient,
+            runs,
+            subdetectors,
+            eventBytes,
+            withShares ? SHARE_GAP_MS : 0);
     simulation.demand(load::full, INTERNAL, () -> "the buffer never fills");
+    if (withShares) {
+      demandRoomForOthers(runs);
+    }
     load.endSoon();
 
     simulation.network().setWeather(new Network.Weather(0.02, 30, random.oneOf(0, 2) / 100.0));
@@ -58,6 +80,23 @@ final class FullBufferDrain {
           () -> "a full buffer has stopped, though readouts offer " + load.waiting());
     }
     simulation.awaitFinished();
+  }
+
+  private void demandRoomForOthers(List<Long> runs) {
+    EvbufClient client = simulation.newClient(Role.READOUT).unchecked();
+    BusySignal ofCluster = await(client.busy());
+    if (ofCluster.cause() == BusySignal.Cause.FULL) {
+      throw new Violation(
+          EVERY_EVENT_FINISHES, "runs with shares filled the buffer: %s", ofCluster);
+    } else if (runs.stream()
+        .noneMatch(run -> await(client.awaitBusy(run, true, Duration.ofSeconds(1))).busy())) {
+      throw new Violation(EVERY_EVENT_FINISHES, "a run is refused, and its busy signal is down");
+    }
+  }
+
+  private BusySignal await(CompletableFuture<BusySignal> signal) {
+    simulation.demand(signal::isDone, INTERNAL, () -> "no busy signal came");
+    return signal.join();
   }
 
   private void restartNodes(int restarts) {

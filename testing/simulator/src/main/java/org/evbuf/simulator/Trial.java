@@ -133,7 +133,9 @@ public final class Trial {
       simulation.awaitFullCopies();
       simulation.awaitSpace();
       if (random.chance(0.1)) {
-        new FullBufferDrain(simulation, random.fork()).demand();
+        new FullBufferDrain(simulation, random.fork()).demand(false);
+      } else if (random.chance(0.1)) {
+        new FullBufferDrain(simulation, random.fork()).demand(true);
       }
     }
     return faults.holdersLost();

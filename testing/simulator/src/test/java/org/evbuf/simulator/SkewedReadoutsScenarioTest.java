@@ -301,7 +301,7 @@ class SkewedReadoutsScenarioTest {
     SeededRandom random = new SeededRandom(seed);
     Simulation simulation = new Simulation(seed, Layout.draw(random), null);
     simulation.form();
-    new FullBufferDrain(simulation, random).demand();
+    new FullBufferDrain(simulation, random).demand(false);
     assertThat(simulation.checker().savedEvents()).isPositive();
   }
 

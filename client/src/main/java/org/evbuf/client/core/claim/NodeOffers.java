@@ -53,6 +53,7 @@ final class NodeOffers {
   private List<NodeOffer> all = List.of();
   private MapIndex listed = MapIndex.NONE;
   private long serial;
+  private boolean anyHeadStart;
 
   NodeOffers(
       Queue queue,
@@ -74,6 +75,9 @@ final class NodeOffers {
     if (!listed.equals(maps.mapIndex())) {
       boolean sameNodes = listed.addresses.equals(maps.mapIndex().addresses);
       listed = maps.mapIndex();
+      anyHeadStart =
+          listed.map.runTable().unclosed().stream()
+              .anyMatch(run -> run.settings().headStartMs() > 0);
       if (!sameNodes) {
         Map<String, NodeOffer> known = new HashMap<>();
         all.forEach(node -> known.put(node.connection.address, node));
@@ -111,6 +115,11 @@ final class NodeOffers {
         .filter(other -> !other.equals(chosen) && other.claimable(nowMs))
         .mapToLong(other -> other.heardMs - other.oldestReadyAtMs - ORDER_SLACK_MS)
         .reduce(0, Math::max);
+  }
+
+  /** Whether an open run's next event may go ahead of all that a node has offered. */
+  boolean anyHeadStart() {
+    return anyHeadStart;
   }
 
   /** The number of the last watch or claim sent. */

@@ -52,6 +52,9 @@ final class NodeSelector {
   /** How often a watched node that doesn't answer is pinged. */
   private static final int RETRY_MS = 250;
 
+  /** How old an offer may get while a run has a head start. In a crowd others ask meanwhile. */
+  private static final int REFRESH_MS = 250;
+
   private final ClientContext context;
   private final NodeOffers offers;
   private final Set<NodeOffer> watched = new LinkedHashSet<>();
@@ -76,7 +79,20 @@ final class NodeSelector {
 
   /** The node to claim from now, if any. */
   @Nullable NodeOffer choose(long nowMs) {
+    if (offers.anyHeadStart()) {
+      watched.forEach(node -> refresh(node, nowMs));
+    }
     return awaitsFirstOffers(nowMs) ? null : offers.oldest(nowMs);
+  }
+
+  /** A node with a backlog holds no watch, so nothing else would tell of an event at its front. */
+  private void refresh(NodeOffer node, long nowMs) {
+    long periodMs = REFRESH_MS * (1L + node.watchers / ENOUGH_WATCHERS);
+    if (node.asked == NodeOffer.Asked.NOTHING
+        && nowMs - node.heardMs >= periodMs
+        && node.claimable(nowMs)) {
+      offers.poll(node);
+    }
   }
 
   /** Otherwise a new client's first claim would go to the nearest node, not the oldest event. */

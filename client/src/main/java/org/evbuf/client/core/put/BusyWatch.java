@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.evbuf.client.EvbufException;
@@ -21,6 +22,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.ShareSignal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
   private static final int IDLE_MS = 10_000;
 
   private record Waiter(
+      OptionalLong run,
       Predicate<BusySignal> wanted,
       long sinceMs,
       long untilMs,
@@ -59,6 +62,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
   private final ServedGroups served = new ServedGroups();
   private @Nullable Poll poll;
   private @Nullable BusySignal signal;
+  private List<ShareSignal> shares = List.of();
   private long heardMs = Long.MIN_VALUE / 2;
   private long askedMs;
   private long believeAtMs = Long.MAX_VALUE;
@@ -74,14 +78,18 @@ public final class BusyWatch implements DeadlineTimer.Task {
   }
 
   /**
-   * Completes with the signal as soon as it matches, or with the current one when the wait is over.
+   * Completes with the cluster's or the run's signal as soon as it matches, or with the current one
+   * when the wait is over.
    */
   public void await(
-      Predicate<BusySignal> wanted, long waitMs, CompletableFuture<BusySignal> result) {
+      OptionalLong run,
+      Predicate<BusySignal> wanted,
+      long waitMs,
+      CompletableFuture<BusySignal> result) {
     believeAtMs = needed() ? believeAtMs : Long.MAX_VALUE;
     stoppedSinceMs = needed() ? stoppedSinceMs : Long.MAX_VALUE;
     askedMs = context.nowMs();
-    Waiter waiter = new Waiter(wanted, askedMs, askedMs + waitMs, result);
+    Waiter waiter = new Waiter(run, wanted, askedMs, askedMs + waitMs, result);
     ClientContext.when(
         maps.known(context.deadlineMs()),
         mapIndex -> {
@@ -122,8 +130,12 @@ public final class BusyWatch implements DeadlineTimer.Task {
         && connections.replaced() == null
         && signal != null
         && nowMs - heardMs < SILENT_MS) {
-      if (waiter.wanted.test(signal) || nowMs >= waiter.untilMs) {
-        waiter.result.complete(signal);
+      BusySignal own = signal;
+      for (ShareSignal share : shares) {
+        own = waiter.run.equals(OptionalLong.of(share.run())) ? own.with(share) : own;
+      }
+      if (waiter.wanted.test(own) || nowMs >= waiter.untilMs) {
+        waiter.result.complete(own);
       }
     } else if (nowMs - Math.max(heardMs, waiter.sinceMs) >= context.timeoutMs()) {
       waiter.result.completeExceptionally(
@@ -168,7 +180,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
 
   private void send(NodeConnection connection, Optional<BusySignal.Cause> known) {
     poll = new Poll(connection);
-    poll.id = connection.send(new Request.AwaitBusy(known), poll);
+    poll.id = connection.send(new Request.AwaitBusy(known, ShareSignal.busyRuns(shares)), poll);
     context.deadlines.add(this);
   }
 
@@ -205,6 +217,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
             refuted
                 ? new BusySignal(BusySignal.Cause.NONE, heard.signal().fillPermille())
                 : heard.signal();
+        shares = heard.shares();
         heardMs = nowMs;
         settleAll();
       }

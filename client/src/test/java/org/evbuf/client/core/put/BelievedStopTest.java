@@ -3,6 +3,7 @@ package org.evbuf.client.core.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.BusySignal;
@@ -20,7 +21,7 @@ class BelievedStopTest extends PutFixture {
     owner.script =
         request ->
             request instanceof Request.AwaitBusy
-                ? new Reply.Signal(STOPPED, true, new byte[0], cluster.map.version())
+                ? new Reply.Signal(STOPPED, true, new byte[0], cluster.map.version(), List.of())
                 : null;
 
     loop.await(client.awaitBusy(true, Duration.ofMinutes(1)));

@@ -68,7 +68,9 @@ class SeedCheckTest {
   private final FakeCluster cluster = new FakeCluster(5);
 
   SeedCheckTest() {
-    Reply idle = new Reply.Signal(new BusySignal(BusySignal.Cause.NONE, 0), false, new byte[0], 1);
+    Reply idle =
+        new Reply.Signal(
+            new BusySignal(BusySignal.Cause.NONE, 0), false, new byte[0], 1, List.of());
     cluster.nodes.forEach(
         node -> node.script = request -> request instanceof Request.AwaitBusy ? idle : null);
   }

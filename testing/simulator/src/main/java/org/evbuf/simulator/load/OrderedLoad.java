@@ -22,17 +22,20 @@ public final class OrderedLoad {
   private final List<Long> runs;
   private final int largestBytes;
   private final int stretch;
+  private final int gapMs;
   private final List<OrderedReadout> readouts = new ArrayList<>();
   private long end = Long.MAX_VALUE;
   private long settled;
 
-  /** The runs take turns in the order. */
+  /** The runs take turns in the order. Each readout leaves {@code gapMs} between its puts. */
   public OrderedLoad(
       SeededRandom random,
       Function<Role, CheckedClient> newClient,
       List<Long> runs,
       int subdetectors,
-      int largestEventBytes) {
+      int largestEventBytes,
+      int gapMs) {
+    this.gapMs = gapMs;
     this.random = random;
     this.runs = runs;
     largestBytes = largestEventBytes / subdetectors;
@@ -126,7 +129,11 @@ public final class OrderedLoad {
                   settled++;
                   vainRounds = 0;
                 }
-                send(keys);
+                if (gapMs == 0) {
+                  send(keys);
+                } else {
+                  client.host().program().afterMs(gapMs, () -> send(keys));
+                }
               });
     }
   }

@@ -35,6 +35,10 @@ final class Run {
             random.between(300, 3_000),
             random.chance(0.5) ? random.between(200, 4_000) : 300_000,
             random.between(3, 5));
+    settings =
+        settings
+            .withMaxFillPercent(random.oneOf(100, 100, 100, 30, 5))
+            .withHeadStartMs(random.oneOf(0, 0, 1_000, 60_000));
     int bytes = random.oneOf(40, 600, 4_000, 7_000);
     long stride = random.oneOf(1, 1, 1, 3, 64, MOST_EVENTS);
     if (random.chance(0.25)) {

@@ -1,0 +1,89 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** A run that goes ahead of others. */
+public class HeadStartScenarioTest {
+  private static final long EXPRESS = RUN + 1;
+  private static final int HANDLER_MS = 50;
+
+  private Scenario scenario;
+
+  /** A range of 64 keeps the worker at one node for 3 s, and the backlog lasts for 40. */
+  @Test
+  public void anExpressEventPassesABacklogOnAnyNode() {
+    start(12, 600_000);
+    for (long event = 0; event < 800; event++) {
+      scenario.save(event);
+    }
+    scenario.pass(20_000);
+    assertThat(filterOne()).isEqualTo(RUN);
+    for (long event = 0; event < 12; event++) {
+      saveExpress(event);
+      int passed = 0;
+      while (filterOne() != EXPRESS) {
+        assertThat(++passed * HANDLER_MS).as("the express event's wait").isLessThan(1_500);
+      }
+    }
+  }
+
+  @Test
+  public void aFloodOfThemDelaysOthersOnlyByTheHeadStart() {
+    start(3, 5_000);
+    scenario.save(0);
+    long savedMs = scenario.simulation.timeline().nowMs();
+    long event = 0;
+    do {
+      saveExpress(event++);
+      scenario.pass(HANDLER_MS);
+      assertThat(scenario.simulation.timeline().nowMs() - savedMs)
+          .as("the other's wait")
+          .isLessThan(7_000);
+    } while (filterOne() == EXPRESS);
+  }
+
+  @Test
+  void theOrderOutlivesEveryNodesPower() {
+    start(3, 600_000);
+    for (long event = 0; event < 30; event++) {
+      scenario.save(64 * event);
+    }
+    saveExpress(0);
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(10_000);
+    assertThat(filterOne()).isEqualTo(EXPRESS);
+  }
+
+  private void start(int nodes, int headStartMs) {
+    scenario = new Scenario(nodes, RunSettings.of(1).withRangeWidth(64));
+    RunSettings express = RunSettings.of(1).withRangeWidth(1).withHeadStartMs(headStartMs);
+    scenario.simulation.insist(() -> scenario.simulation.operator().openRun(EXPRESS, express));
+  }
+
+  private void saveExpress(long event) {
+    assertThat(
+            scenario
+                .simulation
+                .await(scenario.readout.put(new Key(EXPRESS, event, 0), new byte[1]))
+                .answer())
+        .isEqualTo(Answer.SAVED);
+  }
+
+  /** Returns the event's run. */
+  private long filterOne() {
+    Claim claim = scenario.claimOne();
+    scenario.pass(HANDLER_MS);
+    assertThat(scenario.act(claim, Action.Kind.DELETE)).isEqualTo(Answer.OK);
+    return claim.run();
+  }
+}

@@ -1,0 +1,132 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SeededRandom;
+import org.junit.jupiter.api.Test;
+
+/** Runs that have a share of the buffer. */
+public class ShareScenarioTest {
+  private static final long OTHER = RUN + 1;
+  private static final byte[] FRAGMENT = new byte[8_000];
+
+  private Scenario scenario;
+  private long nextEvent;
+
+  @Test
+  public void aWaitingRunStopsOnlyItself() {
+    start(12, RunSettings.of(1).withRangeWidth(4));
+    while (!signalOf(RUN).busy()) {
+      assertThat(putNext()).as("an obedient trigger's put").isEqualTo(Answer.SAVED);
+    }
+    assertThat(signalOf(RUN).cause()).isEqualTo(BusySignal.Cause.SHARE);
+    fillShare();
+    assertOthersGoOn();
+
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(10_000);
+    assertThat(signalOf(RUN).cause()).isEqualTo(BusySignal.Cause.SHARE);
+
+    scenario.drain();
+    scenario.pass(2_000);
+    assertThat(signalOf(RUN).busy()).isFalse();
+    assertThat(putNext()).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  public void resendsDoNotGetPastAShareOfKeptEvents() {
+    start(3, RunSettings.of(1).withRangeWidth(4));
+    int refusals = 0;
+    for (int put = 0; put < 800 && refusals < 30; put++) {
+      if (scenario.put(nextEvent, 0, FRAGMENT) == Answer.SAVED) {
+        assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP))
+            .isIn(Answer.OK, Answer.FULL);
+        nextEvent++;
+        refusals = 0;
+      } else {
+        refusals++;
+      }
+      scenario.pass(100);
+    }
+    assertOthersGoOn();
+  }
+
+  @Test
+  void halfBuiltEventsCompleteBeyondTheShare() {
+    start(3, RunSettings.of(2));
+    fillShare();
+    for (long event = 0; event < nextEvent - 1; event++) {
+      assertThat(scenario.put(event, 1, FRAGMENT)).isEqualTo(Answer.SAVED);
+    }
+    scenario.drain();
+  }
+
+  @Test
+  public void aShareFullOfHalfBuiltEventsDrains() {
+    for (long seed = 0; seed < 3; seed++) {
+      Simulation simulation = new Simulation(seed, Layout.of(3, 1), null);
+      simulation.form();
+      new FullBufferDrain(simulation, new SeededRandom(seed)).demand(true);
+    }
+  }
+
+  @Test
+  void onlyFullAfterGivesUpWhatFillsAShare() {
+    start(3, RunSettings.of(2).withFullAfterMs(60_000));
+    fillShare();
+    scenario.pass(30_000);
+    assertThat(scenario.claim(Scenario.options(Queue.READY))).isEmpty();
+    scenario.pass(30_000);
+    List<Claim> claims = scenario.claim(Scenario.options(Queue.READY));
+    assertThat(claims)
+        .extracting(claim -> claim.grant().incomplete())
+        .containsExactly(Incomplete.SPACE);
+  }
+
+  private void start(int nodes, RunSettings settings) {
+    scenario = new Scenario(nodes, settings.withMaxFillPercent(30));
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().openRun(OTHER, RunSettings.of(1)));
+  }
+
+  private Answer putNext() {
+    scenario.pass(100);
+    return scenario.put(nextEvent++, 0, FRAGMENT);
+  }
+
+  private void fillShare() {
+    Answer answer;
+    do {
+      answer = putNext();
+    } while (answer == Answer.SAVED);
+    assertThat(answer).isEqualTo(Answer.FULL);
+  }
+
+  private void assertOthersGoOn() {
+    assertThat(signalOf(OTHER).fillPermille()).as("the buffer's fill").isBetween(270, 380);
+    assertThat(signalOf(OTHER).busy()).isFalse();
+    assertThat(
+            scenario
+                .simulation
+                .await(scenario.readout.put(new Key(OTHER, 0, 0), FRAGMENT))
+                .answer())
+        .isEqualTo(Answer.SAVED);
+  }
+
+  private BusySignal signalOf(long run) {
+    return scenario.await(scenario.readout.unchecked().busy(run));
+  }
+}
