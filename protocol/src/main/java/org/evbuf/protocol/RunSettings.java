@@ -37,7 +37,8 @@ public record RunSettings(
     StandIns standIns,
     Stages stages,
     int maxFillPercent,
-    int headStartMs) {
+    int headStartMs,
+    Blocks blocks) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -101,7 +102,8 @@ public record RunSettings(
         standIns,
         Stages.DEFAULT,
         WHOLE_BUFFER,
-        0);
+        0,
+        Blocks.NONE);
   }
 
   /** With the default for the rest. */
@@ -226,6 +228,15 @@ public record RunSettings(
     return with(draft -> draft.standIns = wanted);
   }
 
+  /** With blocks of so many event numbers, none of them closed. 0, the default, is for none. */
+  public RunSettings withBlockSize(long size) {
+    return withBlocks(new Blocks(size, 0));
+  }
+
+  public RunSettings withBlocks(Blocks wanted) {
+    return with(draft -> draft.blocks = wanted);
+  }
+
   /** These settings, with the given width unless they name one. */
   public RunSettings withDefaultWidth(long width) {
     return rangeWidth == AUTOMATIC_WIDTH ? withRangeWidth(width) : this;
@@ -258,6 +269,7 @@ public record RunSettings(
     int maxStoppedPercent = maxStoppedPercent();
     StandIns standIns = standIns();
     Stages stages = stages();
+    Blocks blocks = blocks();
     int maxFillPercent = maxFillPercent();
     int headStartMs = headStartMs();
 
@@ -274,7 +286,8 @@ public record RunSettings(
           standIns,
           stages,
           maxFillPercent,
-          headStartMs);
+          headStartMs,
+          blocks);
     }
   }
 
