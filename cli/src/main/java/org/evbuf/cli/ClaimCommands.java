@@ -52,6 +52,12 @@ final class ClaimCommands {
     boolean kept;
 
     @Option(
+        names = "--stage",
+        paramLabel = "NAME",
+        description = "Claim in this filter stage. Default: each run's first.")
+    String stage = "";
+
+    @Option(
         names = "--run",
         paramLabel = "RUNS",
         description = "Take only this run's events, or those of a range such as 100-199.")
@@ -68,6 +74,7 @@ final class ClaimCommands {
     int run(EvbufClient client) {
       ClaimOptions options =
           ClaimOptions.of(kept ? Queue.KEPT : Queue.READY)
+              .withStage(stage)
               .withLease(lease)
               .withWait(wait)
               .withSelection(Selection.NONE)
@@ -200,28 +207,15 @@ final class ClaimCommands {
     }
   }
 
-  @Command(name = "keep", description = "Pass a claimed event on to the archivers.")
-  static final class Keep extends Act {
-    @Option(
-        names = "--stream",
-        paramLabel = "NAME",
-        description =
-            "A stream to file it under: letters, digits, dots, - and _. Repeat it for several.")
-    List<String> streams = new ArrayList<>();
-
+  abstract static class HandOn extends Act {
     @Option(
         names = "--result",
         paramLabel = "FILE",
         description = "Save this file's bytes, up to 16 KiB, with the event.")
     @Nullable Path result;
 
-    Keep() {
-      super(Action.Kind.KEEP);
-    }
-
-    @Override
-    String stream() {
-      return String.join(",", streams);
+    HandOn(Action.Kind kind) {
+      super(kind);
     }
 
     @Override
@@ -237,6 +231,40 @@ final class ClaimCommands {
         }
         return bytes;
       }
+    }
+  }
+
+  @Command(name = "keep", description = "Pass a claimed event on to the archivers.")
+  static final class Keep extends HandOn {
+    @Option(
+        names = "--stream",
+        paramLabel = "NAME",
+        description =
+            "A stream to file it under: letters, digits, dots, - and _. Repeat it for several.")
+    List<String> streams = new ArrayList<>();
+
+    Keep() {
+      super(Action.Kind.KEEP);
+    }
+
+    @Override
+    String stream() {
+      return String.join(",", streams);
+    }
+  }
+
+  @Command(name = "pass", description = "Send a claimed event on to a later filter stage.")
+  static final class Pass extends HandOn {
+    @Option(names = "--stage", paramLabel = "NAME", description = "The stage. Default: the next.")
+    String stage = "";
+
+    Pass() {
+      super(Action.Kind.PASS);
+    }
+
+    @Override
+    String stream() {
+      return stage;
     }
   }
 }

@@ -44,6 +44,7 @@ public final class Main implements Runnable {
           ClaimCommands.Release.class,
           ClaimCommands.Delete.class,
           ClaimCommands.Keep.class,
+          ClaimCommands.Pass.class,
           BookkeepingCommands.TakeBack.class,
           BookkeepingCommands.TakeSample.class,
           GatewayCommand.class,

@@ -26,6 +26,9 @@ import picocli.CommandLine.Parameters;
       RunCommand.Open.class,
       RunCommand.Adjust.class,
       RunCommand.Close.class,
+      StageCommands.Hold.class,
+      StageCommands.Resume.class,
+      StageCommands.Keep.class,
       RunDiscardCommand.class,
       RunCommand.ListAll.class,
       RunCommand.Show.class,
@@ -66,6 +69,7 @@ final class RunCommand {
             .append("ms");
       }
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
+      StageCommands.linesOf(settings).forEach(line -> text.append('\n').append(line));
       return text.toString();
     }
   }
@@ -185,6 +189,8 @@ final class RunCommand {
             "Whether another group takes a stopped or unfit group's new events. It needs seven nodes. Default: ${DEFAULT-VALUE}.")
     boolean standIns = DEFAULTS.standIns() != RunSettings.StandIns.NEVER;
 
+    @Mixin final StageCommands.OfOpen stages = new StageCommands.OfOpen();
+
     @Override
     RunRecord change(EvbufClient client) {
       RunSettings settings =
@@ -206,7 +212,7 @@ final class RunCommand {
       }
       ClusterMap map = client.admin().map().join();
       boolean repeated = map.run(key.run).isPresent();
-      RunRecord opened = client.admin().openRun(key.run, settings).join();
+      RunRecord opened = client.admin().openRun(key.run, stages.applyTo(settings)).join();
       if (!repeated && opened.settings().eventSpacing() > Math.max(1, eventSpacing)) {
         Output.note(
             "run %d takes the event spacing %d from the last long run with %s. Give --event-spacing if its numbers differ"
@@ -370,7 +376,13 @@ final class RunCommand {
       String incomplete = Values.count(ledger.incomplete(), "event") + " went on incomplete";
       List<GapView> gaps = GapView.of(client.admin().gaps(key.run, 0, -1).join());
       output.print(
-          view.text() + "\n" + table + "\n" + incomplete + GapView.text(gaps),
+          view.text()
+              + "\n"
+              + table
+              + "\n"
+              + StageCommands.textOf(ledger)
+              + incomplete
+              + GapView.text(gaps),
           new Shown(view, ledger, gaps));
       return Exit.OK;
     }

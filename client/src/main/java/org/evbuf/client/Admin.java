@@ -9,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.ReadoutReport;
@@ -37,6 +38,30 @@ public interface Admin {
    * be reached the answer is {@code UNKNOWN}, and that group follows when it can.
    */
   CompletableFuture<RunRecord> changeRun(long run, RunChange change);
+
+  /**
+   * Has a stage of an open or closed run give out no more claims. Puts and the claims that are out
+   * go on. It is answered as {@link #changeRun} is.
+   *
+   * @param stage a filter stage's name, {@code archive}, or empty for all filter stages
+   */
+  default CompletableFuture<RunRecord> hold(long run, String stage) {
+    return changeRun(run, RunChange.NONE.withHold(stage, true));
+  }
+
+  /** Ends a stage's {@link #hold}, or every stage's if the name is empty. */
+  default CompletableFuture<RunRecord> resume(long run, String stage) {
+    return changeRun(run, RunChange.NONE.withHold(stage, false));
+  }
+
+  /**
+   * Sends every event of a span that is not yet deleted, or is yet to come, to the archivers in
+   * this stream. Filters get no more of them, and a delete by one that holds a claim becomes a
+   * keep. It can't be undone, and is answered as {@link #changeRun} is.
+   */
+  default CompletableFuture<RunRecord> keep(long run, KeptSpan span) {
+    return changeRun(run, RunChange.NONE.keeping(span));
+  }
 
   /**
    * Gives up a closed run's ready and claimed events for good, unfiltered. Their tokens turn stale.

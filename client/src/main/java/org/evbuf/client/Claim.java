@@ -6,9 +6,9 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Selection;
 
 /**
- * A lease on one event. End it with {@link #delete}, {@link #keep} or {@link #release}. Once it has
- * ended in any other way, every call is rejected with {@code STALE_TOKEN}. Past the event's retry
- * window, a delete or keep gets {@code FINISHED}, whichever token won.
+ * A lease on one event. End it with {@link #delete}, {@link #keep}, {@link #pass} or {@link
+ * #release}. Once it has ended in any other way, every call is rejected with {@code STALE_TOKEN}.
+ * Past the event's retry window, a delete or keep gets {@code FINISHED}, whichever token won.
  */
 public interface Claim {
   /** All that the owner said of the event: its attempt, missing subdetectors, stream and so on. */
@@ -73,6 +73,14 @@ public interface Claim {
    * @param result up to 16 KiB, which are copied
    */
   CompletableFuture<Outcome> keep(List<String> streams, byte[] result);
+
+  /**
+   * Sends the event on to a later filter stage, whose workers get this result with their claims. No
+   * payload is copied. A repeat, a full buffer and the result's size are as for a keep.
+   *
+   * @param stage its name, or empty for the next one
+   */
+  CompletableFuture<Outcome> pass(String stage, byte[] result);
 
   /** Keeps the event in no particular stream. */
   default CompletableFuture<Outcome> keep() {

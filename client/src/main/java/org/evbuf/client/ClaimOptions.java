@@ -33,6 +33,9 @@ public record ClaimOptions(
 
   public ClaimOptions {
     name = ClientName.of(name);
+    if (queue == Queue.KEPT && !runs.orElse(Runs.ALL).stage().isEmpty()) {
+      throw new IllegalArgumentException("a claim takes kept events or a filter stage's, not both");
+    }
   }
 
   /** One whole event, a wait of 5 s, and a lease of 30 s that is renewed for up to 10 minutes. */
@@ -92,7 +95,16 @@ public record ClaimOptions(
 
   /** Takes only the events of these runs, both ends included. They need not be open yet. */
   public ClaimOptions withRuns(long first, long last) {
-    return withRuns(new Runs(first, last));
+    return withRuns(runs.orElse(Runs.ALL).withNumbers(first, last));
+  }
+
+  /**
+   * Takes the events of this filter stage, in the runs that have it, and not those of the first.
+   */
+  public ClaimOptions withStage(String stage) {
+    return stage.isEmpty() && runs.isEmpty()
+        ? this
+        : withRuns(runs.orElse(Runs.ALL).withStage(stage));
   }
 
   /** Likewise, and from the kept queue only the events of the streams that it names, if any. */

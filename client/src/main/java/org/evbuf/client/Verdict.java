@@ -18,6 +18,9 @@ public record Verdict(Action.@Nullable Kind kind, String stream, byte[] result) 
   /** Keeps the event in no particular stream. */
   public static final Verdict KEEP = keep("");
 
+  /** Sends the event on to the next filter stage, without a result. */
+  public static final Verdict PASS = new Verdict(Action.Kind.PASS, "");
+
   /** See {@link Claim#release}. */
   public static final Verdict RELEASE = new Verdict(Action.Kind.RELEASE, "");
 
@@ -46,6 +49,11 @@ public record Verdict(Action.@Nullable Kind kind, String stream, byte[] result) 
   /** Passes the event on to the archivers, under a stream's name. */
   public static Verdict keep(String stream) {
     return new Verdict(Action.Kind.KEEP, stream);
+  }
+
+  /** See {@link Claim#pass}. */
+  public static Verdict pass(String stage, byte[] result) {
+    return new Verdict(Action.Kind.PASS, stage, result);
   }
 
   /** See {@link Claim#keep(List, byte[])}. */

@@ -62,7 +62,18 @@ public record WorkOptions(
 
   /** Takes only the events of these runs, both ends included. They need not be open yet. */
   public WorkOptions withRuns(long first, long last) {
+    return withRuns(runs.orElse(Runs.ALL).withNumbers(first, last));
+  }
+
+  private WorkOptions withRuns(Runs only) {
     return new WorkOptions(
-        queue, slots, lease, selection, longestHold, listener, Optional.of(new Runs(first, last)));
+        queue, slots, lease, selection, longestHold, listener, Optional.of(only));
+  }
+
+  /** See {@link ClaimOptions#withStage}. */
+  public WorkOptions withStage(String stage) {
+    return stage.isEmpty() && runs.isEmpty()
+        ? this
+        : withRuns(runs.orElse(Runs.ALL).withStage(stage));
   }
 }

@@ -78,6 +78,7 @@ final class ClaimCommands {
         Runs runs = Runs.parse(arguments.text("the runs"));
         yield options.withRuns(runs.first(), runs.last());
       }
+      case "STAGE" -> options.withStage(arguments.text("the stage"));
       case "KEPT" -> options.withQueue(Queue.KEPT);
       default -> throw arguments.unknownKeyword(keyword);
     };
@@ -132,6 +133,7 @@ final class ClaimCommands {
       case "EV.GIVEBACK" -> Action.Kind.GIVE_BACK;
       case "EV.DELETE" -> Action.Kind.DELETE;
       case "EV.KEEP" -> Action.Kind.KEEP;
+      case "EV.PASS" -> Action.Kind.PASS;
       default -> throw arguments.unknownKeyword(command);
     };
   }
@@ -141,10 +143,9 @@ final class ClaimCommands {
     long run = arguments.run();
     long event = arguments.event("event");
     long token = arguments.token();
-    String stream =
-        kind == Action.Kind.KEEP && arguments.remaining() > 0 ? arguments.text("stream") : "";
+    String stream = kind.handsOn() && arguments.remaining() > 0 ? arguments.text("stream") : "";
     byte[] result =
-        kind == Action.Kind.KEEP && arguments.remaining() > 0
+        kind.handsOn() && arguments.remaining() > 0
             ? arguments.bytes("result")
             : Decision.NO_RESULT;
     arguments.end();

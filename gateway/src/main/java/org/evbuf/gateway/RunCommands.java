@@ -1,8 +1,10 @@
 package org.evbuf.gateway;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Admin;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunChange;
@@ -22,6 +24,9 @@ final class RunCommands {
     int fullAfterMs = defaults.fullAfterMs();
     int retryWindowMs = defaults.retryWindowMs();
     int quarantineAfter = defaults.quarantineAfter();
+    List<String> stages = List.of();
+    List<String> held = new ArrayList<>();
+    int claimAfterMs = 0;
     int maxFillPercent = defaults.maxFillPercent();
     int headStartMs = defaults.headStartMs();
     while (arguments.remaining() > 0) {
@@ -38,6 +43,9 @@ final class RunCommands {
         case "RETRY-WINDOW" ->
             retryWindowMs = defaults.withRetryWindowMs(arguments.count(keyword)).retryWindowMs();
         case "QUARANTINE-AFTER" -> quarantineAfter = arguments.count(keyword);
+        case "STAGES" -> stages = List.of(arguments.text("the stages").split(",", -1));
+        case "HELD" -> held.add(arguments.text("the stage"));
+        case "CLAIM-AFTER" -> claimAfterMs = arguments.count(keyword);
         default -> throw arguments.unknownKeyword(keyword);
       }
     }
@@ -54,6 +62,10 @@ final class RunCommands {
             .withMaxFillPercent(maxFillPercent)
             .withHeadStartMs(headStartMs)
             .withFullAfterMs(fullAfterMs);
+    settings = settings.withStages(stages).withClaimAfterMs(claimAfterMs);
+    for (String stage : held) {
+      settings = settings.withHold(stage.equals("*") ? "" : stage, true);
+    }
     return admin.openRun(run, settings).thenApply(opened -> Result.OK);
   }
 
@@ -77,6 +89,26 @@ final class RunCommands {
           };
     } while (arguments.remaining() > 0);
     return admin.changeRun(run, change).thenApply(changed -> Result.OK);
+  }
+
+  static CompletableFuture<Result> hold(Admin admin, Arguments arguments, boolean held) {
+    long run = arguments.run();
+    String stage = arguments.remaining() > 0 ? arguments.text("the stage") : "";
+    arguments.end();
+    return admin
+        .changeRun(run, RunChange.NONE.withHold(stage, held))
+        .thenApply(changed -> Result.OK);
+  }
+
+  static CompletableFuture<Result> keepSpan(Admin admin, Arguments arguments) {
+    long run = arguments.run();
+    KeptSpan span =
+        new KeptSpan(
+            arguments.event("first-event"),
+            arguments.event("last-event"),
+            arguments.text("stream"));
+    arguments.end();
+    return admin.keep(run, span).thenApply(changed -> Result.OK);
   }
 
   static CompletableFuture<Result> discard(Admin admin, Arguments arguments) {
@@ -134,7 +166,7 @@ final class RunCommands {
   }
 
   private static void write(RespWriter out, Ledger ledger) {
-    out.map(10);
+    out.map(ledger.stages().isEmpty() ? 10 : 11);
     out.text("begun").integer(ledger.begun());
     out.text("filling").integer(ledger.filling());
     out.text("ready").integer(ledger.ready());
@@ -145,5 +177,13 @@ final class RunCommands {
     out.text("archived").integer(ledger.archived());
     out.text("incomplete").integer(ledger.incomplete());
     out.text("discarded").integer(ledger.discarded());
+    if (!ledger.stages().isEmpty()) {
+      out.text("stages").map(ledger.stages().size());
+      for (Ledger.Stage stage : ledger.stages()) {
+        out.text(stage.name()).map(2);
+        out.text("ready").integer(stage.ready());
+        out.text("claimed").integer(stage.claimed());
+      }
+    }
   }
 }

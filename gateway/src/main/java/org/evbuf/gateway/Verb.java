@@ -99,7 +99,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               FragmentCommands::scan),
           of(
               "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT] [WORKER id]"
-                  + " [RUN run[-last-run] [EVENT event]]",
+                  + " [STAGE stage] [RUN run[-last-run] [EVENT event]]",
               CLAIM,
               Overlap.NONE,
               ClaimCommands::claim),
@@ -113,6 +113,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           action("EV.GIVEBACK run event token", Action.Kind.GIVE_BACK, Overlap.ENDINGS),
           action("EV.DELETE run event token", Action.Kind.DELETE, Overlap.ENDINGS),
           action("EV.KEEP run event token [streams [result]]", Action.Kind.KEEP, Overlap.ENDINGS),
+          action("EV.PASS run event token [stage [result]]", Action.Kind.PASS, Overlap.ENDINGS),
           of(
               "EV.GATHER command run event token [streams [result]]",
               ACT,
@@ -120,7 +121,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               ClaimCommands::gather),
           of(
               "EV.WORK slots [AHEAD] [LEASE ms] [HOLD ms] [PATIENCE ms] [WITH subdetectors] [KEPT]"
-                  + " [WORKER id] [RUN run[-last-run]]",
+                  + " [STAGE stage] [WORKER id] [RUN run[-last-run]]",
               CLAIM,
               Overlap.NONE,
               LoopCommands::work),
@@ -136,8 +137,12 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
                   + " [MAX-FILL percent] [HEAD-START ms]"
-                  + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
+                  + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]"
+                  + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]",
               RunCommands::open),
+          order("EV.HOLD run [stage]", (admin, words) -> RunCommands.hold(admin, words, true)),
+          order("EV.RESUME run [stage]", (admin, words) -> RunCommands.hold(admin, words, false)),
+          order("EV.KEEPSPAN run first-event last-event stream", RunCommands::keepSpan),
           order("EV.CLOSE run", RunCommands::close),
           order(
               "EV.CHANGE run [INCOMPLETE-AFTER ms] [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",

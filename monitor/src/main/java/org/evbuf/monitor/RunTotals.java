@@ -97,7 +97,7 @@ final class RunTotals {
       List<Summary.Lack> lacking,
       List<Readout> readouts,
       Summary.@Nullable Share share) {
-    Ledger ledger = minus(total.ledger(), twice);
+    Ledger ledger = total.ledger().minus(twice);
     Summary.Stuck stuck = Summary.Stuck.NONE;
     if (total.stuck().isPresent()) {
       NodeReport.Stuck found = total.stuck().get();
@@ -197,20 +197,5 @@ final class RunTotals {
         .mapToObj(subdetector -> new Summary.Lack(subdetector, counts[subdetector]))
         .sorted(Comparator.comparingLong(Summary.Lack::events).reversed())
         .toList();
-  }
-
-  private static Ledger minus(Ledger a, Ledger b) {
-    return new Ledger(
-        a.begun() - b.begun(),
-        a.filling() - b.filling(),
-        a.ready() - b.ready(),
-        a.claimed() - b.claimed(),
-        a.kept() - b.kept(),
-        a.quarantined() - b.quarantined(),
-        a.deleted() - b.deleted(),
-        a.archived() - b.archived(),
-        a.incomplete() - b.incomplete(),
-        a.discarded() - b.discarded(),
-        a.replayed() - b.replayed());
   }
 }

@@ -206,7 +206,7 @@ class BlameTest {
             false,
             List.of(),
             SeenEvents.NONE,
-            new NodeReport.Filtering(60_000, 60_000, 5),
+            new NodeReport.Filtering(60_000, 60_000, 5, 0),
             List.of(),
             List.of(),
             Optional.empty());

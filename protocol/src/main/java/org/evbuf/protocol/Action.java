@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
  * What a claim's holder does with it.
  *
  * @param stream for {@code KEEP}: empty, or names that match {@link Limits#STREAM_PATTERN}, with
- *     commas between them
+ *     commas between them. For {@code PASS}: a later stage, or empty for the next
  */
 public record Action(Kind kind, long run, long event, long token, String stream) {
   private static final Pattern STREAM =
@@ -21,12 +21,14 @@ public record Action(Kind kind, long run, long event, long token, String stream)
 
   /** Why the action is invalid with this result, which is empty for none. Empty if it is valid. */
   public String problem(byte[] result) {
-    if (!stream.isEmpty() && !STREAM.matcher(stream).matches()) {
+    if (kind == Kind.PASS && !stream.isEmpty() && !Stages.problemOfName(stream).isEmpty()) {
+      return Stages.problemOfName(stream);
+    } else if (!stream.isEmpty() && !STREAM.matcher(stream).matches()) {
       return STREAM_RULE;
     } else if (result.length > Limits.MAX_RESULT_BYTES) {
       return "a result has at most " + Limits.MAX_RESULT_BYTES + " bytes, not " + result.length;
     }
-    return result.length > 0 && kind != Kind.KEEP ? "only a keep has a result" : "";
+    return result.length > 0 && !kind.handsOn() ? "only a keep or a pass has a result" : "";
   }
 
   public enum Kind {
@@ -38,14 +40,21 @@ public record Action(Kind kind, long run, long event, long token, String stream)
     /** Only for a filter's claim. */
     KEEP,
     /** The holder didn't try the event, so nothing counts against it. */
-    GIVE_BACK;
+    GIVE_BACK,
+    /** Sends the event on to a later filter stage. */
+    PASS;
+
+    /** Whether the event goes on to a later stage, with any result. */
+    public boolean handsOn() {
+      return this == KEEP || this == PASS;
+    }
 
     /**
      * Whether it takes the event out of its queue for good. The owner remembers the token of such
      * an action, so that a repeat succeeds.
      */
     public boolean finishes() {
-      return this == DELETE || this == KEEP;
+      return this == DELETE || handsOn();
     }
   }
 }

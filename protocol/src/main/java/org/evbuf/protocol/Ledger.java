@@ -1,5 +1,9 @@
 package org.evbuf.protocol;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Where a run's events are. {@code begun} is counted by itself and equals the sum of the next seven
  * and {@code discarded}.
@@ -10,6 +14,7 @@ package org.evbuf.protocol;
  * @param incomplete how many of those begun went on without all their fragments
  * @param discarded given up unfiltered, with the rest of their closed run
  * @param replayed how many of the incomplete ones are {@link Incomplete#REPLAYED}
+ * @param stages the ready and claimed ones by filter stage, if the run names its stages
  */
 public record Ledger(
     long begun,
@@ -22,7 +27,15 @@ public record Ledger(
     long archived,
     long incomplete,
     long discarded,
-    long replayed) {
+    long replayed,
+    List<Stage> stages) {
+  /** One filter stage's events. */
+  public record Stage(String name, long ready, long claimed) {}
+
+  public Ledger {
+    stages = List.copyOf(stages);
+  }
+
   public static final Ledger EMPTY = new Ledger(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** Of a run in which no replay has marked an event. */
@@ -48,22 +61,56 @@ public record Ledger(
         archived,
         incomplete,
         discarded,
-        0);
+        0,
+        List.of());
+  }
+
+  public Ledger withStages(List<Stage> counted) {
+    return new Ledger(
+        begun,
+        filling,
+        ready,
+        claimed,
+        kept,
+        quarantined,
+        deleted,
+        archived,
+        incomplete,
+        discarded,
+        replayed,
+        counted);
   }
 
   public Ledger plus(Ledger other) {
+    return plus(1, other);
+  }
+
+  private Ledger plus(int sign, Ledger other) {
+    Map<String, Stage> byName = new LinkedHashMap<>();
+    stages.forEach(stage -> byName.put(stage.name, stage));
+    for (Stage more : other.stages) {
+      Stage sum = byName.getOrDefault(more.name, new Stage(more.name, 0, 0));
+      byName.put(
+          more.name,
+          new Stage(more.name, sum.ready + sign * more.ready, sum.claimed + sign * more.claimed));
+    }
     return new Ledger(
-        begun + other.begun,
-        filling + other.filling,
-        ready + other.ready,
-        claimed + other.claimed,
-        kept + other.kept,
-        quarantined + other.quarantined,
-        deleted + other.deleted,
-        archived + other.archived,
-        incomplete + other.incomplete,
-        discarded + other.discarded,
-        replayed + other.replayed);
+        begun + sign * other.begun,
+        filling + sign * other.filling,
+        ready + sign * other.ready,
+        claimed + sign * other.claimed,
+        kept + sign * other.kept,
+        quarantined + sign * other.quarantined,
+        deleted + sign * other.deleted,
+        archived + sign * other.archived,
+        incomplete + sign * other.incomplete,
+        discarded + sign * other.discarded,
+        replayed + sign * other.replayed,
+        List.copyOf(byName.values()));
+  }
+
+  public Ledger minus(Ledger other) {
+    return plus(-1, other);
   }
 
   /** The events that still take up space. */

@@ -45,9 +45,11 @@ public record LoggedRun(
     }
     boolean open = record.state() == RunRecord.State.OPEN;
     boolean same =
-        open && settings.equals(record.settings()) && leavesOut != record.leftOut().isEmpty();
-    boolean behind =
-        closed ? open : revision > record.revision() || (revision == record.revision() && !same);
+        open != closed
+            && settings.equals(record.settings())
+            && leavesOut != record.leftOut().isEmpty();
+    boolean ignored = revision > record.revision() || (revision == record.revision() && !same);
+    boolean behind = closed ? open || (ignored && heldEvents > 0) : ignored;
     return behind ? InMap.BEHIND : InMap.CURRENT;
   }
 
@@ -55,6 +57,7 @@ public record LoggedRun(
   public boolean isCutLike(RunSettings other, int otherSlots) {
     return slots == otherSlots
         && settings.subdetectors() == other.subdetectors()
+        && settings.stages().names().equals(other.stages().names())
         && settings.rangeWidth() == other.rangeWidth();
   }
 }

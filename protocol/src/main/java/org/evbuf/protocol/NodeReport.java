@@ -260,15 +260,17 @@ public record NodeReport(
    *     have
    * @param lastHeldMs how long the claim that was finished last had been held, the longest of the
    *     groups'
+   * @param withheld how many ready events are held, or wait out the run's claim-after time
    */
-  public record Filtering(long oldestReadyMs, long sinceClaimMs, long lastHeldMs) {
-    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0);
+  public record Filtering(long oldestReadyMs, long sinceClaimMs, long lastHeldMs, long withheld) {
+    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0, 0);
 
     Filtering plus(Filtering other) {
       return new Filtering(
           Math.max(oldestReadyMs, other.oldestReadyMs),
           Math.min(sinceClaimMs, other.sinceClaimMs),
-          Math.max(lastHeldMs, other.lastHeldMs));
+          Math.max(lastHeldMs, other.lastHeldMs),
+          withheld + other.withheld);
     }
   }
 

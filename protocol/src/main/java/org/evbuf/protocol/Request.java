@@ -446,8 +446,15 @@ public sealed interface Request {
       int leaseMs,
       long worker,
       Selection with,
-      String name)
+      String name,
+      String stage)
       implements ToOwner {
+    public ClaimEvent {
+      if (!stage.isEmpty()) {
+        Stages.checkName(stage);
+      }
+    }
+
     public Claim asClaim() {
       return new Claim(queue, 1, leaseMs, worker, with, Optional.empty(), 0, 0, true, name);
     }

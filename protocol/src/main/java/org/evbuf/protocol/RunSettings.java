@@ -1,6 +1,8 @@
 package org.evbuf.protocol;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 
@@ -38,7 +40,8 @@ public record RunSettings(
     Stages stages,
     int maxFillPercent,
     int headStartMs,
-    Blocks blocks) {
+    Blocks blocks,
+    List<KeptSpan> keptSpans) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -76,6 +79,7 @@ public record RunSettings(
     check("max-stopped percentage", maxStoppedPercent, 0, 100);
     check("max-fill percentage", maxFillPercent, 1, WHOLE_BUFFER);
     check("head start in ms", headStartMs, 0, Integer.MAX_VALUE);
+    keptSpans = KeptSpan.joined(keptSpans);
   }
 
   /** With the defaults for the rest. */
@@ -103,7 +107,8 @@ public record RunSettings(
         Stages.DEFAULT,
         WHOLE_BUFFER,
         0,
-        Blocks.NONE);
+        Blocks.NONE,
+        List.of());
   }
 
   /** With the default for the rest. */
@@ -237,6 +242,30 @@ public record RunSettings(
     return with(draft -> draft.blocks = wanted);
   }
 
+  /** With these filter stages, in this order, and none of them held. */
+  public RunSettings withStages(List<String> names) {
+    return with(draft -> draft.stages = new Stages(names, 0, stages.claimAfterMs()));
+  }
+
+  /** With a stage held or resumed. See {@link RunChange.Hold}. */
+  public RunSettings withHold(String stage, boolean held) {
+    return with(draft -> draft.stages = stages.withHold(stage, held));
+  }
+
+  /** An event that has been built waits so long for its first claim: the time to keep a span. */
+  public RunSettings withClaimAfterMs(int ms) {
+    return with(draft -> draft.stages = new Stages(stages.names(), stages.held(), ms));
+  }
+
+  public RunSettings withKeptSpans(List<KeptSpan> spans) {
+    return with(draft -> draft.keptSpans = spans);
+  }
+
+  /** With one more kept span. */
+  public RunSettings keeping(KeptSpan span) {
+    return withKeptSpans(Stream.concat(keptSpans.stream(), Stream.of(span)).toList());
+  }
+
   /** These settings, with the given width unless they name one. */
   public RunSettings withDefaultWidth(long width) {
     return rangeWidth == AUTOMATIC_WIDTH ? withRangeWidth(width) : this;
@@ -272,6 +301,7 @@ public record RunSettings(
     Blocks blocks = blocks();
     int maxFillPercent = maxFillPercent();
     int headStartMs = headStartMs();
+    List<KeptSpan> keptSpans = keptSpans();
 
     RunSettings settings() {
       return new RunSettings(
@@ -287,7 +317,8 @@ public record RunSettings(
           stages,
           maxFillPercent,
           headStartMs,
-          blocks);
+          blocks,
+          keptSpans);
     }
   }
 

@@ -7,13 +7,17 @@ import java.util.List;
  *
  * @param streams if there are any, only kept events that are in one of them; {@link
  *     #nameOfNoStream} gives two more names
+ * @param stage the filter stage to take events of, in the runs that have it; empty for the first
  */
-public record Runs(long first, long last, List<String> streams) {
+public record Runs(long first, long last, List<String> streams, String stage) {
   public static final Runs ALL = new Runs(0, Limits.MAX_RUN);
 
   private static final int MAX_STREAMS = 256;
 
   public Runs {
+    if (!stage.isEmpty()) {
+      Stages.checkName(stage);
+    }
     streams = streams.stream().distinct().sorted().toList();
     if (streams.size() > MAX_STREAMS) {
       throw new IllegalArgumentException("a claim may name up to " + MAX_STREAMS + " streams");
@@ -29,6 +33,10 @@ public record Runs(long first, long last, List<String> streams) {
       throw new IllegalArgumentException(
           "runs go upward from 0 to " + Limits.MAX_RUN + ", not from " + first + " to " + last);
     }
+  }
+
+  public Runs(long first, long last, List<String> streams) {
+    this(first, last, streams, "");
   }
 
   public Runs(long first, long last) {
@@ -59,7 +67,15 @@ public record Runs(long first, long last, List<String> streams) {
   }
 
   public Runs withStreams(List<String> names) {
-    return new Runs(first, last, names);
+    return new Runs(first, last, names, stage);
+  }
+
+  public Runs withStage(String name) {
+    return new Runs(first, last, streams, name);
+  }
+
+  public Runs withNumbers(long from, long to) {
+    return new Runs(from, to, streams, stage);
   }
 
   /** Takes an event's streams as in {@link Decision#stream}. */

@@ -58,7 +58,7 @@ final class PutRoom {
     this.space = space;
     run = config.run();
     rows = fragments.rows();
-    Room index = Offers.roomToBegin(config.settings().subdetectors());
+    Room index = Offers.roomToBegin(config.settings());
     Room whole = roomFor(fragments.table().length + fragments.values().readableBytes(), index);
     shareUsedUp = owner.hasUsedItsShare(run);
     ample =

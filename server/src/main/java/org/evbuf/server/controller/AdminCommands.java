@@ -130,7 +130,9 @@ public final class AdminCommands {
       return chosen.equals(
               settings
                   .withDefaultWidth(chosen.rangeWidth())
-                  .withDefaultSpacing(chosen.eventSpacing()))
+                  .withDefaultSpacing(chosen.eventSpacing())
+                  .withKeptSpans(
+                      settings.keptSpans().isEmpty() ? chosen.keptSpans() : settings.keptSpans()))
           ? new Reply.Run(old)
           : invalid("run " + run + " is already open, with " + difference(chosen, settings));
     }
@@ -271,13 +273,21 @@ public final class AdminCommands {
   }
 
   private Reply change(RunRecord run, RunChange change) {
-    if (run.state() != State.OPEN) {
+    if (run.state() != State.OPEN && change.needsOpenRun()) {
       return closed(run);
     }
-    RunSettings settings = change.applyTo(run.settings());
+    RunSettings settings;
+    try {
+      settings = change.applyTo(run.settings());
+    } catch (IllegalArgumentException e) {
+      return invalid(String.valueOf(e.getMessage()));
+    }
+    if (settings.storedBytes() > run.settings().storedBytes() && mapBytes() > MAX_MAP_BYTES) {
+      return mapIsFull("runs", MAX_MAP_BYTES);
+    }
     return settings.equals(run.settings())
         ? new Reply.Run(run)
-        : revise(run, settings, State.OPEN, run.leftOut());
+        : revise(run, settings, run.state(), run.leftOut());
   }
 
   private static Reply closed(RunRecord run) {

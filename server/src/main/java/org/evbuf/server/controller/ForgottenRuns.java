@@ -12,11 +12,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.State;
+import org.evbuf.protocol.RunSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,12 +142,23 @@ final class ForgottenRuns {
     boolean closes = record.state() == State.OPEN && logs.stream().anyMatch(LoggedRun::closed);
     return new RunRecord(
         record.run(),
-        record.settings(),
+        withKeptSpansOf(logs, record.settings()),
         record.groupList(),
         closes ? State.CLOSING : record.state(),
         1 + logs.stream().mapToInt(LoggedRun::revision).reduce(record.revision(), Math::max),
         record.leftOut(),
         record.judges());
+  }
+
+  /** No order ends a kept span, so one that a group has was forgotten. */
+  private static RunSettings withKeptSpansOf(List<LoggedRun> logs, RunSettings known) {
+    RunSettings settings = known;
+    for (LoggedRun logged : logs) {
+      for (KeptSpan span : logged.settings().keptSpans()) {
+        settings = settings.keptSpans().size() < KeptSpan.MOST ? settings.keeping(span) : settings;
+      }
+    }
+    return settings;
   }
 
   /**

@@ -19,7 +19,8 @@ public final class RecentOrders {
     OPENING,
     INCOMPLETE_AFTER,
     QUARANTINE_AFTER,
-    MAX_STOPPED
+    MAX_STOPPED,
+    HOLDS
   }
 
   /** {@code part} is a {@link Part}, or the number of a subdetector. */
@@ -86,6 +87,7 @@ public final class RecentOrders {
       change.change().incompleteAfterMs().ifPresent(any -> parts.add(Part.INCOMPLETE_AFTER));
       change.change().quarantineAfter().ifPresent(any -> parts.add(Part.QUARANTINE_AFTER));
       change.change().maxStoppedPercent().ifPresent(any -> parts.add(Part.MAX_STOPPED));
+      change.change().hold().ifPresent(any -> parts.add(Part.HOLDS));
       return settings(change.run(), parts);
     }
     return List.of();

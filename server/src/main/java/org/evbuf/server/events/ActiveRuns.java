@@ -15,6 +15,9 @@ final class ActiveRuns {
   /** Of the others, which can't change unnoticed. It is current while {@link #inUse} is. */
   private Footprint idle = Footprint.NONE;
 
+  /** Likewise current, and of all the runs. */
+  private int mostFilterStages;
+
   void add(Run run) {
     all.add(run);
     onChange();
@@ -39,7 +42,9 @@ final class ActiveRuns {
     if (inUse == null) {
       inUse = new ArrayList<>();
       idle = Footprint.NONE;
+      mostFilterStages = 1;
       for (Run run : all) {
+        mostFilterStages = Math.max(mostFilterStages, run.stages().filters());
         if (isIdle(run)) {
           idle = idle.plus(Footprint.of(run));
         } else {
@@ -58,6 +63,11 @@ final class ActiveRuns {
       total = total.plus(Footprint.of(run));
     }
     return total;
+  }
+
+  int mostFilterStages() {
+    var unused = inUse();
+    return mostFilterStages;
   }
 
   private static boolean isIdle(Run run) {

@@ -17,6 +17,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.Stages;
 import org.evbuf.server.store.Reader;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,8 @@ public final class ClaimSelector {
 
   private final EventIndex index;
 
-  /** For each queue, the last event that has been read ahead. */
-  private final long[] readAheadOrders = new long[Queue.values().length];
+  /** For each stage, the last event that has been read ahead. */
+  private final long[] readAheadOrders = new long[Stages.ARCHIVE + 1];
 
   /**
    * Call at the start of an owner's term. Earlier terms' claims have been applied or lost by then.
@@ -82,8 +83,14 @@ public final class ClaimSelector {
     return oldestSinceMs(queue, runs, true);
   }
 
+  /** Likewise, for any run and stage. */
   public long oldestSinceMs(Queue queue) {
-    return oldestSinceMs(queue, Optional.empty());
+    if (queue == Queue.KEPT || index.active.mostFilterStages() == 1) {
+      return oldestSinceMs(queue, Optional.empty());
+    }
+    long oldestMs =
+        index.active.inUse().stream().mapToLong(Run::oldestOfferedMs).min().orElse(Long.MAX_VALUE);
+    return oldestMs == Long.MAX_VALUE ? oldestMs : index.clockMs.toLocalMs(oldestMs);
   }
 
   /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
@@ -111,7 +118,7 @@ public final class ClaimSelector {
       index.promised.addLast(event);
     }
     if (!events.isEmpty()
-        && events.get(events.size() - 1).order > readAheadOrders[request.queue().ordinal()]) {
+        && events.get(events.size() - 1).order > readAheadOrders[events.get(0).stage]) {
       readAhead(events, request, reader);
     }
     return chosen(events, request, chosenBytes);
@@ -121,8 +128,9 @@ public final class ClaimSelector {
   public boolean waits(Request.ClaimEvent request) {
     Event event = index.find(request.run(), request.event());
     return event != null
-        && event.stage == Stage.waitingIn(request.queue())
-        && event.run.offers(request.queue())
+        && event.state == EventState.WAITING
+        && event.stage == event.run.stageFor(request.queue(), request.stage())
+        && event.sinceMs <= index.clockMs.getAsLong()
         && !awaitsMap(event)
         && !index.promised.equals(event.list);
   }
@@ -180,7 +188,7 @@ public final class ClaimSelector {
 
   /** An archiver gathers many claims into one file, so it gains nothing by taking events singly. */
   private static boolean goesAlone(Event event) {
-    return event.stage == Stage.READY && event.failures.suspect();
+    return event.waitsForFilter() && event.failures.suspect();
   }
 
   /** Whether a filter is told that it is a suspect. */
@@ -201,11 +209,9 @@ public final class ClaimSelector {
 
   /** Describes a claim. Call it just as the claim has been applied. */
   public Granted granted(Command.Claim claim, Selection selection) {
-    List<Event> events = new ArrayList<>(claim.events().size());
+    List<Event> events = Claims.stillOffered(index, claim);
     int rows = 0;
-    for (Command.Key key : Claims.stillOffered(index, claim)) {
-      Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
-      events.add(event);
+    for (Event event : events) {
       rows += rowsOf(event, selection);
     }
     FragmentSet fragments = new FragmentSet(index.payloads, rows);
@@ -239,10 +245,10 @@ public final class ClaimSelector {
         event.absent(false),
         event.absent(true),
         event.quarantined,
-        Decision.of(event.stream, event.result),
+        Decision.of(event.streams(), event.result),
         event.failures.workers(),
-        event.stage == Stage.CLAIMED && mayHaveKilled(event),
-        index.clockMs.getAsLong() - event.sinceMs,
+        event.isWithFilter() && mayHaveKilled(event),
+        Math.max(0, index.clockMs.getAsLong() - event.sinceMs),
         inline,
         rows);
   }
@@ -285,7 +291,7 @@ public final class ClaimSelector {
     long bytes = 0;
     for (int i = 0; i < events.size() && bytes < MAX_READ_AHEAD_BYTES; i++) {
       Event event = events.get(i);
-      readAheadOrders[request.queue().ordinal()] = event.order;
+      readAheadOrders[event.stage] = event.order;
       for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
         if (event.stores(subdetector) && request.with().includes(subdetector)) {
           if (!index.payloads.inMemory(event.position(subdetector))) {

@@ -8,6 +8,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.Stages;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
@@ -41,25 +42,27 @@ final class Claims {
 
   void claim(Command.Claim claim, Evidence evidence) {
     claimMoment = Math.max(claimMoment + 1, MOMENTS_PER_MS * index.clockMs.localMs());
-    for (Command.Key key : stillOffered(index, claim)) {
-      Event event = index.find(key.run(), key.event());
+    for (Event event : stillOffered(index, claim)) {
       // Only an owner with the current state proposes claims, and it names a waiting event once.
-      Invariant.check(
-          event != null && event.stage == Stage.waitingIn(claim.queue()),
-          "a claim of an event that isn't waiting");
-      grant(Objects.requireNonNull(event), claim, evidence);
+      Invariant.check(event.state == EventState.WAITING, "a claim of an event that isn't waiting");
+      grant(event, claim, evidence);
     }
     index.snapshot.touch(index.counters);
   }
 
   /**
-   * A claim may follow its run's discard in the log, if it was proposed before that was applied.
+   * A claim may follow its run's discard or a kept span's step in the log, if it was proposed
+   * before that was applied.
    */
-  static List<Command.Key> stillOffered(EventIndex index, Command.Claim claim) {
-    List<Command.Key> offered = new ArrayList<>(claim.events().size());
+  static List<Event> stillOffered(EventIndex index, Command.Claim claim) {
+    List<Event> offered = new ArrayList<>(claim.events().size());
     for (Command.Key key : claim.events()) {
-      if (Objects.requireNonNull(index.runs.get(key.run())).offers(claim.queue())) {
-        offered.add(key);
+      Run run = Objects.requireNonNull(index.runs.get(key.run()));
+      if (claim.queue() == Queue.KEPT || !run.discarding) {
+        Event event = Objects.requireNonNull(run.events.get(key.event()), "a claim of no event");
+        if (event.queue() == claim.queue()) {
+          offered.add(event);
+        }
       }
     }
     return offered;
@@ -84,13 +87,9 @@ final class Claims {
     event.claimedMs = index.counters.timeMs;
     event.outlastedLease = false;
     startLease(event);
-    if (claim.queue() == Queue.READY) {
-      event.filterAttempts++;
-      index.swap(event, Stage.CLAIMED);
-    } else {
-      event.archiveAttempts++;
-      index.swap(event, Stage.ARCHIVING);
-    }
+    event.filterAttempts += event.isKept() ? 0 : 1;
+    event.laterAttempts += event.stage == 0 ? 0 : 1;
+    index.swap(event, EventState.CLAIMED);
   }
 
   private void startLease(Event event) {
@@ -115,13 +114,11 @@ final class Claims {
           : Answer.STALE_TOKEN;
     }
     if (action.token() != event.token) {
-      boolean repeated =
-          (action.kind() == Action.Kind.DELETE && action.token() == event.deleteToken)
-              || (action.kind() == Action.Kind.KEEP && action.token() == event.keepToken);
+      boolean repeated = event.wasEndedBy(action.kind(), action.token());
       event.outlastedLease |= !repeated && action.kind().finishes();
       return repeated ? Answer.OK : Answer.STALE_TOKEN;
     }
-    if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
+    if (action.kind().handsOn() && stageAfter(event, action) == Stages.NONE) {
       return Answer.INVALID;
     }
     index.snapshot.touch(event);
@@ -137,9 +134,19 @@ final class Claims {
       }
       case GIVE_BACK -> requeue(event);
       case DELETE -> delete(event);
-      case KEEP -> keep(event, action.stream(), result);
+      case KEEP, PASS -> handOn(event, action, result);
     }
     return Answer.OK;
+  }
+
+  /**
+   * The stage that a keep or a pass asks for, or {@link Stages#NONE} if there is no such later one.
+   */
+  static int stageAfter(Event event, Action action) {
+    if (action.kind() == Action.Kind.PASS) {
+      return event.run.stages().after(event.stage, action.stream());
+    }
+    return event.isKept() ? Stages.NONE : Stages.ARCHIVE;
   }
 
   /** Returns whether the lease was still the one named. */
@@ -160,7 +167,7 @@ final class Claims {
 
   /** The claim was released or ran out. The event backs off, or filters give up on it. */
   private void fail(Event event) {
-    boolean filtering = event.stage == Stage.CLAIMED;
+    boolean filtering = event.isWithFilter();
     // One lost lease is no fault of an archiver's: it was stopped, or the group was.
     event.run.archivingFailed |= !filtering && (event.released || event.failures.count() > 0);
     index.count(RecentCounts.Count.FAILED_CLAIMS, filtering ? 1 : 0);
@@ -179,8 +186,9 @@ final class Claims {
         return;
       }
     }
-    int delayMs = Backoff.delayMs(event.failures.count(), event.token);
+    long token = event.token;
     requeue(event);
+    int delayMs = Backoff.delayMs(event.failures.count(), token);
     if (delayMs > 0) {
       CoverageMark.BACKED_OFF.reached();
       index.delay(event, delayMs);
@@ -188,7 +196,7 @@ final class Claims {
   }
 
   private void expireUnstamped(Event event) {
-    if (event.stage == Stage.CLAIMED) {
+    if (event.isWithFilter()) {
       event.failures = event.failures.plusUnstampedExpiry(event.worker);
       if (event.failures.confirmed() && event.failures.count() >= quarantineAfter(event)) {
         quarantine(event);
@@ -208,13 +216,8 @@ final class Claims {
     event.run.count(event, -1);
     event.quarantined = true;
     event.run.count(event, 1);
-    passToArchivers(event);
-  }
-
-  private void passToArchivers(Event event) {
     endClaim(event);
-    event.failures = event.failures.inNextQueue();
-    index.advance(event, Stage.KEPT);
+    index.moveOn(event, Stages.ARCHIVE);
   }
 
   private void renew(Event event) {
@@ -224,7 +227,11 @@ final class Claims {
 
   private void requeue(Event event) {
     endClaim(event);
-    index.swap(event, event.stage == Stage.CLAIMED ? Stage.READY : Stage.KEPT);
+    if (event.isSpared()) {
+      index.moveOn(event, Stages.ARCHIVE);
+    } else {
+      index.swap(event, EventState.WAITING);
+    }
   }
 
   static void endClaim(Event event) {
@@ -234,7 +241,13 @@ final class Claims {
   }
 
   private void delete(Event event) {
-    if (event.stage == Stage.CLAIMED) {
+    if (event.isSpared()) {
+      CoverageMark.DELETE_OVERRULED.reached();
+      event.addPassToken(-event.token);
+      leaveStage(event, Stages.ARCHIVE);
+      return;
+    }
+    if (event.isWithFilter()) {
       event.run.deleted++;
       index.count(RecentCounts.Count.DELETED, 1);
       onFiltered(event);
@@ -245,10 +258,6 @@ final class Claims {
     }
     event.deleteToken = event.token;
     endClaim(event);
-    event.failures = Failures.NONE;
-    event.run.decisionBytes -= event.decisionBytes();
-    event.stream = "";
-    event.result = Decision.NO_RESULT;
     index.delete(event);
   }
 
@@ -257,13 +266,24 @@ final class Claims {
     index.provenWorkers.onFinished(event.worker, event.claimMoment, index.clockMs.localMs());
   }
 
-  private void keep(Event event, String stream, byte[] result) {
-    index.count(RecentCounts.Count.KEPT, 1);
-    event.keepToken = event.token;
-    event.stream = stream.intern();
+  /** Its result takes the place of the one that an earlier stage gave. */
+  private void handOn(Event event, Action action, byte[] result) {
+    event.run.count(event, -1);
+    if (action.kind() == Action.Kind.KEEP) {
+      event.keepToken = event.token;
+      event.stream = action.stream().intern();
+    } else {
+      CoverageMark.PASSED_ON.reached();
+      event.addPassToken(event.token);
+    }
     event.result = result.length == 0 ? Decision.NO_RESULT : result;
-    event.run.decisionBytes += event.decisionBytes();
+    event.run.count(event, 1);
+    leaveStage(event, stageAfter(event, action));
+  }
+
+  private void leaveStage(Event event, int next) {
     onFiltered(event);
-    passToArchivers(event);
+    endClaim(event);
+    index.moveOn(event, next);
   }
 }

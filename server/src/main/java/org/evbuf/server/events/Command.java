@@ -157,6 +157,10 @@ public sealed interface Command {
   @Tag(120)
   record Rule(Rulings.Slot slot, RuledSpan span) implements Command {}
 
+  /** Sends the events of a part of a kept span that wait for filters on to the archivers. */
+  @Tag(60)
+  record KeepSpan(long run, long firstEvent, long lastEvent) implements Command {}
+
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)
   record DiscardSpan(long run, long firstEvent, long lastEvent) implements Command {}

@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import java.util.Comparator;
 import java.util.List;
+import org.evbuf.protocol.Stages;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 
@@ -28,7 +29,7 @@ final class Discards {
             .sorted(Comparator.comparingLong(event -> event.number))
             .toList();
     for (Event event : leased) {
-      if (event.run.equals(run) && event.stage == Stage.CLAIMED) {
+      if (event.run.equals(run) && event.isWithFilter()) {
         CoverageMark.CLAIM_DISCARDED.reached();
         discard(index, event);
       }
@@ -41,7 +42,7 @@ final class Discards {
       return;
     }
     for (Event event : run.events.held(span.firstEvent(), span.lastEvent()).stream().toList()) {
-      if (event.stage == Stage.READY) {
+      if (event.waitsForFilter()) {
         discard(index, event);
       }
     }
@@ -62,9 +63,12 @@ final class Discards {
 
   private static void discard(EventIndex index, Event event) {
     index.snapshot.touch(event);
-    event.run.discarded++;
     Claims.endClaim(event);
-    event.failures = Failures.NONE;
-    index.delete(event);
+    if (event.isSpared()) {
+      index.moveOn(event, Stages.ARCHIVE);
+    } else {
+      event.run.discarded++;
+      index.delete(event);
+    }
   }
 }

@@ -8,8 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Stages;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.StateMachine;
@@ -56,6 +59,8 @@ final class Event extends Item {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final Codec<String> TEXT = Codec.of(String.class);
   private static final Codec<byte[]> BYTES = Codec.of(byte[].class);
+  private static final Codec<long[]> TOKENS = Codec.of(long[].class);
+  private static final long[] NO_TOKENS = {};
   private static final Incomplete[] REASONS = Incomplete.values();
 
   final Run run;
@@ -63,7 +68,11 @@ final class Event extends Item {
   final int subdetectors;
   private byte[] cells;
   int fragments;
-  Stage stage;
+  EventState state;
+
+  /** The number of the {@link Stages stage} in which it waits or is claimed. Otherwise 0. */
+  int stage;
+
   Incomplete incomplete = Incomplete.NO;
 
   /** Orders the events of a list. The same on every replica. */
@@ -85,13 +94,20 @@ final class Event extends Item {
 
   int leaseMs;
   int renewals;
+
+  /** Its claims in all of the filters' stages. */
   int filterAttempts;
-  int archiveAttempts;
+
+  /** Its claims in its present stage, unless that is the first. */
+  int laterAttempts;
 
   /** The tokens that won, so that repeating a keep or a delete succeeds. */
   long keepToken;
 
   long deleteToken;
+
+  /** Likewise those of its passes and, negated, that of a delete which a kept span overruled. */
+  long[] passTokens = NO_TOKENS;
 
   /** What its keep said, as in {@link Decision}. */
   String stream = "";
@@ -140,18 +156,71 @@ final class Event extends Item {
   @Nullable Event next;
 
   Event(Run run, long number) {
-    this(run, number, run.subdetectors(), Stage.FILLING);
+    this(run, number, run.subdetectors(), EventState.FILLING);
     for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
       setLength(subdetector, ABSENT);
     }
   }
 
-  private Event(Run run, long number, int subdetectors, Stage stage) {
+  private Event(Run run, long number, int subdetectors, EventState state) {
     this.run = run;
     this.number = number;
     this.subdetectors = subdetectors;
-    this.stage = stage;
-    cells = new byte[subdetectors * (stage == Stage.GONE ? ROW_BYTES : ROW_BYTES + Long.BYTES)];
+    this.state = state;
+    cells =
+        new byte[subdetectors * (state == EventState.GONE ? ROW_BYTES : ROW_BYTES + Long.BYTES)];
+  }
+
+  /** Whether an archiver has yet to delete it. */
+  boolean isKept() {
+    return stage == Stages.ARCHIVE;
+  }
+
+  /** Which kind of worker its stage has. */
+  Queue queue() {
+    return isKept() ? Queue.KEPT : Queue.READY;
+  }
+
+  boolean waitsForFilter() {
+    return state == EventState.WAITING && !isKept();
+  }
+
+  boolean isWithFilter() {
+    return state == EventState.CLAIMED && !isKept();
+  }
+
+  /** Whether a kept span has it, so that it can leave the filters only for the archivers. */
+  boolean isSpared() {
+    return !isKept() && run.keptSpans.cover(number);
+  }
+
+  /** Its {@link #stream}, and those of the kept spans that it is in. */
+  String streams() {
+    return run.keptSpans.streamsOf(this);
+  }
+
+  void addPassToken(long won) {
+    passTokens = Arrays.copyOf(passTokens, passTokens.length + 1);
+    passTokens[passTokens.length - 1] = won;
+  }
+
+  /** Whether such an action under this token has ended one of its claims. */
+  boolean wasEndedBy(Action.Kind kind, long used) {
+    return switch (kind) {
+      case KEEP -> used == keepToken;
+      case PASS -> used > 0 && hasPassToken(used);
+      case DELETE -> used == deleteToken || (used > 0 && hasPassToken(-used));
+      case RENEW, RELEASE, GIVE_BACK -> false;
+    };
+  }
+
+  private boolean hasPassToken(long wanted) {
+    return Arrays.stream(passTokens).anyMatch(won -> won == wanted);
+  }
+
+  /** What so many {@link #passTokens} take, in the heap or in a checkpoint. */
+  static int bytesOfPasses(int passes) {
+    return passes == 0 ? 0 : 16 + Long.BYTES * passes;
   }
 
   Command.Key key() {
@@ -183,7 +252,7 @@ final class Event extends Item {
   }
 
   void drop(int subdetector) {
-    run.keptBytes -= stage.isKept() ? length(subdetector) : 0;
+    run.keptBytes -= isKept() ? length(subdetector) : 0;
     setLength(subdetector, ABSENT);
     fragments--;
   }
@@ -198,11 +267,11 @@ final class Event extends Item {
 
   /** Whether the fragment has bytes on this node's disk. */
   boolean stores(int subdetector) {
-    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) >= 0;
+    return state != EventState.GONE && length(subdetector) > 0 && position(subdetector) >= 0;
   }
 
   boolean lacks(int subdetector) {
-    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) < 0;
+    return state != EventState.GONE && length(subdetector) > 0 && position(subdetector) < 0;
   }
 
   /** The position of a payload that is lacking because the copy at this one has failed a read. */
@@ -244,7 +313,9 @@ final class Event extends Item {
   }
 
   boolean lacksAny() {
-    for (int subdetector = 0; stage != Stage.GONE && subdetector < subdetectors; subdetector++) {
+    for (int subdetector = 0;
+        state != EventState.GONE && subdetector < subdetectors;
+        subdetector++) {
       if (lacks(subdetector)) {
         return true;
       }
@@ -286,16 +357,17 @@ final class Event extends Item {
     return found.toIntArray();
   }
 
-  /** The number of its current claim among those of its queue. */
+  /** The number of its current claim among those of its stage. */
   int attempt() {
-    return stage == Stage.CLAIMED ? filterAttempts : archiveAttempts;
+    return stage == 0 ? filterAttempts : laterAttempts;
   }
 
   long digest() {
     long kept =
         Objects.hash(
             number,
-            stage.ordinal(),
+            StateByte.of(this),
+            Arrays.hashCode(passTokens),
             incomplete.ordinal(),
             quarantined,
             order,
@@ -303,7 +375,7 @@ final class Event extends Item {
             keepToken,
             deleteToken,
             ByteBuffer.wrap(cells, 0, subdetectors * ROW_BYTES));
-    return stage == Stage.GONE
+    return state == EventState.GONE
         ? kept
         : kept
             * Objects.hash(
@@ -312,7 +384,7 @@ final class Event extends Item {
                 leaseMs,
                 renewals,
                 filterAttempts,
-                archiveAttempts,
+                laterAttempts,
                 dueMs,
                 workerProven,
                 failures,
@@ -327,7 +399,7 @@ final class Event extends Item {
   @Override
   protected long reservedBytes() {
     return (long) cells.length
-        + (stage == Stage.GONE ? GONE_SNAPSHOT_BYTES : SNAPSHOT_BYTES + decisionBytes());
+        + (state == EventState.GONE ? GONE_SNAPSHOT_BYTES : SNAPSHOT_BYTES + decisionBytes());
   }
 
   @Override
@@ -339,11 +411,11 @@ final class Event extends Item {
   public void write(ByteBuf out) {
     ItemKind kind = result.length == 0 ? ItemKind.EVENT : ItemKind.EVENT_WITH_RESULT;
     out.writeByte(kind.ordinal()).writeLong(run.number).writeLong(number).writeShort(subdetectors);
-    out.writeByte(stage.ordinal()).writeByte(incomplete.ordinal()).writeBoolean(quarantined);
+    out.writeByte(StateByte.of(this)).writeByte(incomplete.ordinal()).writeBoolean(quarantined);
     out.writeLong(order).writeLong(keepToken).writeLong(deleteToken).writeLong(sinceMs);
-    if (stage != Stage.GONE) {
+    if (state != EventState.GONE) {
       out.writeLong(token).writeLong(worker).writeInt(leaseMs).writeInt(renewals);
-      out.writeInt(filterAttempts).writeInt(archiveAttempts);
+      out.writeInt(filterAttempts).writeInt(laterAttempts);
       failures.write(out.writeLong(dueMs).writeBoolean(workerProven));
       TEXT.write(out, stream);
     }
@@ -351,11 +423,18 @@ final class Event extends Item {
     if (kind == ItemKind.EVENT_WITH_RESULT) {
       BYTES.write(out, result);
     }
+    if (passTokens.length > 0) {
+      TOKENS.write(out, passTokens);
+    }
   }
 
   /** Reads what {@link #write} wrote after the kind and the run. */
   static Event read(ItemKind kind, Run run, ByteBuf in) {
-    Event event = new Event(run, in.readLong(), in.readUnsignedShort(), Stage.ALL[in.readByte()]);
+    long number = in.readLong();
+    int subdetectors = in.readUnsignedShort();
+    int stored = in.readByte();
+    Event event = new Event(run, number, subdetectors, StateByte.state(stored));
+    event.stage = StateByte.stage(stored);
     event.incomplete = REASONS[in.readByte()];
     event.quarantined = in.readBoolean();
     event.order = in.readLong();
@@ -363,16 +442,19 @@ final class Event extends Item {
     event.deleteToken = in.readLong();
     if (kind != ItemKind.UNTIMED_EVENT) {
       event.sinceMs = in.readLong();
-    } else if (event.stage != Stage.GONE) {
+    } else if (event.state != EventState.GONE) {
       // A time by some node's own clock. Log time starts at 0 when a group is upgraded.
       in.skipBytes(Long.BYTES);
     }
-    if (event.stage != Stage.GONE) {
+    if (event.state != EventState.GONE) {
       event.readClaims(kind, in);
     }
     in.readBytes(event.cells);
     if (kind == ItemKind.EVENT_WITH_RESULT) {
       event.result = BYTES.read(in);
+    }
+    if (StateByte.hasPassTokens(stored)) {
+      event.passTokens = TOKENS.read(in);
     }
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       event.fragments += event.has(subdetector) ? 1 : 0;
@@ -383,7 +465,8 @@ final class Event extends Item {
   /** Passes over what {@link #read} would read. */
   static void skip(ItemKind kind, ByteBuf in) {
     int subdetectors = in.skipBytes(Long.BYTES).readUnsignedShort();
-    boolean gone = Stage.ALL[in.readByte()] == Stage.GONE;
+    int stored = in.readByte();
+    boolean gone = StateByte.state(stored) == EventState.GONE;
     boolean timed = kind != ItemKind.UNTIMED_EVENT;
     in.skipBytes(2 + (timed || !gone ? 4 : 3) * Long.BYTES);
     if (!gone) {
@@ -399,6 +482,9 @@ final class Event extends Item {
     if (kind == ItemKind.EVENT_WITH_RESULT) {
       BYTES.read(in);
     }
+    if (StateByte.hasPassTokens(stored)) {
+      TOKENS.read(in);
+    }
   }
 
   private void readClaims(ItemKind kind, ByteBuf in) {
@@ -407,7 +493,7 @@ final class Event extends Item {
     leaseMs = in.readInt();
     renewals = in.readInt();
     filterAttempts = in.readInt();
-    archiveAttempts = in.readInt();
+    laterAttempts = in.readInt();
     if (kind != ItemKind.UNTIMED_EVENT) {
       dueMs = in.readLong();
       workerProven = in.readBoolean();

@@ -8,8 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.Stages;
 import org.evbuf.server.rulings.Rulings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
@@ -90,11 +92,10 @@ final class EventIndex {
 
   /** The list for the event to join. */
   EventList listOf(Event event) {
-    return switch (event.stage) {
+    return switch (event.state) {
       case FILLING -> event.run.filling;
-      case READY -> ready.joinedIn(event.run);
-      case KEPT -> kept.joinedIn(event.run);
-      case CLAIMED, ARCHIVING -> leased;
+      case WAITING -> waitingIn(event.queue()).joinedBy(event);
+      case CLAIMED -> leased;
       case GONE -> event.run.gone;
     };
   }
@@ -113,7 +114,7 @@ final class EventIndex {
     begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);
     run.count(event, 1);
-    advance(event, Stage.FILLING);
+    advance(event, EventState.FILLING, 0);
     return event;
   }
 
@@ -121,26 +122,43 @@ final class EventIndex {
     counts[kind.ordinal()] += events;
   }
 
-  /** Moves the event to the back of its next stage's list. */
-  void advance(Event event, Stage stage) {
-    if (stage == Stage.KEPT) {
+  /**
+   * Makes the event wait at the back of a later stage: this one, unless a kept span overrules it.
+   */
+  void moveOn(Event event, int wanted) {
+    int stage = event.run.keptSpans.cover(event.number) ? Stages.ARCHIVE : wanted;
+    advance(event, EventState.WAITING, stage);
+    event.laterAttempts = 0;
+    event.dueMs = 0;
+    // Archivers are told who failed on the event. A later filter starts afresh.
+    event.failures = event.isKept() ? event.failures.inNextQueue() : Failures.NONE;
+    if (event.isKept()) {
       payloads.fetchSoon(event);
+      count(RecentCounts.Count.KEPT, event.quarantined ? 0 : 1);
+    } else if (stage == 0 && event.run.stages().claimAfterMs() > 0) {
+      delay(event, event.run.stages().claimAfterMs());
+      // Its age counts from then, so that the wait is taken for no backlog.
+      event.sinceMs = event.dueMs;
     }
+  }
+
+  /** Moves the event to the back of its next list. */
+  private void advance(Event event, EventState state, int stage) {
     snapshot.touch(event);
     event.order = ++counters.orders;
     event.sinceMs = counters.timeMs;
     snapshot.touch(counters);
     snapshot.touch(event.run);
-    setStage(event, stage);
+    place(event, state, stage);
     listOf(event).addLast(event);
   }
 
   /**
    * Moves the event between a queue and a claim. It keeps its age, and so its place at the front.
    */
-  void swap(Event event, Stage stage) {
+  void swap(Event event, EventState state) {
     snapshot.touch(event);
-    setStage(event, stage);
+    place(event, state, event.stage);
     listOf(event).addFirst(event);
   }
 
@@ -164,15 +182,19 @@ final class EventIndex {
     endDelays(counters.timeMs);
   }
 
-  private void setStage(Event event, Stage stage) {
+  private void place(Event event, EventState state, int stage) {
     event.run.count(event, -1);
+    event.state = state;
     event.stage = stage;
     event.run.count(event, 1);
   }
 
   void delete(Event event) {
     payloads.release(event);
-    advance(event, Stage.GONE);
+    advance(event, EventState.GONE, 0);
+    event.failures = Failures.NONE;
+    event.stream = "";
+    event.result = Decision.NO_RESULT;
     event.dropPositions();
     event.run.events.onGone(event);
   }
@@ -181,6 +203,7 @@ final class EventIndex {
     Run run = event.run;
     run.shareOf(event.number).onForgotten(event.number);
     snapshot.remove(event);
+    run.count(event, -1);
     run.events.remove(event);
     EventList.unlink(event);
     if (run.events.isEmpty()) {
@@ -297,10 +320,6 @@ final class EventIndex {
         backoff.add(event);
       } else {
         listOf(event).addLast(event);
-      }
-      if (event.stage != Stage.GONE) {
-
-        event.run.decisionBytes += event.decisionBytes();
       }
     }
     unlinked.clear();

@@ -53,6 +53,10 @@ final class EventList {
     return found;
   }
 
+  void onStreamsChanged() {
+    passed = null;
+  }
+
   /** Its first event, and the first that each recent choice of streams has not passed over. */
   Stream<Event> heads() {
     Stream<Event> ofStreams =
@@ -70,7 +74,7 @@ final class EventList {
   }
 
   static boolean isInStreamsOf(Runs wanted, Event event) {
-    return wanted.includesStreams(event.stream, event.quarantined);
+    return wanted.includesStreams(event.streams(), event.quarantined);
   }
 
   /** A copy, so that the caller may move the events. */

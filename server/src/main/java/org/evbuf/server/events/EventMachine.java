@@ -127,7 +127,7 @@ public final class EventMachine implements StateMachine {
     index.forEachHeld(
         event -> {
           Event there = later.index.find(event.run.number, event.number);
-          boolean deleted = there == null || there.stage == Stage.GONE;
+          boolean deleted = there == null || there.state == EventState.GONE;
           for (int subdetector = 0; deleted && subdetector < event.subdetectors; subdetector++) {
             if (event.hasCopy(subdetector)) {
               index.payloads.move(event, subdetector, Event.LACKING);
@@ -222,7 +222,7 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.MarkEvents mark) {
       mark.events().stream()
           .map(number -> index.find(mark.run(), number))
-          .filter(event -> event != null && event.stage == Stage.FILLING)
+          .filter(event -> event != null && event.state == EventState.FILLING)
           .forEach(event -> makeReady(event, mark.reason()));
     } else if (command instanceof Command.MergeFinished merge) {
       Run run = runOf(Share.runOf(merge.run()));
@@ -233,6 +233,8 @@ public final class EventMachine implements StateMachine {
       Discards.begin(index, discard.run());
     } else if (command instanceof Command.DiscardSpan span) {
       Discards.apply(index, span);
+    } else if (command instanceof Command.KeepSpan step) {
+      KeptSpans.apply(index, step);
     } else if (command instanceof Command.MarkLost lost) {
       index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
     } else if (command instanceof Command.MarkOutOfReach away) {
@@ -316,7 +318,7 @@ public final class EventMachine implements StateMachine {
       index.payloads.retain(position, length);
     }
     readyIfComplete(event);
-    if (event.stage == Stage.FILLING && event.run.config().leftOutInMap()) {
+    if (event.state == EventState.FILLING && event.run.config().leftOutInMap()) {
       event.run.leftOutWait.startIfComplete(event, index.clockMs.getAsLong());
     }
   }
@@ -330,12 +332,12 @@ public final class EventMachine implements StateMachine {
   }
 
   private void makeReady(Event event, Incomplete reason) {
-    index.advance(event, Stage.READY);
+    index.moveOn(event, 0);
     event.incomplete = reason;
     event.run.leftOutWait.onBuilt(event);
     index.count(RecentCounts.Count.BUILT, 1);
     if (event.lacksNothingExpected()) {
-      event.run.completedMs = event.sinceMs;
+      event.run.completedMs = index.counters.timeMs;
     }
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
     event.run.replayed += reason == Incomplete.REPLAYED ? 1 : 0;
@@ -346,7 +348,7 @@ public final class EventMachine implements StateMachine {
     long marked = 0;
     if (run != null) {
       for (Event event : run.events.held(span.firstEvent(), span.lastEvent())) {
-        if (event.stage == Stage.FILLING) {
+        if (event.state == EventState.FILLING) {
           makeReady(event, reason);
           marked++;
         }
@@ -369,7 +371,9 @@ public final class EventMachine implements StateMachine {
       index.salvage.onNewRun(group, config);
       run = index.runs.getOrAdd(config.run());
       index.active.add(run);
-    } else if (config.revision() <= run.config().revision() || run.config().closed()) {
+    } else if (config.revision() <= run.config().revision()
+        || run.retired
+        || (run.config().closed() && !config.closed())) {
       return;
     }
     run.setConfig(config);

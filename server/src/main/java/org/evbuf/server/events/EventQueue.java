@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.Stages;
 import org.jspecify.annotations.Nullable;
 
-/** One queue of a group. Each run has a list of its own, so a claim never walks past other runs. */
+/**
+ * What a group has for filters, or for archivers. Each stage of each run has a list of its own, so
+ * a claim never walks past other events.
+ */
 final class EventQueue {
   private final Queue queue;
 
@@ -18,11 +22,12 @@ final class EventQueue {
     this.queue = queue;
   }
 
-  /** The run's list, for an event that is about to join it. */
-  EventList joinedIn(Run run) {
-    EventList list = listOf(run);
+  /** The list that the event is about to join. */
+  EventList joinedBy(Event event) {
+    Run run = event.run;
+    EventList list = run.waitingIn(event.stage);
     if (list.size == 0 && !runs.contains(run)) {
-      runs.removeIf(other -> listOf(other).size == 0);
+      runs.removeIf(other -> other.waitingLists().allMatch(each -> each.size == 0));
       runs.add(run);
     }
     return list;
@@ -36,7 +41,8 @@ final class EventQueue {
   @Nullable Event first(Optional<Runs> wanted, boolean suspects) {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
-      Event first = includes(wanted, runs.get(i)) ? firstOf(listOf(runs.get(i)), wanted) : null;
+      EventList list = offered(runs.get(i), wanted);
+      Event first = list == null ? null : firstOf(list, wanted);
       while (!suspects
           && first != null
           && queue == Queue.READY
@@ -70,20 +76,24 @@ final class EventQueue {
   int size(Optional<Runs> wanted) {
     int size = 0;
     for (int i = 0; i < runs.size(); i++) {
-      size += includes(wanted, runs.get(i)) ? listOf(runs.get(i)).size : 0;
+      EventList list = offered(runs.get(i), wanted);
+      size += list == null ? 0 : list.size;
     }
     return size;
   }
 
   void addListsTo(List<EventList> lists) {
-    runs.forEach(run -> lists.add(listOf(run)));
+    for (Run run : runs) {
+      for (int stage = 0; stage < (queue == Queue.KEPT ? 1 : run.stages().filters()); stage++) {
+        lists.add(run.waitingIn(queue == Queue.KEPT ? Stages.ARCHIVE : stage));
+      }
+    }
   }
 
-  private EventList listOf(Run run) {
-    return queue == Queue.READY ? run.ready : run.kept;
-  }
-
-  private boolean includes(Optional<Runs> wanted, Run run) {
-    return run.offers(queue) && (wanted.isEmpty() || wanted.get().includes(run.number));
+  /** The run's list from which such a claim may take events now. */
+  private @Nullable EventList offered(Run run, Optional<Runs> wanted) {
+    Runs choice = wanted.orElse(Runs.ALL);
+    int stage = choice.includes(run.number) ? run.stageFor(queue, choice.stage()) : Stages.NONE;
+    return stage == Stages.NONE ? null : run.waitingIn(stage);
   }
 }

@@ -124,7 +124,7 @@ final class EventTable {
       lastPage = page;
     }
     page.add(event);
-    if (event.stage != Stage.GONE) {
+    if (event.state != EventState.GONE) {
       held++;
       if (page.held++ == 0) {
         holding.put(lastKey, page);
@@ -180,7 +180,7 @@ final class EventTable {
     }
 
     private boolean includes(Event event) {
-      return event.stage != Stage.GONE
+      return event.state != EventState.GONE
           && Long.compareUnsigned(first, event.number) <= 0
           && Long.compareUnsigned(event.number, last) <= 0;
     }

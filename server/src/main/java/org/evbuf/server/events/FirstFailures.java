@@ -36,7 +36,7 @@ final class FirstFailures {
         if (failure.claimMoment > goodMoment
             && event != null
             && !event.equals(suspect)
-            && (event.stage == Stage.READY || event.stage == Stage.CLAIMED)
+            && (event.waitsForFilter() || event.isWithFilter())
             && failure.claimMoment > lastGoodClaim(groups, failure.worker)
             && ++found == SHOW_A_BROKEN_FARM) {
           return true;

@@ -1,5 +1,8 @@
 package org.evbuf.server.events;
 
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Stages;
+
 /**
  * What a group's index takes: an estimate of its heap, and a bound on its checkpoint.
  *
@@ -25,6 +28,15 @@ public record Footprint(
     return 20L * subdetectors + Event.SNAPSHOT_BYTES;
   }
 
+  /** Likewise, with room for all the passes that its run allows. */
+  public static long ofSavedEvent(RunSettings settings) {
+    return ofSavedEvent(settings.subdetectors()) + ofPasses(settings.stages());
+  }
+
+  private static long ofPasses(Stages stages) {
+    return Event.bytesOfPasses(stages.filters() - 1);
+  }
+
   /** What a checkpoint takes for a run that isn't retired, without its events. */
   public static long ofSavedRun(RunConfig config) {
     return (long) Run.SNAPSHOT_BYTES + config.variableBytes();
@@ -43,11 +55,16 @@ public record Footprint(
   }
 
   static Footprint of(Run run) {
-    long goneSaved = (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size;
-    long otherBytes = run.finishedBytes() + run.decisionBytes + run.config().variableBytes();
+    long goneSaved =
+        (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size + run.gonePassBytes;
+    long otherBytes =
+        run.finishedBytes()
+            + run.decisionBytes
+            + run.config().variableBytes()
+            + ofPasses(run.stages()) * run.events.heldCount();
     return new Footprint(
         ofEvent(run.subdetectors()) * run.events.heldCount() + otherBytes,
-        ofGoneEvent(run.subdetectors()) * run.gone.size,
+        ofGoneEvent(run.subdetectors()) * run.gone.size + run.gonePassBytes,
         ofSavedEvent(run.subdetectors()) * run.events.heldCount() + goneSaved + otherBytes,
         goneSaved);
   }

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Incomplete;
-import org.evbuf.protocol.Queue;
 
 /** Lists a group's stuck or newest events. It looks at the ends of the lists, and at the claims. */
 public final class Listings {
@@ -33,8 +32,7 @@ public final class Listings {
               ofRun(run, index.leased).sorted(Comparator.comparingLong(event -> event.order));
           case NEWEST_COMPLETE ->
               Stream.of(
-                      newestComplete(run.ready, max),
-                      newestComplete(run.kept, max),
+                      run.waitingLists().flatMap(list -> newestComplete(list, max)),
                       ofRun(run, index.promised).filter(Listings::complete),
                       ofRun(run, index.leased).filter(Listings::complete))
                   .flatMap(Function.identity())
@@ -73,7 +71,7 @@ public final class Listings {
                 new HeldEvent.Holder(
                     event.worker,
                     event.workerName,
-                    event.stage == Stage.CLAIMED ? Queue.READY : Queue.KEPT,
+                    event.queue(),
                     event.token,
                     event.attempt(),
                     event.renewals,

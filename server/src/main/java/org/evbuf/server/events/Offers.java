@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import org.evbuf.protocol.Holdup;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.jspecify.annotations.Nullable;
@@ -173,20 +174,20 @@ public final class Offers {
     if (run.config().settings().hasShare() && run.events.heldCount() > run.filling.size) {
       return begun(event);
     }
-    return run.ready.size == 0 || begun(event);
+    return !run.awaitsFilters() || begun(event);
   }
 
   /** What it takes to build a covered event. */
   public Room roomFor(long event) {
     Room fragments = new Room(offeredBytes(event), 0);
-    return begun(event) ? fragments : fragments.plus(roomToBegin(run.subdetectors()));
+    return begun(event) ? fragments : fragments.plus(roomToBegin(run.config().settings()));
   }
 
   /** What an event's index takes. */
-  public static Room roomToBegin(int subdetectors) {
+  public static Room roomToBegin(RunSettings settings) {
     return new Room(
-        Space.takenByIndexBytes(Footprint.ofSavedEvent(subdetectors)),
-        Footprint.ofEvent(subdetectors));
+        Space.takenByIndexBytes(Footprint.ofSavedEvent(settings)),
+        Footprint.ofEvent(settings.subdetectors()));
   }
 
   /** What the event needs if nothing but room holds it up, and else 0. */
@@ -291,6 +292,6 @@ public final class Offers {
     Event begun = run.events.get(event);
     return begun == null
         ? !run.config().closed() && !run.forgot(event)
-        : begun.stage == Stage.FILLING;
+        : begun.state == EventState.FILLING;
   }
 }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
@@ -16,6 +17,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.protocol.Stages;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +71,9 @@ public final class Queries {
     }
     int subdetector = rows.subdetector(row);
     if (!event.has(subdetector)) {
-      return event.stage == Stage.FILLING ? null : Answer.EVENT_CLOSED;
+      return event.state == EventState.FILLING ? null : Answer.EVENT_CLOSED;
     }
-    if (event.stage == Stage.GONE) {
+    if (event.state == EventState.GONE) {
       CoverageMark.RETRY_AFTER_DELETE.reached();
     }
     boolean same =
@@ -104,7 +106,7 @@ public final class Queries {
     if (event == null) {
       return 0;
     }
-    boolean awaited = event.stage == Stage.FILLING && !event.has(rows.subdetector(row));
+    boolean awaited = event.state == EventState.FILLING && !event.has(rows.subdetector(row));
     return awaited ? index.clockMs.getAsLong() - event.sinceMs : -1;
   }
 
@@ -124,7 +126,7 @@ public final class Queries {
   /** Whether the event has begun, and waits for no fragments but these. */
   public boolean waitsOnlyFor(long run, long event, int[] subdetectors) {
     Event found = index.find(run, event);
-    if (found == null || found.stage != Stage.FILLING) {
+    if (found == null || found.state != EventState.FILLING) {
       return found != null;
     } else if (found.fragments + subdetectors.length + found.run.leftOut().of(event).cardinality()
         < found.subdetectors) {
@@ -249,9 +251,31 @@ public final class Queries {
     return new Listings(index);
   }
 
-  /** What the results and lists of streams of kept events take. */
+  /** What the results and lists of streams of all events take. */
   public long decisionBytes() {
     return index.active.inUse().stream().mapToLong(run -> run.decisionBytes).sum();
+  }
+
+  /** The same for the events of one stage. */
+  public long decisionBytes(int stage) {
+    return index.active.inUse().stream().mapToLong(run -> run.decisionBytesIn[stage]).sum();
+  }
+
+  /** The most that any of its runs has. */
+  public int mostFilterStages() {
+    return index.active.mostFilterStages();
+  }
+
+  /**
+   * The stage that the action would take its result to, or {@link Stages#NONE} if it would fail.
+   */
+  public int stageAfter(Action action) {
+    Event event = index.find(action.run(), action.event());
+    if (event == null || action.token() == 0 || event.token != action.token()) {
+      return Stages.NONE;
+    }
+    int stage = Claims.stageAfter(event, action);
+    return stage != Stages.NONE && event.isSpared() ? Stages.ARCHIVE : stage;
   }
 
   /** What a checkpoint takes for the runs that are not yet retired, without their events. */

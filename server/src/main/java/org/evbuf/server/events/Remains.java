@@ -27,7 +27,8 @@ public final class Remains {
   public void takeIn(byte[] entry, long valuesPosition) {
     Command command = entry.length == 0 ? null : Stamped.commandOf(entry);
     if ((command instanceof Command.Put put && machine.index.runs.get(put.run()) != null)
-        || (command instanceof Command.Configure terms && !terms.config().closed())) {
+        || (command instanceof Command.Configure terms
+            && (!terms.config().closed() || machine.queries().closed(terms.config().run())))) {
       machine.apply(entry, valuesPosition);
     } else if (command instanceof Command.Act act) {
       takeInKeeps(act.actions(), action -> Decision.NO_RESULT);
@@ -38,7 +39,7 @@ public final class Remains {
 
   private void takeInKeeps(List<Action> actions, IntFunction<byte[]> resultOf) {
     for (int i = 0; i < actions.size(); i++) {
-      if (actions.get(i).kind() == Action.Kind.KEEP) {
+      if (actions.get(i).kind().handsOn()) {
         Command keep =
             new Command.ActWithResults(List.of(actions.get(i)), List.of(resultOf.apply(i)));
         machine.apply(Stamped.CODEC.encode(Stamped.of(logTimeMs(), keep)), EventMachine.NO_VALUES);

@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.Stages;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.server.store.IncrementalSnapshot;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One group's share of a run: the index of its events, and its ledger. */
 final class Run extends Item {
   /** Estimates for a run without its events. */
-  static final int HEAP_BYTES = 1600;
+  static final int HEAP_BYTES = 1850;
 
   static final int SNAPSHOT_BYTES = 101 + RunConfig.PLAIN_SETTINGS_BYTES;
 
@@ -129,10 +131,15 @@ final class Run extends Item {
   final Share own;
   final Share guests;
   final EventList filling = new EventList();
-  final EventList ready = new EventList();
-  final EventList kept = new EventList();
+
   final EventList gone = new EventList();
   final SpacingGauge spacing = new SpacingGauge();
+  final KeptSpans keptSpans = new KeptSpans(this);
+
+  /** By stage, the events that can be claimed unless it is held. */
+  private final @Nullable EventList[] waiting = new EventList[Stages.ARCHIVE + 1];
+
+  private Stages stages = Stages.DEFAULT;
 
   /** The payloads of the events that an archiver has yet to delete, held here or not. */
   long keptBytes;
@@ -153,8 +160,14 @@ final class Run extends Item {
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
 
-  /** What its kept events' results and lists of streams take. */
+  /** What its events' results and lists of streams take. */
   long decisionBytes;
+
+  /** The same by stage. */
+  final long[] decisionBytesIn = new long[Stages.ARCHIVE + 1];
+
+  /** What the {@link Event#passTokens} of its deleted events take. */
+  long gonePassBytes;
 
   long deleted;
   long archived;
@@ -220,6 +233,10 @@ final class Run extends Item {
 
   void setConfig(RunConfig newConfig) {
     config = newConfig;
+    stages = newConfig.settings().stages();
+    if (keptSpans.set(newConfig.settings().keptSpans())) {
+      waitingIn(Stages.ARCHIVE).onStreamsChanged();
+    }
     leftOut = null;
     leftOutInMap = null;
   }
@@ -284,14 +301,78 @@ final class Run extends Item {
     return traceOf(event) != Trace.NONE;
   }
 
-  boolean offers(Queue queue) {
-    return queue == Queue.KEPT || !discarding;
+  Stages stages() {
+    return stages;
+  }
+
+  EventList waitingIn(int stage) {
+    EventList list = waiting[stage];
+    if (list == null) {
+      list = new EventList();
+      waiting[stage] = list;
+    }
+    return list;
+  }
+
+  /** The lists of all its stages. */
+  Stream<EventList> waitingLists() {
+    return Arrays.stream(waiting).filter(Objects::nonNull);
+  }
+
+  /** Whether filters have events to take, or will when a hold or the claim-after time ends. */
+  boolean awaitsFilters() {
+    for (int stage = 0; stage < stages.filters(); stage++) {
+      if (waitingIn(stage).size > 0) {
+        return true;
+      }
+    }
+    return withheld() > 0;
+  }
+
+  /** How many events wait for a filter that may not take them yet. */
+  int withheld() {
+    int events = 0;
+    for (int stage = 0; stage < stages.filters(); stage++) {
+      if (stages.holds(stage)) {
+        events += counts.waitingIn(stage);
+      } else if (stage == 0 && stages.claimAfterMs() > 0) {
+        events += counts.waitingIn(0) - waitingIn(0).size;
+      }
+    }
+    return events;
+  }
+
+  /** When the oldest event that filters may take joined its stage, or {@code Long.MAX_VALUE}. */
+  long oldestOfferedMs() {
+    long oldestMs = Long.MAX_VALUE;
+    for (int stage = 0; stage < stages.filters(); stage++) {
+      Event first = waitingIn(stage).first;
+      oldestMs = first != null && offers(stage) ? Math.min(oldestMs, first.sinceMs) : oldestMs;
+    }
+    return oldestMs;
+  }
+
+  private boolean offers(int stage) {
+    return !stages.holds(stage) && (stage == Stages.ARCHIVE || !discarding);
+  }
+
+  /** The stage whose events such a claim may take now, or {@link Stages#NONE}. */
+  int stageFor(Queue queue, String name) {
+    int stage = queue == Queue.KEPT ? Stages.ARCHIVE : name.isEmpty() ? 0 : stages.numberOf(name);
+    return stage != Stages.NONE && offers(stage) ? stage : Stages.NONE;
   }
 
   void count(Event event, int change) {
     counts.add(event, change);
-    keptBytes += event.stage.isKept() ? change * event.payloadBytes() : 0;
-    if (event.quarantined && event.stage != Stage.GONE && !lastQuarantined.contains(event)) {
+    if (event.state == EventState.GONE) {
+      gonePassBytes += (long) change * Event.bytesOfPasses(event.passTokens.length);
+    } else if (event.stage > 0) {
+      long bytes = (long) change * event.decisionBytes();
+      decisionBytes += bytes;
+      decisionBytesIn[event.stage] += bytes;
+    }
+    keptBytes += event.isKept() ? change * event.payloadBytes() : 0;
+    if (event.quarantined && event.state != EventState.GONE && !lastQuarantined.contains(event)) {
       lastQuarantined =
           Stream.concat(Stream.of(event), lastQuarantined.stream())
               .limit(NodeReport.Run.MOST_NAMED)
@@ -300,7 +381,8 @@ final class Run extends Item {
   }
 
   Ledger ledger() {
-    return counts.ledger(begun(), deleted, archived, incomplete, discarded, replayed);
+    Ledger ledger = counts.ledger(begun(), deleted, archived, incomplete, discarded, replayed);
+    return stages.names().isEmpty() ? ledger : ledger.withStages(counts.of(stages.names()));
   }
 
   /** How many of its events have gone, in any way. */

@@ -93,12 +93,13 @@ public final class RunSurvey {
             : List.of(),
         run.spacing.estimate(run.config().placement(), run.begun()).withEventBytes(eventBytes(run)),
         new NodeReport.Filtering(
-            run.ready.first == null ? 0 : nowMs - run.ready.first.sinceMs,
+            Math.max(0, nowMs - run.oldestOfferedMs()),
             run.claimedMs < 0 ? Long.MAX_VALUE : nowMs - run.claimedMs,
-            run.lastHeldMs),
+            run.lastHeldMs,
+            run.withheld()),
         ledger.claimed() > 0 ? overdue(run, nowMs) : List.of(),
         run.lastQuarantined.stream()
-            .filter(event -> event.stage != Stage.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
+            .filter(event -> event.state != EventState.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
             .map(event -> event.number)
             .toList(),
         holdup);
@@ -107,7 +108,8 @@ public final class RunSurvey {
   /** The mean size of the newest event in each stage that has them built. */
   private static long eventBytes(Run run) {
     return (long)
-        Stream.of(run.ready.last, run.kept.last, run.gone.last)
+        Stream.concat(run.waitingLists(), Stream.of(run.gone))
+            .map(list -> list.last)
             .filter(Objects::nonNull)
             .mapToLong(Event::payloadBytes)
             .average()
@@ -124,7 +126,7 @@ public final class RunSurvey {
       if (heldMs < OVERDUE_MS) {
         break;
       } else if (event.run.equals(run)
-          && event.stage == Stage.CLAIMED
+          && event.isWithFilter()
           && (event.renewals == 0 || heldMs >= 2L * event.leaseMs)) {
         found.add(
             new NodeReport.Overdue(

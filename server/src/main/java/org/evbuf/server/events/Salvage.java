@@ -159,7 +159,7 @@ public final class Salvage extends Item {
   void drop(Payloads.Wanted keys) {
     for (PayloadKey key : PayloadKey.ofRows(keys.run(), new FragmentTable(keys.table()))) {
       Event event = index.find(key.run(), key.event());
-      if (event != null && event.stage != Stage.GONE && event.token == 0 && key.isOf(event)) {
+      if (event != null && event.state != EventState.GONE && event.token == 0 && key.isOf(event)) {
         drop(event, key.subdetector());
       }
     }
@@ -169,7 +169,7 @@ public final class Salvage extends Item {
     index.snapshot.touch(event);
     index.payloads.release(event, subdetector, subdetector + 1);
     event.drop(subdetector);
-    if (event.stage != Stage.FILLING) {
+    if (event.state != EventState.FILLING) {
       index.snapshot.touch(event.run);
       event.run.incomplete += event.incomplete == Incomplete.NO ? 1 : 0;
       event.run.replayed -= event.incomplete == Incomplete.REPLAYED ? 1 : 0;

@@ -1,33 +1,65 @@
 package org.evbuf.server.events;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Stages;
 
-/** Counts events by {@link Stage}, with quarantined ones apart. */
+/** Counts held events by state and stage, with quarantined ones apart. */
 final class StageCounts {
-  private final long[] counts = new long[Stage.ALL.length];
-  private long quarantined;
+  private final int[] waiting = new int[Stages.ARCHIVE + 1];
+  private final int[] claimed = new int[Stages.ARCHIVE + 1];
+  private int filling;
+  private int quarantined;
 
   void add(Event event, int change) {
-    if (event.quarantined && event.stage != Stage.GONE) {
+    if (event.state == EventState.FILLING) {
+      filling += change;
+    } else if (event.quarantined && event.isKept()) {
       quarantined += change;
-    } else {
-      counts[event.stage.ordinal()] += change;
+    } else if (event.state == EventState.WAITING) {
+      waiting[event.stage] += change;
+    } else if (event.state == EventState.CLAIMED) {
+      claimed[event.stage] += change;
     }
+  }
+
+  /** With those that can't be claimed yet. */
+  int waitingIn(int stage) {
+    return waiting[stage];
+  }
+
+  private static long ofFilters(int[] counts) {
+    long sum = 0;
+    for (int stage = 0; stage < Stages.ARCHIVE; stage++) {
+      sum += counts[stage];
+    }
+    return sum;
+  }
+
+  /** The counts of the stages with these names. */
+  List<Ledger.Stage> of(List<String> names) {
+    List<Ledger.Stage> stages = new ArrayList<>();
+    for (int stage = 0; stage < names.size(); stage++) {
+      stages.add(new Ledger.Stage(names.get(stage), waiting[stage], claimed[stage]));
+    }
+    return stages;
   }
 
   Ledger ledger(
       long begun, long deleted, long archived, long incomplete, long discarded, long replayed) {
     return new Ledger(
         begun,
-        counts[Stage.FILLING.ordinal()],
-        counts[Stage.READY.ordinal()],
-        counts[Stage.CLAIMED.ordinal()],
-        counts[Stage.KEPT.ordinal()] + counts[Stage.ARCHIVING.ordinal()],
+        filling,
+        ofFilters(waiting),
+        ofFilters(claimed),
+        (long) waiting[Stages.ARCHIVE] + claimed[Stages.ARCHIVE],
         quarantined,
         deleted,
         archived,
         incomplete,
         discarded,
-        replayed);
+        replayed,
+        List.of());
   }
 }

@@ -89,15 +89,15 @@ public final class StoredEvents {
 
     private Held(Event event) {
       this.event = event;
-      decision = Decision.of(event.stream, event.result);
+      decision = Decision.of(event.streams(), event.result);
     }
 
     private void note(Action action, byte[] result) {
       if (event.token == 0 || action.token() != event.token || unappliedKeep || unappliedDelete) {
         return;
       }
-      unappliedDelete = action.kind() == Action.Kind.DELETE;
-      unappliedKeep = action.kind() == Action.Kind.KEEP && event.stage == Stage.CLAIMED;
+      unappliedDelete = action.kind() == Action.Kind.DELETE && !event.isSpared();
+      unappliedKeep = action.kind() == Action.Kind.KEEP && event.isWithFilter();
       decision = unappliedKeep ? Decision.of(action.stream(), result) : decision;
     }
 
@@ -107,7 +107,7 @@ public final class StoredEvents {
           event.run.number,
           event.number,
           /* token= */ 0,
-          event.archiveAttempts,
+          event.isKept() ? event.laterAttempts : 0,
           event.filterAttempts,
           event.subdetectors,
           event.incomplete,
@@ -124,10 +124,12 @@ public final class StoredEvents {
 
     @Override
     public Progress progress() {
-      if (event.stage == Stage.FILLING) {
+      if (event.state == EventState.FILLING) {
         return Progress.FILLING;
       }
-      return unappliedKeep || event.stage.isKept() ? Progress.KEPT : Progress.UNFILTERED;
+      return unappliedKeep || event.isKept() || event.isSpared()
+          ? Progress.KEPT
+          : Progress.UNFILTERED;
     }
 
     @Override

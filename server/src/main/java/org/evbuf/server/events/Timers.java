@@ -123,7 +123,7 @@ public final class Timers {
       Run run = runs.get(nextRun);
       if (run.events.heldCount() > 0) {
         int step = run.fewerIfWide(stepEvents);
-        int events = Discards.addDue(run, step, commands);
+        int events = Discards.addDue(run, step, commands) + run.keptSpans.addDue(step, commands);
         if (!awaitsMap(run)) {
           events += endLeftOutWait(run, nowMs, step, commands);
           events += timeOut(run, nowMs, step, commands);
@@ -253,7 +253,7 @@ public final class Timers {
     int afterMs = run.config().settings().fullAfterMs();
     long fullForMs =
         afterMs == 0 ? 0 : Math.max(nowMs - roomyMs, shareBusyForMs.applyAsLong(run.number));
-    if (fullForMs <= Math.min(afterMs, STALE_FILL_MS) || run.ready.size > 0) {
+    if (fullForMs <= Math.min(afterMs, STALE_FILL_MS) || run.awaitsFilters()) {
       return 0;
     }
     List<Event> overdue = olderThan(afterMs, run, step);

@@ -104,7 +104,12 @@ public final class EventReplica extends Replica {
     return state.comingSnapshotBytes(log());
   }
 
-  /** How much more of results every replica can take, however full it is. */
+  /** How much more of results every replica can take in a stage, however full it is. */
+  public long resultRoomBytes(int stage) {
+    return state.resultRoomBytes(stage);
+  }
+
+  /** The same for all stages together. */
   public long resultRoomBytes() {
     return state.resultRoomBytes();
   }

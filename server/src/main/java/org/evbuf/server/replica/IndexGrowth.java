@@ -1,6 +1,6 @@
 package org.evbuf.server.replica;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
@@ -42,8 +42,8 @@ final class IndexGrowth {
   /** So that an event counts once however many entries have a fragment of it. */
   private final EventKeys beginning = new EventKeys();
 
-  /** The subdetectors of runs that the state doesn't know yet. */
-  private final Long2IntOpenHashMap widths = new Long2IntOpenHashMap();
+  /** What an event takes in each run that the state doesn't know yet. */
+  private final Long2LongOpenHashMap ofNewRuns = new Long2LongOpenHashMap();
 
   private long eventBytes;
   private long resultBytes;
@@ -80,8 +80,8 @@ final class IndexGrowth {
       return shareOfActions(act.actions(), act.results()::get);
     } else if (command instanceof Command.Configure configure) {
       RunConfig config = configure.config();
-      widths.keySet().removeIf((long run) -> state.config(run) != null);
-      widths.put(config.run(), config.settings().subdetectors());
+      ofNewRuns.keySet().removeIf((long run) -> state.config(run) != null);
+      ofNewRuns.put(config.run(), Footprint.ofSavedEvent(config.settings()));
     }
     return Share.NONE;
   }
@@ -104,11 +104,11 @@ final class IndexGrowth {
       return Share.NONE;
     }
     RunConfig config = state.config(run);
-    int width =
+    long eachBytes =
         config == null
-            ? widths.getOrDefault(run, Limits.MAX_SUBDETECTORS)
-            : config.settings().subdetectors();
-    return new Share(events.size() * Footprint.ofSavedEvent(width), run, events);
+            ? ofNewRuns.getOrDefault(run, Footprint.ofSavedEvent(Limits.MAX_SUBDETECTORS))
+            : Footprint.ofSavedEvent(config.settings());
+    return new Share(events.size() * eachBytes, run, events);
   }
 
   private static Share shareOfActions(List<Action> actions, IntFunction<byte[]> resultOf) {

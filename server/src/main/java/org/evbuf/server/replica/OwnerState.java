@@ -381,7 +381,9 @@ public final class OwnerState {
     }
     RunConfig known = knownConfig(config.run());
     RunConfig bare = config.withLeftOutInMap();
-    if (known == null && !config.closed() && !hasRoomForRuns(growthOf(bare, null))) {
+    if (known == null
+        && !config.closed()
+        && !hasRoomForRuns(growthOf(bare, null) + newReserveBytes(config))) {
       runsWait = true;
       return null;
     } else if (config.leftOut().isEmpty()) {
@@ -391,6 +393,13 @@ public final class OwnerState {
     timers.lastStepToward(config).ifPresent(marks -> propose(marks, reply -> {}));
     requireMap(reply -> {});
     return configure(bare, growthOf(bare, known));
+  }
+
+  /** Each stage has a reserve for results, which the group's runs share. */
+  private long newReserveBytes(RunConfig config) {
+    long newStages =
+        Math.max(0, config.settings().stages().filters() - queries().mostFilterStages());
+    return newStages * store.sizes().resultReserveBytes();
   }
 
   private static long growthOf(RunConfig config, @Nullable RunConfig known) {
@@ -462,6 +471,11 @@ public final class OwnerState {
         .lastSalvage()
         .gapsDueBy(cachedMap.map(), replica.group, members -> members.index() >= start)
         .forEach(command -> propose(command, reply -> {}));
+  }
+
+  /** Whether the run is closed, and the group has nothing left of it that a change could affect. */
+  public boolean hasEnded(long run) {
+    return cachedMap.map().run(run).filter(this::endedHere).isPresent();
   }
 
   /** A new owner asks this of every run there ever was, so it unpacks no retired one. */

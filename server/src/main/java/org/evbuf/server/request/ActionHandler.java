@@ -15,6 +15,7 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Stages;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
@@ -91,16 +92,16 @@ public final class ActionHandler {
     IntList taken = new IntArrayList();
     List<Action> actions = new ArrayList<>();
     List<byte[]> results = new ArrayList<>();
-    long roomBytes = owner.replica.resultRoomBytes() - owner.proposedDecisionBytes;
     long takenBytes = 0;
     for (int i = 0; i < request.actions().size(); i++) {
       Action action = request.actions().get(i);
       ClaimKey key = new ClaimKey(action.run(), action.event(), action.token());
       int bytes = extraBytes(request, i);
-      boolean adds =
-          bytes > 0 && owner.queries().holds(action.run(), action.event(), action.token());
+      int stage = bytes > 0 ? owner.queries().stageAfter(action) : Stages.NONE;
+      boolean adds = stage != Stages.NONE;
+      long neededBytes = owner.proposedDecisionBytes + takenBytes + bytes;
       // Anything but a renewal would overtake a keep of its claim that waits.
-      if ((adds && takenBytes + bytes > roomBytes)
+      if ((adds && neededBytes > owner.replica.resultRoomBytes(stage))
           || (action.kind() != Action.Kind.RENEW && waiting.contains(key))) {
         CoverageMark.RESULT_HELD_BACK.reached();
         waiting.add(key);
@@ -110,13 +111,15 @@ public final class ActionHandler {
       takenBytes += adds ? bytes : 0;
       results.add(adds ? request.result(i) : Decision.NO_RESULT);
       actions.add(
-          adds || bytes == 0
+          adds || bytes == 0 || action.kind() == Action.Kind.PASS
               ? action
               : new Action(action.kind(), action.run(), action.event(), action.token(), ""));
     }
     if (taken.isEmpty()) {
       caller.accept(
-          new Reply.Busy(Answer.FULL, "there is no room for results until archivers take some"));
+          new Reply.Busy(
+              Answer.FULL,
+              "there is no room for results until archivers or the next stage take some"));
       return;
     }
     propose(
@@ -169,7 +172,11 @@ public final class ActionHandler {
     for (int i = 0; i < codes.length; i++) {
       switch (Answer.of(codes[i])) {
         case OK -> stats.finishedEvents += actions.get(i).kind().finishes() ? 1 : 0;
-        case INVALID -> problem = "the event is already kept: an archiver deletes or releases it";
+        case INVALID ->
+            problem =
+                actions.get(i).kind() == Action.Kind.PASS
+                    ? "the run has no such later stage: the last one deletes or keeps"
+                    : "the event is already kept: an archiver deletes or releases it";
         default -> stats.staleActions++;
       }
     }

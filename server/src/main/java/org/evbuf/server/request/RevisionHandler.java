@@ -16,7 +16,9 @@ final class RevisionHandler {
   static void confirm(OwnerState owner, Request.ConfirmRevision request, Consumer<Reply> caller) {
     // Only the log counts: the next owner's map may be older than this one's.
     RunConfig applied = owner.queries().config(request.run());
-    boolean logged = applied != null && applied.revision() >= request.revision();
+    boolean logged =
+        (applied != null && applied.revision() >= request.revision())
+            || owner.hasEnded(request.run());
     boolean waitsForRoom =
         owner.lacksRoomFor(request.run())
             && owner.mapRevisionOfUnknown(request.run()) >= request.revision();

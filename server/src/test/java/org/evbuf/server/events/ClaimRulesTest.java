@@ -58,7 +58,7 @@ class ClaimRulesTest extends GroupFixture {
   @Test
   void fillingTimeRunsOutHoweverOftenTheOwnerChanges() {
     put(0, 0);
-    assertThat(secondsOfChangesUntil(() -> event(0).stage == Stage.READY)).isBetween(120, 225);
+    assertThat(secondsOfChangesUntil(() -> event(0).waitsForFilter())).isBetween(120, 225);
   }
 
   @Test

@@ -47,17 +47,17 @@ class EventTableTest {
         model.put(number, new Event(run, number));
         table.add(model.get(number));
       }
-    } else if (event.stage == Stage.GONE) {
+    } else if (event.state == EventState.GONE) {
       table.remove(model.remove(number));
     } else if (!filling || goesAnyway) {
-      event.stage = Stage.GONE;
+      event.state = EventState.GONE;
       table.onGone(event);
     }
   }
 
   private List<Event> held(long first, long last) {
     return model.subMap(first, true, last, true).values().stream()
-        .filter(event -> event.stage != Stage.GONE)
+        .filter(event -> event.state != EventState.GONE)
         .toList();
   }
 }

@@ -76,7 +76,7 @@ class LeftOutInMapTest extends GroupFixture {
       ready.add(ledger().ready());
     }
     assertThat(ready).containsExactly(0L, 1024L, 2048L, 3000L);
-    assertThat(event(7).stage).isEqualTo(Stage.FILLING);
+    assertThat(event(7).state).isEqualTo(EventState.FILLING);
     assertThat(event(8).incomplete).isEqualTo(Incomplete.LEFT_OUT);
   }
 

@@ -20,7 +20,7 @@ class PutRulesTest extends GroupFixture {
     assertThat(put(0, 0, "value")).isEqualTo(Answer.SAVED);
     assertThat(put(0, 0, "value")).isEqualTo(Answer.SAVED);
     assertThat(machine.payloads().storedBytes()).isEqualTo(5);
-    assertThat(event(0).stage).isEqualTo(Stage.FILLING);
+    assertThat(event(0).state).isEqualTo(EventState.FILLING);
   }
 
   @Test
@@ -100,7 +100,7 @@ class PutRulesTest extends GroupFixture {
     assertThat(marksAfter(2_000, 849)).isEmpty();
     assertThat(marksAfter(1_000, 850)).as("for a fill that may be stale").isEmpty();
     marksAfter(2_500, 850).forEach(this::propose);
-    assertThat(event(6).stage).isEqualTo(Stage.FILLING);
+    assertThat(event(6).state).isEqualTo(EventState.FILLING);
 
     assertThat(marksAfter(60_000, 1000)).isEmpty();
     assertGrant(7, Incomplete.SPACE, List.of(1), List.of());

@@ -18,8 +18,8 @@ class RemainsTest extends GroupFixture {
     new Remains(machine).takeIn(Command.CODEC.encode(action(0, Action.Kind.KEEP)), 0);
     new Remains(machine).takeIn(Command.CODEC.encode(action(1, Action.Kind.DELETE)), 0);
 
-    assertThat(event(0).stage).isEqualTo(Stage.KEPT);
-    assertThat(event(1).stage).isEqualTo(Stage.CLAIMED);
+    assertThat(event(0).isKept()).isTrue();
+    assertThat(event(1).state).isEqualTo(EventState.CLAIMED);
   }
 
   @Test

@@ -126,7 +126,7 @@ class WideRunsTest extends GroupFixture {
     propose(step);
 
     assertThat(built()).isEqualTo(1024);
-    assertThat(event(0).stage).isEqualTo(Stage.FILLING);
+    assertThat(event(0).state).isEqualTo(EventState.FILLING);
     assertThat(event(1).incomplete).isEqualTo(Incomplete.LEFT_OUT);
   }
 

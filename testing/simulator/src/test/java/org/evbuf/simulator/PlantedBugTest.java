@@ -107,7 +107,7 @@ class PlantedBugTest {
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(
         new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),
-    DROPPING_A_RESULT(new Patch("events.Claims", "keep", "$3 = new byte[0];")),
+    DROPPING_A_RESULT(new Patch("events.Claims", "handOn", "$3 = new byte[0];")),
     COUNTING_HALF_A_SPAN(
         new Patch("events.SpanCounter", "includes", "if (($1 & 1L) == 1L) return false;")),
     ENDING_A_READ_ON_ONE_GROUPS_NO(

@@ -12,6 +12,7 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
 
 /** The claim of one chosen event, which goes to its group's owner. */
 public final class EventClaim extends RetryingCall {
@@ -45,7 +46,8 @@ public final class EventClaim extends RetryingCall {
             (int) options.lease().toMillis(),
             options.worker() == 0 ? defaultWorker : options.worker(),
             options.selection(),
-            options.name().isEmpty() ? context.options.name() : options.name());
+            options.name().isEmpty() ? context.options.name() : options.name(),
+            options.runs().map(Runs::stage).orElse(""));
     this.longestHoldMs = PendingClaim.ms(options.longestHold());
   }
 

@@ -134,6 +134,11 @@ final class Lease implements Claim {
     return leases.act(this, action(Action.Kind.GIVE_BACK, ""), Decision.NO_RESULT);
   }
 
+  @Override
+  public CompletableFuture<Outcome> pass(String stage, byte[] result) {
+    return leases.act(this, action(Action.Kind.PASS, stage), Decision.copyOf(result));
+  }
+
   Action action(Action.Kind kind, String stream) {
     return new Action(kind, run(), event(), token(), stream);
   }

@@ -48,6 +48,7 @@ class ActionInDoubtTest {
       case RENEW -> claim.renew();
       case RELEASE, GIVE_BACK -> claim.release();
       case DELETE -> claim.delete();
+      case PASS -> claim.pass("", new byte[0]);
       case KEEP -> claim.keep();
     };
   }

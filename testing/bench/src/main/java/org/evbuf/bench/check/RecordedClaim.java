@@ -40,7 +40,7 @@ record RecordedClaim(ClaimRecord claim, int leaseMs, HistoryClock clock) impleme
       case DELETE -> claim.endedIn(Ending.DELETE);
       case KEEP -> claim.endedIn(Ending.KEEP);
       case RELEASE -> claim.endedIn(Ending.RELEASE);
-      case RENEW, GIVE_BACK -> false;
+      case RENEW, PASS, GIVE_BACK -> false;
     };
   }
 

@@ -174,6 +174,7 @@ public final class CheckedClient {
           case RELEASE -> claim.release();
           case GIVE_BACK -> claim.giveBack();
           case DELETE -> claim.delete();
+          case PASS -> claim.pass("", Decisions.of(claim.token()).result());
           case KEEP -> {
             Decision decision = Decisions.of(claim.token());
             yield claim.keep(decision.streams(), decision.result());

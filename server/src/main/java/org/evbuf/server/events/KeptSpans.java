@@ -1,0 +1,91 @@
+package org.evbuf.server.events;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.KeptSpan;
+import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.Stages;
+
+/**
+ * A run's {@link KeptSpan}s in one group. From the entry that adds a span on, an event of it that
+ * would wait for a filter, or go without being archived, goes to the archivers instead: see {@link
+ * EventIndex#moveOn}. The owner sends on those that wait already, in short steps.
+ */
+final class KeptSpans {
+  private final Run run;
+  private List<KeptSpan> spans = List.of();
+
+  /** Up to where no event waits for a filter. It is not saved: starting again is only slower. */
+  private int sweptSpans;
+
+  private long sweptEvents;
+
+  KeptSpans(Run run) {
+    this.run = run;
+  }
+
+  /** Returns whether they have changed. */
+  boolean set(List<KeptSpan> current) {
+    if (spans.equals(current)) {
+      return false;
+    }
+    spans = current;
+    sweptSpans = 0;
+    sweptEvents = 0;
+    return true;
+  }
+
+  boolean cover(long event) {
+    for (int i = 0; i < spans.size(); i++) {
+      if (spans.get(i).covers(event)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The streams of a kept event's keep and of its spans. The latter take no room in the index. */
+  String streamsOf(Event event) {
+    if (!cover(event.number) || !event.isKept()) {
+      return event.stream;
+    }
+    List<String> streams = new ArrayList<>();
+    if (event.keepToken != 0 || event.quarantined) {
+      streams.add(event.stream.isEmpty() ? Runs.nameOfNoStream(event.quarantined) : event.stream);
+    }
+    spans.stream().filter(span -> span.covers(event.number)).forEach(s -> streams.add(s.stream()));
+    return String.join(",", streams);
+  }
+
+  /** For the owner: adds the next step if there is one, and returns the most that it looked at. */
+  int addDue(int stepEvents, List<Command> commands) {
+    if (sweptSpans == spans.size()) {
+      return 0;
+    }
+    KeptSpan span = spans.get(sweptSpans);
+    long first = span.first() + sweptEvents;
+    long last = run.endOfStep(first, span.last(), stepEvents);
+    if (!waitingForFilters(first, last).isEmpty()) {
+      commands.add(new Command.KeepSpan(run.number, first, last));
+    } else if (last == span.last()) {
+      sweptSpans++;
+      sweptEvents = 0;
+    } else {
+      sweptEvents = last + 1 - span.first();
+    }
+    return Math.min(stepEvents, run.events.heldCount());
+  }
+
+  static void apply(EventIndex index, Command.KeepSpan step) {
+    Run run = index.runs.active(step.run());
+    if (run != null) {
+      run.keptSpans
+          .waitingForFilters(step.firstEvent(), step.lastEvent())
+          .forEach(event -> index.moveOn(event, Stages.ARCHIVE));
+    }
+  }
+
+  private List<Event> waitingForFilters(long first, long last) {
+    return run.events.held(first, last).stream().filter(Event::waitsForFilter).toList();
+  }
+}
