@@ -42,7 +42,22 @@ The rest is probably the entry itself: at these rates nearly every range has its
 
 Real ranges are far larger. One pair of `starved-30` runs on 30 machines, at `aa8299b4`, gave 1.396 against 1.450 ms an event, a p99 of 490 against 474 ms, and a longest put of 3.1 against 1.7 s.
 
-Not tried: a calendar at the controller, longer spans, and letting a ruling wait for the judge's next put.
+### Asking together
+
+Each ruling made three nodes sync. Groups now ask at multiples of 400 ms, for up to two ranges, so that rulings share those syncs.
+`3346f943` has the trial: *Bursts* for 24 s, two clusters side by side, three runs each.
+
+| Rulings | Cores | Server CPU ms an event | Put p99 ms |
+|---|---|---|---|
+| No stand-ins | 0-15 | 0.329 (0.324-0.362) | 24 (21-31) |
+| **Asked together** | 0-15 | 0.335 (0.323-0.336) | 32 (24-40) |
+| Each by itself | 16-31 | 0.344 (0.340-0.375) | 102 (64-106) |
+| One for the whole run, as a floor | 16-31 | 0.339 (0.327-0.343) | 81 (50-81) |
+
+**The trial is flawed.** The sides were not swapped, and the second has a long tail even with next to no rulings. So only rows on the same cores compare.
+Asked together, stand-ins cost 2% of the CPU, which is within the noise. What the change gains by itself is not shown, and **neither is the aim for the p99.**
+
+Not tried: a calendar at the controller, and letting a ruling wait for the judge's next put.
 
 ## What is stranded
 

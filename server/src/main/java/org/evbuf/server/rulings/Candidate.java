@@ -2,6 +2,7 @@ package org.evbuf.server.rulings;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** One of the two groups that may hold a slot's ranges. It decides which rulings to seek. */
 abstract class Candidate extends Party {
@@ -50,11 +51,12 @@ abstract class Candidate extends Party {
     return asks;
   }
 
-  /** This round's range is about to come. */
-  final void expect(long round) {
-    if (isUnsought(round)) {
-      want(new Rounds(round, round), false);
-    }
+  /** These rounds' ranges are about to come. */
+  final void expect(Rounds near) {
+    LongStream.rangeClosed(near.first(), near.last())
+        .filter(this::isUnsought)
+        .findFirst()
+        .ifPresent(first -> want(new Rounds(first, near.last()), false));
   }
 
   /** Call while a ruling is lacking, with the slot's other candidate. */

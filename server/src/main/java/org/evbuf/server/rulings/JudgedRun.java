@@ -1,6 +1,6 @@
 package org.evbuf.server.rulings;
 
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.evbuf.protocol.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -57,28 +57,31 @@ final class JudgedRun {
     Candidate candidate = candidateFor(event);
     long round = roundOf(event);
     return candidate != null
-        && pace.isNear(seat.placement().rangeOfSlot(candidate.slot.slot(), round + 1), nowMs)
+        && pace.cannotWait(seat.placement().rangeOfSlot(candidate.slot.slot(), round + 1), nowMs)
         && candidate.onSaved(round);
   }
 
   /** The stand-in asks only while the slot is with it, since its home may then be dead. */
   void askForNearRanges(RunPaces.Pace pace, long nowMs) {
-    nearRound(home, pace, nowMs).ifPresent(home::expect);
-    nearRound(standIn, pace, nowMs).stream()
-        .filter(round -> standIn.holderOf(round - 1) == Holder.HERE)
-        .forEach(standIn::expect);
+    nearRounds(home, pace, nowMs).ifPresent(home::expect);
+    nearRounds(standIn, pace, nowMs)
+        .filter(rounds -> standIn.holderOf(rounds.first() - 1) == Holder.HERE)
+        .ifPresent(standIn::expect);
   }
 
-  private OptionalLong nearRound(Candidate candidate, RunPaces.Pace pace, long nowMs) {
+  /** Two at most, since a jump in the numbers makes all seem near. */
+  private Optional<Rounds> nearRounds(Candidate candidate, RunPaces.Pace pace, long nowMs) {
     Placement placement = seat.placement();
     int slot = candidate.slot.slot();
     long round = Long.divideUnsigned(pace.highestRange(), placement.slots());
     if (placement.rangeOfSlot(slot, round) - pace.highestRange() <= 0) {
       round++;
     }
-    return pace.isNear(placement.rangeOfSlot(slot, round), nowMs)
-        ? OptionalLong.of(round)
-        : OptionalLong.empty();
+    if (!pace.isNear(placement.rangeOfSlot(slot, round), nowMs)) {
+      return Optional.empty();
+    }
+    boolean both = pace.isNear(placement.rangeOfSlot(slot, round + 1), nowMs) && pace.isKnown();
+    return Optional.of(new Rounds(round, both ? round + 1 : round));
   }
 
   long lastStallMs() {

@@ -24,6 +24,7 @@ public final class RangeHolders {
   private boolean due;
 
   private long steps;
+  private long askedPeriod;
   private long pingAtMs;
 
   public RangeHolders(RulingHost host, RunPaces paces, int group, long node) {
@@ -93,14 +94,18 @@ public final class RangeHolders {
 
   public void tick() {
     due = true;
-    paces.forEachAdvancing(
-        host.nowMs(),
-        (run, pace) -> {
-          JudgedRun judged = judged(run);
-          if (judged != null) {
-            judged.askForNearRanges(pace, host.nowMs());
-          }
-        });
+    long period = Math.floorDiv(host.nowMs(), RunPaces.ASK_MS);
+    if (period != askedPeriod) {
+      askedPeriod = period;
+      paces.forEachAdvancing(
+          host.nowMs(),
+          (run, pace) -> {
+            JudgedRun judged = judged(run);
+            if (judged != null) {
+              judged.askForNearRanges(pace, host.nowMs());
+            }
+          });
+    }
     if (host.nowMs() >= pingAtMs) {
       pingAtMs = host.nowMs() + PING_MS;
       host.latestJudgedRun().map(this::judged).ifPresent(run -> run.home.pingJudges());

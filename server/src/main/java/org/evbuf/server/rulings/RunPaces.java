@@ -12,6 +12,12 @@ public final class RunPaces {
   /** Time for two judges' commits, even if the rate doubles. An earlier ruling would be stale. */
   private static final int LEAD_MS = 1000;
 
+  /**
+   * Groups ask at multiples of this. So a node syncs the rulings of all its groups together, and
+   * one ruling may cover two ranges.
+   */
+  static final int ASK_MS = 400;
+
   private static final int WINDOW_MS = 1000;
   private static final int LAPSE_MS = 5000;
 
@@ -32,13 +38,26 @@ public final class RunPaces {
       return latest.range;
     }
 
-    /** True if in doubt. */
+    boolean isKnown() {
+      return latest.atMs != earlier.atMs;
+    }
+
     boolean isNear(long range, long nowMs) {
-      if (latest.atMs == earlier.atMs) {
+      return isDueBy(range, nowMs + LEAD_MS);
+    }
+
+    /** Whether it should have been asked for last time. */
+    boolean cannotWait(long range, long nowMs) {
+      return isNear(range, nowMs - ASK_MS);
+    }
+
+    /** True if in doubt. */
+    private boolean isDueBy(long range, long timeMs) {
+      if (!isKnown()) {
         return true;
       }
       double rangesPerMs = (double) (latest.range - earlier.range) / (latest.atMs - earlier.atMs);
-      return range - latest.range <= rangesPerMs * (nowMs + LEAD_MS - latest.atMs);
+      return range - latest.range <= rangesPerMs * (timeMs - latest.atMs);
     }
 
     private void add(Sample sample) {
