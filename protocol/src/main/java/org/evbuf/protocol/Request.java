@@ -306,6 +306,13 @@ public sealed interface Request {
   record FetchLatestMap(long knownVersion) implements ToController {}
 
   /**
+   * {@link Reply.Done} once the controller has committed an entry. It may answer reads and yet be
+   * unable to.
+   */
+  @Tag(124)
+  record TryCommit() implements ToController {}
+
+  /**
    * Opens a run: {@link Reply.Run}. Repeating it with the same settings succeeds while the run is
    * open. {@link Reply.Busy} while the cluster is still forming.
    */

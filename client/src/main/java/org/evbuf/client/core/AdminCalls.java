@@ -158,13 +158,14 @@ final class AdminCalls implements Admin {
   }
 
   /**
-   * Ending the controller's wait can't be undone, so one that answers, or had no time to, is left
+   * Ending the controller's wait can't be undone, so one that commits, or had no time to, is left
    * alone. Most of the deadline is kept for one that must be elected, and then listens for 3 s.
    */
   private CompletableFuture<ClusterMap> recordLoss(
       ClusterMap known, Request.DeclareLost request, long deadlineMs) {
-    return runs.latest(Math.min(deadlineMs, context.nowMs() + leastAnswerMs()))
-        .handle((latest, failure) -> failure == null)
+    long answerByMs = Math.min(deadlineMs, context.nowMs() + leastAnswerMs());
+    return askController(SingleCall.query(new Request.TryCommit(), answerByMs, reply -> reply))
+        .handle((done, failure) -> failure == null)
         .thenCompose(
             answers ->
                 answers || context.nowMs() >= deadlineMs

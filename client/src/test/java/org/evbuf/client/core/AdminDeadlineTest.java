@@ -48,7 +48,7 @@ class AdminDeadlineTest {
             request -> request instanceof Request.FetchMap ? null : FakeNode.SILENCE,
             admin -> admin.declareLost(List.of(3L)));
 
-    assertThat(cluster.received(Request.FetchLatestMap.class)).isNotEmpty();
+    assertThat(cluster.received(Request.TryCommit.class)).isNotEmpty();
     assertThat(cluster.received(Request.EndControllersWait.class)).isEmpty();
     assertThatThrownBy(() -> result.getNow(null)).hasMessageContaining("NO_MAJORITY");
   }

@@ -266,17 +266,20 @@ public final class ControllerService {
         new AdminCommands(
             records().map(), records().summaries(), current, peers.leastRoomForRuns());
     List<Consumer<Reply>> answers = new ArrayList<>();
+    boolean tried = false;
     while (!waiting.isEmpty()
         && answers.size() < MAX_COMMANDS_PER_EDIT
         && MapEdit.CODEC.size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
       WaitingCommand command = waiting.remove();
-      Reply decided = decide(command, commands);
+      boolean tries = command.request instanceof Request.TryCommit;
+      tried |= tries;
+      Reply decided = tries ? new Reply.Done() : decide(command, commands);
       answers.add(
           outcome ->
               command.caller.accept(outcome instanceof Reply.Done ? orMap(decided) : outcome));
     }
     Consumer<Reply> answerAll = outcome -> answers.forEach(answer -> answer.accept(outcome));
-    if (commands.edit().isEmpty()) {
+    if (commands.edit().isEmpty() && !tried) {
       answerAll.accept(new Reply.Done());
     } else {
       commit(commands.edit(), answerAll);

@@ -10,7 +10,6 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of the controller's five voters one is dead, and one was rebooted and waits for it. */
 class LostBesideAHungDiskScenarioTest {
@@ -31,11 +30,7 @@ class LostBesideAHungDiskScenarioTest {
     follower = others.get(2);
   }
 
-  /** If the fault is not built, a {@code Violation} is thrown, which the mark doesn't excuse. */
   @Test
-  @ExpectedToFail(
-      value = "A controller that answers reads is left waiting, though it can't commit",
-      withExceptions = AssertionError.class)
   void theLossIsRecordedAlthoughAThirdVotersDiskHangs() {
     hangTheFollowersDisk();
     var status = simulation.operator().admin("status", Admin::status);
