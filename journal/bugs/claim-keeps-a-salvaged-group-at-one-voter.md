@@ -1,6 +1,6 @@
 # A claim on a lost payload keeps a salvaged group at one voter
 
-Status: open
+Status: fixed
 
 **Found by** a model, in the [test of salvage](../salvage-test.md).
 
@@ -9,4 +9,5 @@ The worker's reads get `NO_MAJORITY`, "has not reached its owner from another re
 
 **Cause.** `Salvage.drop` spares a claimed event. So the heir still lacks a payload that has no mark, and counts as gathering.
 
-**Test.** `AfterSalvageScenarioTest.alsoWhileItLasts` is expected to fail. The case before it is the control.
+**Fix.** After 20 s the heir marks such a payload as unreadable, and goes on. The event then stays, like any with a lost payload.
+Marking at once would do that to every event that was claimed at the failure. `AfterSalvageScenarioTest.alsoWhileItLasts` shows it.

@@ -1,6 +1,6 @@
 # The only survivor of a salvage takes puts, but gives no busy signal
 
-Status: open
+Status: fixed
 
 **Found by** a model, in the [test of salvage](../salvage-test.md). 0.9.1 does the same.
 
@@ -9,4 +9,4 @@ So a trigger gets no signal, and `evbuf replay` fails. The status doesn't say so
 
 **Cause.** `BusyGossip.informed` takes a node that hears nobody for one that is cut off, even if it is the only voter of every group.
 
-**Test.** `AfterSalvageScenarioTest.alsoAlone` is expected to fail. The case before it is the control.
+**Fix.** A node that is by itself a quorum of every group speaks for the cluster. `AfterSalvageScenarioTest.alsoAlone` shows it.

@@ -68,6 +68,7 @@ public final class BusyGossip {
   private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
   private boolean informed;
+  private boolean needsNoOthers;
   private BusyTime busyTime = BusyTime.NONE;
   private long clusterUptimeMs;
   private long ownUptimeMs;
@@ -93,7 +94,7 @@ public final class BusyGossip {
 
   /**
    * False for a node that hears none of the others, or counts them all as sick, and so can't speak
-   * for the cluster.
+   * for the cluster. The only voter of every group can.
    */
   public boolean informed() {
     return informed;
@@ -225,7 +226,7 @@ public final class BusyGossip {
             peers.shares.news());
     informed =
         cachedMap.map().clusterId() != 0
-            && (targets.isEmpty() || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
+            && (needsNoOthers || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
     signal = new BusySignal(causeOf(now), fillWithin[hops - 1]);
     if (news
         || shareNews
@@ -285,5 +286,9 @@ public final class BusyGossip {
                 .filter(id -> id != peers.selfId())
                 .distinct()
                 .toList();
+    needsNoOthers =
+        targets.isEmpty()
+            || cachedMap.map().groups().stream()
+                .allMatch(group -> group.members().isQuorum(voter -> voter == peers.selfId()));
   }
 }

@@ -32,6 +32,9 @@ final class SurvivorPoll {
   private static final int PAUSE_TICKS = 2 * Ticks.PER_SECOND;
   private static final int OVERDUE_TICKS = 3 * Ticks.PER_SECOND;
 
+  /** A claimed event's fragments are not dropped. Most claims end well within this. */
+  private static final int CLAIMS_END_TICKS = 20 * Ticks.PER_SECOND;
+
   final OwnerState owner;
   private final EventReplica heir;
   private final PeerTable peers;
@@ -42,6 +45,7 @@ final class SurvivorPoll {
   private Iterator<PayloadKey> unasked = Collections.emptyIterator();
   private @Nullable PayloadKey next;
   private long request;
+  private long ticks;
   private long waitedTicks;
   private int pausedTicks;
   private int proposals;
@@ -55,6 +59,7 @@ final class SurvivorPoll {
   }
 
   void tick() {
+    ticks++;
 
     if (asked.isEmpty() && proposals == 0 && --pausedTicks < 0) {
       takeKeys();
@@ -109,10 +114,18 @@ final class SurvivorPoll {
     next = unasked.hasNext() ? unasked.next() : null;
   }
 
-  /** A damaged copy may yet read right, so its fragment stays, like any that is unreadable. */
+  /**
+   * A damaged copy may yet read right, so its fragment stays, like any that is unreadable. So does
+   * one whose claim goes on and on, since the group gets no second voter meanwhile.
+   */
   private void settle() {
-    propose(heldAtBest(Holding.NOTHING), Command.DropDenied::new);
-    propose(heldAtBest(Holding.DAMAGED), Command.MarkOutOfReach::new);
+    List<PayloadKey> denied = heldAtBest(Holding.NOTHING);
+    List<PayloadKey> unreadable = new ArrayList<>(heldAtBest(Holding.DAMAGED));
+    if (ticks > CLAIMS_END_TICKS) {
+      unreadable.addAll(denied);
+    }
+    propose(denied, Command.DropDenied::new);
+    propose(unreadable, Command.MarkOutOfReach::new);
     asked.clear();
   }
 

@@ -14,7 +14,6 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients get from the only survivor of three nodes. */
 @Tag("slow")
@@ -31,9 +30,6 @@ class AfterSalvageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-survivor-gives-no-busy-signal.md",
-      withExceptions = AssertionError.class)
   void alsoAlone() {
     scenario.pass(3_000);
     salvageAllAt(scenario.ownerOf(0));
@@ -47,9 +43,6 @@ class AfterSalvageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/claim-keeps-a-salvaged-group-at-one-voter.md",
-      withExceptions = AssertionError.class)
   void alsoWhileItLasts() {
     assertThat(votersAfterRenewingFor(60)).isEqualTo(3);
   }
