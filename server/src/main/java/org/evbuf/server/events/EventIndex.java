@@ -215,6 +215,7 @@ final class EventIndex {
     if (run.config().closed() && run.events.isEmpty() && !run.retired) {
       CoverageMark.RUN_RETIRED.reached();
       run.retired = true;
+      run.shares().forEach(Share::keepHoles);
       active.remove(run);
       runs.pack(run);
     }

@@ -222,6 +222,27 @@ final class Finished {
     return count;
   }
 
+  /** The first stretches between two ordinals, neither negative, of which it holds none. */
+  List<Command.Ordinals> holes(long first, long last, int most) {
+    List<Command.Ordinals> holes = new ArrayList<>();
+    addHoles(first, last, most, holes);
+    return holes;
+  }
+
+  private void addHoles(long first, long last, int most, List<Command.Ordinals> holes) {
+    long held = eventsIn(new Command.Ordinals(first, last));
+    if (holes.size() == most || held > last - first) {
+      return;
+    } else if (held > 0) {
+      long middle = first + (last - first) / 2;
+      addHoles(first, middle, most, holes);
+      addHoles(middle + 1, last, most, holes);
+    } else {
+      boolean joins = !holes.isEmpty() && holes.get(holes.size() - 1).last() == first - 1;
+      holes.add(new Command.Ordinals(joins ? holes.remove(holes.size() - 1).first() : first, last));
+    }
+  }
+
   Stream<FinishedBlock> blocks() {
     return Stream.concat(
         Stream.concat(pages.values().stream(), lists.values().stream()), spans.values().stream());

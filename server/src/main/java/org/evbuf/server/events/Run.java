@@ -24,7 +24,7 @@ final class Run extends Item {
   /** Estimates for a run without its events. */
   static final int HEAP_BYTES = 1850;
 
-  static final int SNAPSHOT_BYTES = 101 + RunConfig.PLAIN_SETTINGS_BYTES;
+  static final int SNAPSHOT_BYTES = 102 + RunConfig.PLAIN_SETTINGS_BYTES;
 
   /** Its {@link Duties}, and the {@link Share} of its guests. */
   static final int JUDGED_BYTES = Duties.BYTES + 3 * Long.BYTES;
@@ -39,6 +39,9 @@ final class Run extends Item {
     UNCERTAIN
   }
 
+  /** Each {@link Share#holes}. */
+  private record Holes(List<Command.Ordinals> own, List<Command.Ordinals> guests) {}
+
   private record Saved(
       RunConfig config,
       boolean retired,
@@ -51,7 +54,38 @@ final class Run extends Item {
       boolean discarding,
       long discarded,
       long replayed,
-      Optional<Share.Saved> guests) {
+      Optional<Share.Saved> guests,
+      Optional<Holes> holes) {
+    @FormerComponents(before = 10)
+    Saved(
+        RunConfig config,
+        boolean retired,
+        long begun,
+        long deleted,
+        long archived,
+        long incomplete,
+        long lowest,
+        long highest,
+        boolean discarding,
+        long discarded,
+        long replayed,
+        Optional<Share.Saved> guests) {
+      this(
+          config,
+          retired,
+          begun,
+          deleted,
+          archived,
+          incomplete,
+          lowest,
+          highest,
+          discarding,
+          discarded,
+          replayed,
+          guests,
+          Optional.empty());
+    }
+
     @FormerComponents(before = 9)
     Saved(
         RunConfig config,
@@ -420,7 +454,10 @@ final class Run extends Item {
             discarding,
             discarded,
             replayed,
-            guests.begun == 0 ? Optional.empty() : Optional.of(guests.saved())));
+            guests.begun == 0 ? Optional.empty() : Optional.of(guests.saved()),
+            own.holes.isEmpty() && guests.holes.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Holes(own.holes, guests.holes))));
   }
 
   /** Reads its {@link #record}. */
@@ -430,6 +467,8 @@ final class Run extends Item {
     retired = saved.retired;
     own.restore(new Share.Saved(saved.begun, saved.lowest, saved.highest));
     saved.guests.ifPresent(guests::restore);
+    own.holes = saved.holes.map(Holes::own).orElse(List.of());
+    guests.holes = saved.holes.map(Holes::guests).orElse(List.of());
     deleted = saved.deleted;
     archived = saved.archived;
     incomplete = saved.incomplete;

@@ -104,7 +104,7 @@ final class SpanCounter {
     long named = share.finished.eventsIn(new Command.Ordinals(first, last));
     return BigInteger.valueOf(last)
         .subtract(BigInteger.valueOf(first))
-        .add(BigInteger.valueOf(1 - named));
+        .add(BigInteger.valueOf(1 - named - share.inHoles(first, last)));
   }
 
   /** The slot's share of a span. Ordinals are ordered as signed, so it may come in two parts. */
