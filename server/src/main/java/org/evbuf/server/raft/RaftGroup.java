@@ -165,7 +165,7 @@ public final class RaftGroup<E extends LogEntry> {
       if (timeout.preVoteDue()) {
         election.requestVotes(true);
       }
-    } else if (timeout.expired(leaderActive())) {
+    } else if (timeout.expired(leaderActive()) || hasNobodyToWaitFor()) {
       preVote();
     } else if (leaderActive() && tick % Leadership.HEARTBEAT_TICKS == 0) {
       // In the packet of this node's own heartbeats, which halves the packets between neighbours.
@@ -456,6 +456,13 @@ public final class RaftGroup<E extends LogEntry> {
   private void awaitCandidate() {
     follow(leader);
     timeout.extend(1);
+  }
+
+  private boolean hasNobodyToWaitFor() {
+    return phase == Phase.FOLLOWER
+        && leader == 0
+        && log.members().voters().size() == 1
+        && eligible();
   }
 
   private void preVote() {
