@@ -17,5 +17,4 @@ and then waits for each next one. In five stalls on real processes that cost no 
 **What is left to try.** Let `PUT` say which other fragments of the event its sender holds, with their lengths.
 
 **Tests.** `FullIndexScenarioTest.alsoIfTheLateReadoutPutsItsSubdetectorsOneByOne` is expected to fail. `SkewedReadoutsScenarioTest.alsoIfOneOfThemPutsSeveralSubdetectorsOneByOne` passes.
-No test has the case of [one small node that is not quite overfull](../changed-fault-tests.md#the-second-check-of-0110), which stops such a readout too.
-To see it, leave 1.1 segments for 0.9 in `RoomGrantScenarioTest.makeBarelyOverfull`, drop its last line, and run `anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne`.
+`RoomGrantScenarioTest.norDoesOneThatIsNotQuiteOverfull` is expected to fail too: one small node that is not quite overfull stops such a readout.

@@ -17,6 +17,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of offers and grants, each in a buffer that has only its last reserve left. */
@@ -258,20 +259,37 @@ public class RoomGrantScenarioTest {
   @Test
   void anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne() {
     makeBarelyOverfull();
+    assertThatItIsBuiltOneByOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the last reserve is left, and such a readout covers no event",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatIsNotQuiteOverfull() {
+    leaveTheSmallNode(1.1);
+    assertThatItIsBuiltOneByOne();
+  }
+
+  private void assertThatItIsBuiltOneByOne() {
     FullBuffer.Readout readout = buffer.readout(1, List.of(), 1, 3_000);
     IntStream.range(1, SUBDETECTORS).forEach(each -> readout.unsent.add(new Key(RUN, 0, each)));
     buffer.goOnFor(30_000, ROUND_MS);
     assertThat(buffer.whole).as(BUILT).containsExactlyElementsOf(ids(RUN, 0, 1));
   }
 
-  /** A granted event's last readout dies, which leaves the small node most of a segment. */
   private void makeBarelyOverfull() {
+    leaveTheSmallNode(0.9);
+    assertThat(LongStream.range(0, 3).mapToObj(scenario::ownerOf)).doesNotContain(small);
+  }
+
+  /** A granted event's last readout dies, which leaves the small node so much of its reserve. */
+  private void leaveTheSmallNode(double segments) {
     fill(SETTINGS);
-    int bytes = (int) (reserveBytes - 0.9 * LAYOUT.sizes().segmentBytes()) / (LATE - 1);
+    int bytes = (int) (reserveBytes - segments * LAYOUT.sizes().segmentBytes()) / (LATE - 1);
     offer(1, 1, bytes);
     IntStream.range(1, LATE).forEach(each -> put(1, each, bytes));
     scenario.pass(25_000);
-    assertThat(LongStream.range(0, 3).mapToObj(scenario::ownerOf)).doesNotContain(small);
   }
 
   private void assertThatItIsBuiltWithoutALargeNode() {
