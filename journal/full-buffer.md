@@ -43,6 +43,11 @@ With those, at `00d237c6`, the first row had 3,657, 4,415 and 3,768 against 3,83
 `full.json` was `ok` again, but its puts' p99 was 97 to 291 ms against 25 to 49, probably as puts near the limit wait for the ledgers.
 `steady.json` took the same CPU, 1.13 to 1.17 ms an event against 1.15 to 1.18. Its p99 was 13, 230 and 154 ms against 13, 22 and 91, on a disk shared with the other three; that wasn't traced.
 
+One more pair of `full.json` runs, on four shared cores, had a p99 of 281 ms in 0.11.0 and 104 in 0.9.1. The slow puts fell due in the few seconds in which a node filled up, or took new events again.
+The five slowest that were saved had waited 180 to 330 ms at the owner, between arrival and admission, and at most 24 ms for their commit.
+By the code, a group has one ordinary reservation at a time, for one put, and asks its replicas in turn. So a range's 40 puts ask one after another. A put that gets a no also waits up to 300 ms.
+Which of the two weighs more wasn't measured. One reservation for all of a group's waiting puts would end the first.
+
 ## What the model had missed
 
 - **Forgetting all of a run's offers at once** made the status blame live readouts until they had offered again. Now only those lapse that aren't repeated.

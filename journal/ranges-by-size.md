@@ -34,4 +34,16 @@ Width 8 was a cap, meant to bound the cost of a wrong guess. It went, so that a 
 
 All 80 were refused in the sixth second, as the farm starts, and none in the later burst with its kill. By then about 510 events are held. Their three copies are 89% of the nodes' files.
 Entries of 1.5 MB leave about 6% of each segment unused, and reserves take about 5%. So by this arithmetic the buffer is full; the fill itself was not recorded.
-Records that span segments would win the 6% back.
+
+Runs cut to 8 s, without the kill, bear that out (`31287c90`, 32 cores, files in memory):
+
+| Capacity | Refused puts |
+|--:|--:|
+| 4096M | 50; 50 |
+| 4200M | 0; 0 |
+| 4300M | 0 |
+
+With the farm 2 s later, 4096M saved 524 events. So 2.5% more room is enough. Smaller reserves would give that, but they protect data.
+
+The unused ends could be won back without splitting a record. A segment's last record could run on into the next slot if that is free, which would then begin later.
+Replay must then search for a segment's first batch, writers must prefer neighbouring slots, and the reserves must count shortened segments. It has not been built.

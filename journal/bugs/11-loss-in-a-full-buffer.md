@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Repair gets freed room before new events do, which puts saved data first. The filter's slowness [is fixed](workers-yield-to-refused-puts.md).
 
-**What is left.** Nothing has been tried yet.
+**What is left.** [A repair that waits for room](../repair-waits-for-room.md) was not enough by itself.
 
 **Tests.** `OverfullMovesScenarioTest.aNodesLossInAFullBufferRefusesNoNewEvent` shows the refusals, and is expected to fail.
