@@ -3,7 +3,7 @@
 **Problem.** Four racks are 84% full, and one is lost. The others would need 112%. All its replicas get new nodes at once, and what those lack counts as used.
 So they [refuse new events](bugs/11-loss-in-a-full-buffer.md) until the copies fit.
 
-**Outcome.** Not solved. The trial is `TRIAL`, with `LostRackScenarioTest`, and was taken back.
+**Outcome.** Not solved. The trial is `ce01c411`, with `LostRackScenarioTest`, and was taken back.
 
 ## The trial
 
