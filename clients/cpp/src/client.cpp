@@ -256,6 +256,7 @@ std::vector<std::string> words_for(const ClaimOptions& options, std::int64_t wor
                                  "WITH",   word_for(options.subdetectors),
                                  "WORKER", std::to_string(worker)};
   if (options.kept) words.emplace_back("KEPT");
+  if (!options.stage.empty()) words.insert(words.end(), {"STAGE", options.stage});
   if (options.runs) {
     words.emplace_back("RUN");
     words.push_back(std::to_string(options.runs->first) + "-" + std::to_string(options.runs->last));
@@ -291,6 +292,10 @@ void Client::keep(const Claim& claim, const std::string& stream) {
   require(act({{Action::Kind::keep, claim, stream}}));
 }
 
+void Client::pass_on(const Claim& claim, std::string stage, std::string result) {
+  require(act({Action::pass_on(claim, std::move(stage), std::move(result))}));
+}
+
 void Client::keep_with(const Claim& claim, Decision decision) {
   require(act({Action(claim, std::move(decision))}));
 }
@@ -310,10 +315,11 @@ std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
 }
 
 void add_action(Command& command, const Action& action) {
-  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP",
-                                    "EV.GIVEBACK"};
+  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE",  "EV.DELETE",
+                                    "EV.KEEP",  "EV.GIVEBACK", "EV.PASS"};
   command.add(verbs.at(static_cast<size_t>(action.kind)), action.run, action.event, action.token);
-  if (action.kind == Action::Kind::keep) command.add(action.stream);
+  if (action.kind == Action::Kind::keep || action.kind == Action::Kind::pass)
+    command.add(action.stream);
   if (!action.result.empty()) command.add(action.result);
 }
 
@@ -327,6 +333,11 @@ void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& se
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
   if (settings.max_fill_percent) command.add("MAX-FILL", *settings.max_fill_percent);
   if (settings.head_start) command.add("HEAD-START", settings.head_start->count());
+  std::string stages;
+  for (const std::string& name : settings.stages) stages += "," + name;
+  if (!stages.empty()) command.add("STAGES", stages.substr(1));
+  for (const std::string& name : settings.held) command.add("HELD", name);
+  if (settings.claim_after) command.add("CLAIM-AFTER", settings.claim_after->count());
   if (settings.full_after) command.add("FULL-AFTER", settings.full_after->count());
   link_->order(with_settings(command, settings));
 }
@@ -337,6 +348,18 @@ void Client::change_run(Run run, const RunChange& change) {
 }
 
 void Client::close_run(Run run) { link_->order(Command("EV.ORDER", "EV.CLOSE", run)); }
+
+void Client::hold_run(Run run, const std::string& stage) {
+  link_->order(Command("EV.ORDER", "EV.HOLD", run, stage));
+}
+
+void Client::resume_run(Run run, const std::string& stage) {
+  link_->order(Command("EV.ORDER", "EV.RESUME", run, stage));
+}
+
+void Client::keep_span(Run run, Event first, Event last, const std::string& stream) {
+  link_->order(Command("EV.ORDER", "EV.KEEPSPAN", run, first, last, stream));
+}
 
 std::int64_t Client::discard_run(Run run) {
   return link_->order(Command("EV.ORDER", "EV.DISCARD", run, "CONFIRM"))->integer;

@@ -31,6 +31,12 @@ std::vector<std::string> Claim::streams() const {
   return names;
 }
 
+Action Action::pass_on(const Claim& claim, std::string stage, std::string result) {
+  Action action(Kind::pass, claim, std::move(stage));
+  action.result = std::move(result);
+  return action;
+}
+
 Action::Action(const Claim& claim, Decision decision) : Action(Kind::keep, claim) {
   for (std::size_t i = 0; i < decision.streams.size(); i++)
     stream += (i == 0 ? "" : ",") + decision.streams[i];

@@ -40,6 +40,37 @@ void the_last_event_is_kept_in_a_stream_byte_for_byte(evbuf::Client& client, evb
   CHECK(!client.get(run, kLastEvent, 0));
 }
 
+void a_loop_passes_to_a_held_stage_and_a_span_is_kept(evbuf::Client& client, evbuf::Run plain) {
+  const evbuf::Run run = plain + 7000;
+  evbuf::RunSettings settings;
+  settings.stages = {"first", "second"};
+  settings.held = {"second"};
+  settings.claim_after = std::chrono::milliseconds(50);
+  client.open_run_with(run, 1, settings);
+  client.put(run, {7, 0, kBinary});
+  evbuf::WorkerOptions first;
+  first.stage = "first";
+  auto loop = client.work(
+      [](const evbuf::Claim& claim) { return evbuf::Action::pass_on(claim, "", "tracks"); }, first);
+  evbuf::ClaimOptions options;
+  options.stage = "second";
+  options.wait = std::chrono::milliseconds(500);
+  CHECK(client.claim(options).empty());
+  client.resume_run(run);
+  options.wait = std::chrono::minutes(1);
+  const evbuf::Claim second = client.claim(options).at(0);
+  CHECK(second.result == "tracks" && second.fragments[0].bytes == kBinary);
+  CHECK(refusal_of([&] { client.pass_on(second); }) == Answer::invalid);
+  CHECK(refusal_of([&] { client.hold_run(run, "third"); }) == Answer::invalid);
+  client.keep_span(run, 0, kLastEvent, "supernova");
+  client.remove(second);
+  options.stage.clear();
+  options.kept = true;
+  const evbuf::Claim kept = client.claim(options).at(0);
+  CHECK(kept.stream == "supernova");
+  client.remove(kept);
+}
+
 void a_chosen_event_is_taken_back_and_kept_with_a_result(evbuf::Client& client, evbuf::Run run) {
   client.put(run, {1, 0, "half"});
   client.put(run, {2, 0, kBinary});
@@ -233,6 +264,7 @@ int main() try {
   evbuf::Client client(evbuf::Options::from_environment());
   evbuf::Run run = 1000;
   for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
+                    a_loop_passes_to_a_held_stage_and_a_span_is_kept,
                     a_chosen_event_is_taken_back_and_kept_with_a_result,
                     each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
                     a_run_is_opened_changed_and_discarded, threads_get_their_own_answers,

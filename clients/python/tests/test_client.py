@@ -63,6 +63,24 @@ class ClientTest(unittest.TestCase):
         with self.client.watch_busy(run) as watch:
             self.assertTrue(watch.wait_until_clear(60_000))
 
+    def test_an_event_goes_through_a_held_stage_and_a_span_is_kept(self) -> None:
+        run, client = next(RUNS), self.client
+        client.open_run(run, 1, stages=["hlt1", "hlt2"], held="hlt2", claim_after_ms=50)
+        client.put(run, 7, 0, EVERY_BYTE)
+        [first] = client.claim(run=run, wait_ms=60_000)
+        client.pass_on(first, result=b"tracks")
+        self.assertIsNone(client.claim_event(run, 7, stage="hlt2"))
+        client.resume_run(run)
+        [second] = client.claim(stage="hlt2", run=run, wait_ms=60_000)
+        self.assertEqual((second.result, second.fragments), (b"tracks", {0: EVERY_BYTE}))
+        with self.assertRaisesRegex(RefusedError, "no stage 'hlt3'"):
+            client.hold_run(run, "hlt3")
+        client.keep_span(run, 0, LAST_EVENT, "supernova")
+        client.delete(second)
+        [kept] = client.claim(kept=True, run=run, wait_ms=60_000)
+        self.assertEqual(kept.stream, "supernova")
+        client.delete(kept)
+
     def test_a_run_is_opened_changed_and_discarded(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, event_spacing=5_000_000_000, max_stopped_percent=25)

@@ -115,6 +115,9 @@ class Client {
   // Keeps the event in several streams, and saves a result with it in the same step.
   void keep_with(const Claim& claim, Decision decision);
 
+  // Sends the event and a result on to a later filter stage, by default the next.
+  void pass_on(const Claim& claim, std::string stage = {}, std::string result = {});
+
   // Sends many actions at once.
   [[nodiscard]] std::vector<Outcome> act(const std::vector<Action>& actions);
 
@@ -123,6 +126,11 @@ class Client {
   // Changes the given settings of an open run.
   void change_run(Run run, const RunChange& change);
   void close_run(Run run);
+  // Has a stage give out no more claims. By default that is every filter stage.
+  void hold_run(Run run, const std::string& stage = {});
+  void resume_run(Run run, const std::string& stage = {});
+  // Archives every event of the span that isn't yet deleted, whatever the filters say.
+  void keep_span(Run run, Event first, Event last, const std::string& stream);
   // Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay.
   std::int64_t discard_run(Run run);
   RunSummary summary(Run run);

@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
 namespace evbuf {
 
@@ -18,7 +20,10 @@ struct RunSettings : RunChange {
   std::optional<std::uint64_t> event_spacing;  // How far apart its numbers are, on average.
   // As incomplete_after, but only while the buffer is nearly full. 0 is for ever.
   std::optional<std::chrono::milliseconds> full_after;
-  std::optional<unsigned> max_fill_percent;  // Its share of the buffer.
+  std::vector<std::string> stages;  // Its filter stages, in order.
+  std::vector<std::string> held;    // The stages that start held, or "*" for all of the filters'.
+  std::optional<std::chrono::milliseconds> claim_after;  // A built event waits so long.
+  std::optional<unsigned> max_fill_percent;              // Its share of the buffer.
   // Its events go ahead of other runs' that have waited up to this much longer.
   std::optional<std::chrono::milliseconds> head_start;
 };

@@ -115,6 +115,7 @@ struct ClaimOptions {
   Selection subdetectors;
   bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
   std::optional<Runs> runs = std::nullopt;  // Takes only their events.
+  std::string stage{};                      // The filter stage to claim in. Empty for the first.
 };
 
 // A lease on one event. Outside a worker loop, only Client::renew renews it.
@@ -130,7 +131,7 @@ struct Claim {
   std::string stream;
   Fragments fragments;
   std::vector<std::int64_t> failed_workers;  // The last that released it or let its lease end.
-  std::string result;                        // What a kept event's filter saved with it.
+  std::string result;                        // What its last filter saved with it.
 
   // A kept event's streams. In `stream` they have commas between them.
   std::vector<std::string> streams() const;
@@ -200,7 +201,7 @@ struct HeldEvent {
 
 // What to do with a claim, for Client::act.
 struct Action {
-  enum class Kind { renew, release, remove, keep, give_back };
+  enum class Kind { renew, release, remove, keep, give_back, pass };
 
   Action(Kind what, const Claim& claim, std::string stream_name = {})
       : kind(what),
@@ -212,12 +213,15 @@ struct Action {
   // A keep.
   Action(const Claim& claim, Decision decision);
 
+  // To a later filter stage, by default the next, with a result as for a keep.
+  static Action pass_on(const Claim& claim, std::string stage = {}, std::string result = {});
+
   Kind kind;
   Run run;
   Event event;
   std::int64_t token;
-  std::string stream;  // Only for `keep`. Several have commas between them.
-  std::string result;  // Only for `keep`.
+  std::string stream;  // A keep's, with commas between them, or a pass's stage.
+  std::string result;  // Only for `keep` and `pass`.
 };
 
 }  // namespace evbuf

@@ -183,6 +183,7 @@ class Client:
         longest_hold_ms: int = 600_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
+        stage: str = "",
         run: int | range | None = None,
         on_outcome: OnVerdict = log_refusal,
         on_error: OnError = log_error,
@@ -195,6 +196,7 @@ class Client:
         `longest_hold_ms`.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
+        options += ["STAGE", stage] if stage else []
         # A gateway that returns after four fifths of a lease must be reached within a tenth of one.
         silence_s = lease_ms / 1000 / 20
         return Worker(
@@ -215,14 +217,16 @@ class Client:
         wait_ms: int = 5_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
+        stage: str = "",
         run: int | range | None = None,
     ) -> list[Claim]:
         """Claims up to `count` ready (or kept) events, with all or the listed fragments.
 
         It returns as soon as there are any, or with none after `wait_ms`. With `run` it takes only
-        the events of that run, or of that range of runs.
+        the events of that run, or of that range of runs. `stage` names a later filter stage.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
+        options += ["STAGE", stage] if stage else []
         return _claim_on(self._link, count, wait_ms, options)
 
     def claim_event(
@@ -233,9 +237,11 @@ class Client:
         lease_ms: int = 30_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
+        stage: str = "",
     ) -> Claim | None:
         """Claims one chosen event, if it is waiting now."""
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
+        options += ["STAGE", stage] if stage else []
         return next(iter(_claim_on(self._link, 1, 0, [*options, "EVENT", index(event)])), None)
 
     def sample(
@@ -272,6 +278,10 @@ class Client:
         """Keeps the event in up to 16 streams, and saves a result of up to 16 KiB with it."""
         self._link.call(*Action.keep(claim, stream, result).words)
 
+    def pass_on(self, claim: Claim, stage: str = "", result: Buffer = b"") -> None:
+        """Sends the event and a result on to a later filter stage, by default the next."""
+        self._link.call(*Action.pass_on(claim, stage, result).words)
+
     def act(self, actions: Iterable[Action]) -> list[Outcome]:
         """Sends many actions at once."""
         return [outcome_of(each) for each in self._link.call_many([a.words for a in actions])]
@@ -284,6 +294,9 @@ class Client:
         event_spacing: int | None = None,
         incomplete_after_ms: int = 0,
         full_after_ms: int = 0,
+        stages: Iterable[str] = (),
+        held: bool | str = False,
+        claim_after_ms: int = 0,
         max_fill_percent: int | None = None,
         head_start_ms: int = 0,
         quarantine_after: int | None = None,
@@ -295,6 +308,12 @@ class Client:
             settings += ["MAX-FILL", index(max_fill_percent)]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
+        if names := stages if isinstance(stages, str) else ",".join(stages):
+            settings += ["STAGES", names]
+        if held:  # Every filter stage, or the one named.
+            settings += ["HELD", held if isinstance(held, str) else "*"]
+        if claim_after_ms:
+            settings += ["CLAIM-AFTER", index(claim_after_ms)]
         if full_after_ms:
             settings += ["FULL-AFTER", index(full_after_ms)]
         if event_spacing is not None:
@@ -315,6 +334,17 @@ class Client:
 
     def close_run(self, run: int) -> None:
         self._link.order("EV.CLOSE", index(run))
+
+    def hold_run(self, run: int, stage: str = "") -> None:
+        """Has a stage give out no more claims. By default that is every filter stage."""
+        self._link.order("EV.HOLD", index(run), stage)
+
+    def resume_run(self, run: int, stage: str = "") -> None:
+        self._link.order("EV.RESUME", index(run), stage)
+
+    def keep_span(self, run: int, first_event: int, last_event: int, stream: str) -> None:
+        """Archives every event of the span that isn't yet deleted, whatever the filters say."""
+        self._link.order("EV.KEEPSPAN", index(run), index(first_event), index(last_event), stream)
 
     def discard_run(self, run: int) -> int:
         """Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay."""

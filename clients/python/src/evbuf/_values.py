@@ -133,7 +133,7 @@ class Claim:
     failed_workers: list[int] = field(default_factory=list)
     """The last filters that released it or let its lease run out."""
     result: bytes = field(default=b"", repr=False)
-    """What a kept event's filter saved with it."""
+    """What the filter that kept it or passed it on saved with it."""
 
     @property
     def streams(self) -> list[str]:
@@ -254,6 +254,15 @@ class Action(NamedTuple):
     def keep(cls, claim: Claim, stream: str | Iterable[str] = "", result: Buffer = b"") -> Action:
         """In up to 16 streams, with a result of up to 16 KiB, which is copied."""
         streams = stream if isinstance(stream, str) else ",".join(stream)
-        words = ("EV.KEEP", claim.run, claim.event, claim.token, streams)
+        return cls._with_result("EV.KEEP", claim, streams, result)
+
+    @classmethod
+    def pass_on(cls, claim: Claim, stage: str = "", result: Buffer = b"") -> Action:
+        """To a later filter stage, by default the next, with a result as for `keep`."""
+        return cls._with_result("EV.PASS", claim, stage, result)
+
+    @classmethod
+    def _with_result(cls, verb: str, claim: Claim, where: str, result: Buffer) -> Action:
+        words = (verb, claim.run, claim.event, claim.token, where)
         data = view_of(result).tobytes()
         return cls((*words, data) if data else words)

@@ -167,6 +167,23 @@ final class EventFindings {
     }
   }
 
+  /** A hold is an operator's wish, until it costs the others their room. */
+  void holds(Summary.Run run) {
+    List<String> held = run.holds().stages();
+    if (!held.isEmpty()
+        && run.ledger().held() > 0
+        && facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE) {
+      found.add(
+          standing(
+              "held " + run.run(),
+              run.ledger().held(),
+              String.format(
+                  "run %s has %s in a nearly full buffer, and is held at %s",
+                  run.run(), count(run.ledger().held(), "event"), String.join(", ", held)),
+              "End the hold: evbuf run resume " + run.run() + "."));
+    }
+  }
+
   void share(Summary.Run run) {
     Summary.Share share = run.share();
     if (share != null && share.busy()) {
@@ -267,7 +284,7 @@ final class EventFindings {
     if (!hasBacklog(facts, traffic) || claimsWereHeldUp()) {
       return;
     }
-    long ready = facts.ledger().ready() + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
+    long ready = offered(facts) + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
     String backlog = count(ready, "event") + " waiting" + countdown(ready);
     String speedUp = "Add workers, or lower the trigger rate.";
     if (rates.filtered() == 0) {
@@ -326,7 +343,7 @@ final class EventFindings {
    * A claim ends an event's wait even if it comes to nothing, so the number of events has to tell.
    */
   static boolean hasBacklog(Summary.Facts facts, Traffic traffic) {
-    long unfinished = facts.ledger().ready() + facts.ledger().claimed();
+    long unfinished = offered(facts) + facts.ledger().claimed();
     long input =
         traffic
             .series(Count.BUILT)
@@ -342,11 +359,20 @@ final class EventFindings {
     List<Summary.Run> untouched =
         facts.runs().stream().filter(run -> run.unclaimedMs() >= SLOW_AFTER_MS).toList();
     long others =
-        facts.ledger().ready() - untouched.stream().mapToLong(run -> run.ledger().ready()).sum();
+        offered(facts)
+            - untouched.stream()
+                .mapToLong(run -> run.ledger().ready() - run.holds().events())
+                .sum();
     boolean keepingUp =
         untouched.size() < facts.runs().size()
             && 1000.0 * others < BACKLOG_AFTER_MS * facts.perSecond().filtered();
     return keepingUp ? untouched.stream().map(Summary.Run::run).toList() : List.of();
+  }
+
+  /** No farm is to blame for the ready events that it may not take. */
+  private static long offered(Summary.Facts facts) {
+    return facts.ledger().ready()
+        - facts.runs().stream().mapToLong(run -> run.holds().events()).sum();
   }
 
   static boolean isCatchingUp(Rates rates) {

@@ -27,6 +27,7 @@ final class Findings {
     }
     facts.runs().forEach(events::ranges);
     facts.runs().forEach(events::share);
+    facts.runs().forEach(events::holds);
     cluster.refusals();
     facts.runs().forEach(readouts::holdup);
     moving.forEach(events::silent);

@@ -139,6 +139,11 @@ final class RunTotals {
         total.holdup().map(holdup -> describe(holdup, total.sinceCompleteMs())).orElse(null),
         readouts,
         share,
+        new Summary.Holds(
+            record.settings().stages().heldNames(),
+            Math.min(ledger.ready(), total.filtering().withheld()),
+            record.settings().stages().claimAfterMs(),
+            record.settings().keptSpans().stream().map(Object::toString).toList()),
         record.settings().headStartMs());
   }
 

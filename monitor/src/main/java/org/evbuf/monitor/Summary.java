@@ -154,7 +154,15 @@ public record Summary(
       @Nullable Holdup holdup,
       List<Readout> readouts,
       @Nullable Share share,
+      Holds holds,
       int headStartMs) {}
+
+  /**
+   * What keeps a run's events from its filters.
+   *
+   * @param events how many are ready, but held or within the claim-after time
+   */
+  public record Holds(List<String> stages, long events, int claimAfterMs, List<String> keptSpans) {}
 
   /** A run's share of the buffer, as in {@link org.evbuf.protocol.ShareSignal}. */
   public record Share(int percent, int fillPermille, boolean busy) {}

@@ -127,6 +127,16 @@ public final class SummaryText {
         number((double) ledger.claimed()) + " claimed",
         number((double) ledger.kept()) + " kept",
         number((double) ledger.quarantined()) + " quarantined");
+    for (Ledger.Stage stage : ledger.stages()) {
+      row(
+          "  stage",
+          stage.name(),
+          number((double) stage.ready()) + " ready",
+          number((double) stage.claimed()) + " claimed");
+    }
+    if (!run.holds().stages().isEmpty()) {
+      row("  held", String.join(", ", run.holds().stages()));
+    }
     Summary.Share share = run.share();
     if (share != null) {
       row(

@@ -89,6 +89,10 @@ function runOf(run, counted) {
   const title = element("b", "", `Run ${run.run}, ${run.state.toLowerCase()}`);
   const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
   const terms = [
+    ...(counted ? run.ledger.stages : []).map((stage) => `${stage.name}: ${number(stage.ready)} ready, ${number(stage.claimed)} claimed`),
+    run.holds.stages.length && `held at ${run.holds.stages.join(", ")}`,
+    run.holds.claimAfterMs && `claimed after ${number(run.holds.claimAfterMs / 1000)} s`,
+    ...run.holds.keptSpans.map((span) => `keeps ${span}`),
     run.share && `${Math.floor(run.share.fillPermille / 10)}% of its ${run.share.percent}% share used`,
     run.headStartMs && `head start of ${number(run.headStartMs / 1000)} s`,
   ].filter(Boolean);
