@@ -23,7 +23,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A worker's link is full of the payloads that the node has agreed to send it. */
 class CrowdedLinkScenarioTest {
   private final Scenario scenario =
-      new Scenario(new Simulation(1, withSmallLinks(), null), RunSettings.of(1).withRangeWidth(64));
+      new Scenario(
+          new Simulation(1, withSmallLinks(), null),
+          RunSettings.of(1).withRangeWidth(64).withStages(List.of("first", "second")));
   private final CheckedClient worker = scenario.worker;
 
   @ParameterizedTest
