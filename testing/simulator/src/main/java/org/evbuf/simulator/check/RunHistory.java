@@ -80,7 +80,7 @@ final class RunHistory {
       case MARKED -> lacks && marked(grant.event());
       case RUN_CLOSED -> lacks && closeSent;
       case TIMED_OUT -> lacks && mayTimeOut;
-      case SPACE -> lacks && wasFull && settings.fullAfterMs() > 0;
+      case SPACE -> lacks && (wasFull || settings.hasShare()) && settings.fullAfterMs() > 0;
       case SALVAGED -> salvaged;
       case REPLAYED -> false;
     };
