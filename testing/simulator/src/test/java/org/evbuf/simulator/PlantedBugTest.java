@@ -108,6 +108,20 @@ class PlantedBugTest {
     BATCHING_A_SUSPECT(
         new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),
     DROPPING_A_RESULT(new Patch("events.Claims", "handOn", "$3 = new byte[0];")),
+    FORGETTING_WHICH_PASS_WON(
+        new Catcher(StageScenarioTest.class, "aPassOutlivesItsOwner", "could not be repeated"),
+        new Patch("events.Event", "addPassToken", "if ($1 > 0L) return;")),
+    CLAIMING_IN_A_HELD_STAGE(
+        new Catcher(
+            StageScenarioTest.class, "aHoldOutlivesItsOwnerAndTheClose", "a stage that is held"),
+        new Patch("events.Run", "offers", "if ($1 >= 0) return true;")),
+    DELETING_IN_A_KEPT_SPAN(
+        new Catcher(StageScenarioTest.class, "aKeptSpanLooksBackAndOverrulesADelete", NO_MAJORITY),
+        new Patch("events.Event", "isSpared", "if ($0 != null) return false;")),
+    CLAIMING_AT_ONCE(
+        new Catcher(
+            StageScenarioTest.class, "aKeptSpanLooksBackAndOverrulesADelete", "claim-after time"),
+        new Patch("events.EventIndex", "delay", "$2 = 0;")),
     COUNTING_HALF_A_SPAN(
         new Patch("events.SpanCounter", "includes", "if (($1 & 1L) == 1L) return false;")),
     ENDING_A_READ_ON_ONE_GROUPS_NO(

@@ -32,6 +32,7 @@ import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.protocol.Stages;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
@@ -105,6 +106,7 @@ public final class Checker {
 
   public void onSalvage() {
     salvaged = true;
+    runs.values().forEach(run -> run.orders.onSalvage());
   }
 
   public Runnable open(long run, RunSettings settings) {
@@ -118,8 +120,17 @@ public final class Checker {
     return () -> history.knownClosedAt = Math.min(history.knownClosedAt, ++moment);
   }
 
-  public void change(long run, RunChange change) {
+  public Runnable change(long run, RunChange change) {
     run(run).onChangeSent(change);
+    return () -> {
+      if (!salvaged) {
+        run(run).orders.onDone(change, ++moment);
+      }
+    };
+  }
+
+  public Stages stagesOf(long run) {
+    return run(run).settings.stages();
   }
 
   /** Only for a run that is known to be closed. The result is its ledger afterwards. */
@@ -128,7 +139,7 @@ public final class Checker {
     history.discardSent = true;
     for (EventHistory event : history.events()) {
       countDelete(event);
-      event.onDiscardSent(timeline.nowMs());
+      event.onDiscardSent(++moment, timeline.nowMs());
     }
     return ledger -> {
       require(
@@ -239,11 +250,11 @@ public final class Checker {
 
   /** The result is each grant, if any. */
   public Consumer<Grant> claim(Queue queue, int leaseMs) {
-    return claim(queue, leaseMs, false);
+    return claim(queue, "", leaseMs, false);
   }
 
   /** A claim {@code byNumber} doesn't wait for the event's back-off. */
-  public Consumer<Grant> claim(Queue queue, int leaseMs, boolean byNumber) {
+  public Consumer<Grant> claim(Queue queue, String stageName, int leaseMs, boolean byNumber) {
     long askedAt = ++moment;
     long askedMs = timeline.nowMs();
     return grant -> {
@@ -276,7 +287,16 @@ public final class Checker {
               subdetector);
         }
       }
-      Lease lease = new Lease(grant, queue, leaseMs, askedAt, askedMs, ++moment);
+      int stage =
+          queue == Queue.KEPT
+              ? Stages.ARCHIVE
+              : stageName.isEmpty() ? 0 : run.settings.stages().names().indexOf(stageName);
+      event.require(stage >= 0, "its run has no stage %s", stageName);
+      event.require(!run.orders.heldBefore(stage, askedAt), "claimed in a stage that is held");
+      if (queue == Queue.READY) {
+        requireClaimAfter(run, event, grant);
+      }
+      Lease lease = new Lease(grant, queue, stage, leaseMs, askedAt, askedMs, ++moment);
       event.onGranted(lease);
       Lease before = event.before(lease);
       if (before != null) {
@@ -286,6 +306,16 @@ public final class Checker {
         }
       }
     };
+  }
+
+  private void requireClaimAfter(RunHistory run, EventHistory event, Grant grant) {
+    for (KeyHistory key : event.keys) {
+      event.require(
+          Lease.lacks(grant, key.key.subdetector())
+              || clock.mayHavePassed(
+                  key.firstSentUs / 1000, timeline.nowMs(), run.settings.stages().claimAfterMs()),
+          "claimed within its claim-after time");
+    }
   }
 
   private void requireBackOff(EventHistory event, Lease before, Lease lease) {
@@ -349,7 +379,7 @@ public final class Checker {
     Lease lease = event.lease(grant.token());
     long sentAt = ++moment;
     long sentMs = timeline.nowMs();
-    boolean finishing = kind == Action.Kind.DELETE || kind == Action.Kind.KEEP;
+    boolean finishing = kind.finishes();
     if (finishing && lease.queue == Queue.READY) {
       filteredGroups.add(groups.groupOf(event.run, event.event));
     }
@@ -358,12 +388,14 @@ public final class Checker {
       countDelete(event);
     }
     // A claim's verdicts take effect in order, so this one may wait for the room of a keep.
-    boolean followsKeep = kind != Action.Kind.RENEW && lease.mayHave(Action.Kind.KEEP);
+    boolean followsKeep =
+        kind != Action.Kind.RENEW
+            && (lease.mayHave(Action.Kind.KEEP) || lease.mayHave(Action.Kind.PASS));
     event.onSent(lease, kind, sentAt, sentMs);
     return answer -> {
       if (answer == Answer.OK) {
         event.onAccepted(lease, kind, sentAt, ++moment);
-        if (kind == Action.Kind.DELETE) {
+        if (kind == Action.Kind.DELETE && !lease.mayBeOverruled) {
           event.keys.forEach(history -> saves.onDeleted(history.key));
         }
         lease.runsFromMs =

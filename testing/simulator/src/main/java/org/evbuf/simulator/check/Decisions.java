@@ -10,6 +10,9 @@ import org.evbuf.protocol.Grant;
  * What a simulated filter says in a keep. The token decides it, so a grant shows which keep won.
  */
 public final class Decisions {
+  /** The stream of every kept span. */
+  public static final String SPAN = "span";
+
   private Decisions() {}
 
   public static Decision of(long token) {
@@ -21,7 +24,7 @@ public final class Decisions {
 
   static boolean carries(Grant grant, long keepToken) {
     Decision decision = of(keepToken);
-    return grant.stream().equals(decision.stream())
+    return grant.stream().replace("," + SPAN, "").equals(decision.stream())
         && Arrays.equals(grant.result(), decision.result());
   }
 }

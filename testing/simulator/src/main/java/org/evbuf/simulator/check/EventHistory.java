@@ -8,6 +8,7 @@ import static org.evbuf.simulator.check.Checker.NEVER;
 import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
 
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class EventHistory {
   final List<KeyHistory> keys;
 
   private final Rules rules;
+  private final StageOrders orders;
   private final NavigableMap<Long, Lease> leases = new TreeMap<>();
 
   /** Those that are under way, or ended in doubt. */
@@ -43,9 +45,10 @@ final class EventHistory {
 
   private long firstDeleteSentMs = NEVER;
   private long knownDeletedAt = NEVER;
-  private boolean discardSent;
+  private long discardSentAt = NEVER;
 
-  EventHistory(long run, long event, int subdetectors, Rules rules) {
+  EventHistory(long run, long event, int subdetectors, Rules rules, StageOrders orders) {
+    this.orders = orders;
     this.rules = rules;
     this.run = run;
     this.event = event;
@@ -86,7 +89,7 @@ final class EventHistory {
   /** How many earlier claims in this one's queue are sure to have been released or run out. */
   long failuresBefore(Lease lease) {
     return leases.headMap(lease.token()).values().stream()
-        .filter(earlier -> earlier.queue == lease.queue && !earlier.mayHave(GIVE_BACK))
+        .filter(earlier -> earlier.stage == lease.stage && !earlier.mayHave(GIVE_BACK))
         .filter(earlier -> !mayHaveBeenTakenBack(earlier))
         .count();
   }
@@ -115,7 +118,18 @@ final class EventHistory {
       }
     }
     checkAgainstOthers(lease);
-    if (lease.queue == Queue.KEPT && !lease.grant.quarantined()) {
+    boolean inSpan = lease.grant.streams().contains(Decisions.SPAN);
+    require(!inSpan || orders.mayKeep(event), "it is in a span that nobody kept");
+    require(
+        inSpan || lease.queue == Queue.READY || !orders.keptBefore(event, lease.askedAt()),
+        "an archiver got it without its span's stream");
+    if (lease.queue == Queue.READY && lease.stage > 0) {
+      requirePassed(lease);
+    } else if (lease.grant.stream().equals(Decisions.SPAN)) {
+      require(
+          leases.values().stream().noneMatch(other -> other.endedBy == KEEP),
+          "its span has cost it the streams of its keep");
+    } else if (lease.queue == Queue.KEPT && !lease.grant.quarantined()) {
       boolean kept = leases.values().stream().anyMatch(other -> other.mayHave(KEEP));
       require(kept, "an archiver got it, though no filter kept it");
       Lease keeper =
@@ -128,6 +142,18 @@ final class EventHistory {
           "an archiver got other streams or another result than token %d gave",
           keeper.token());
     }
+  }
+
+  private void requirePassed(Lease lease) {
+    boolean passed =
+        leases.values().stream()
+            .filter(other -> other.stage < lease.stage)
+            .reduce((first, second) -> second)
+            .filter(last -> last.mayHave(Action.Kind.PASS))
+            .filter(
+                last -> Arrays.equals(Decisions.of(last.token()).result(), lease.grant.result()))
+            .isPresent();
+    require(passed, "stage %d got it without a pass, or with another result", lease.stage);
   }
 
   void onSent(Lease lease, Action.Kind kind, long moment, long nowMs) {
@@ -147,7 +173,8 @@ final class EventHistory {
       lease.endedBy = kind;
       requireOneEnding(lease);
       lease.knownEnded(now);
-      knownDeletedAt = kind == DELETE ? Math.min(knownDeletedAt, now) : knownDeletedAt;
+      lease.mayBeOverruled = kind == DELETE && lease.queue == Queue.READY && orders.mayKeep(event);
+      knownDeletedAt = lease.endedIn(DELETE) ? Math.min(knownDeletedAt, now) : knownDeletedAt;
       checkAgainstOthers(lease);
     }
   }
@@ -174,7 +201,11 @@ final class EventHistory {
           newer.token(),
           breach.description());
     }
-    if (older.queue == newer.queue && older.grant.attempt() >= newer.grant.attempt()) {
+    require(
+        older.stage + (older.endedBy == Action.Kind.PASS ? 1 : 0) <= newer.stage,
+        "token %d is of a stage that it had left",
+        newer.token());
+    if (older.stage == newer.stage && older.grant.attempt() >= newer.grant.attempt()) {
       throw new Violation(ONE_FENCED_CLAIM, "%s: token %d repeats an attempt", this, newer.token());
     }
     require(
@@ -187,8 +218,13 @@ final class EventHistory {
   }
 
   boolean mayBeDeleted() {
-    return (discardSent && !knownKept())
-        || leases.values().stream().anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease));
+    return (discardSentAt != NEVER && !knownKept() && !orders.keptBefore(event, discardSentAt))
+        || leases.values().stream()
+            .anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease) && !isOverruled(lease));
+  }
+
+  private boolean isOverruled(Lease lease) {
+    return lease.queue == Queue.READY && orders.keptBefore(event, lease.firstSentAt(DELETE));
   }
 
   private boolean knownKept() {
@@ -196,8 +232,8 @@ final class EventHistory {
         .anyMatch(lease -> lease.queue == Queue.KEPT || lease.endedBy == KEEP);
   }
 
-  void onDiscardSent(long nowMs) {
-    discardSent = true;
+  void onDiscardSent(long moment, long nowMs) {
+    discardSentAt = Math.min(discardSentAt, moment);
     firstDeleteSentMs = Math.min(firstDeleteSentMs, nowMs);
   }
 

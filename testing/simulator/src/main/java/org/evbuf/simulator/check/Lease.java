@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class Lease implements ObservedClaim {
   final Grant grant;
   final Queue queue;
+  final int stage;
+
+  /** Whether a kept span may have made a keep of its delete. */
+  boolean mayBeOverruled;
+
   private final int leaseMs;
   private final long askedAt;
   final long grantedAt;
@@ -36,9 +41,17 @@ final class Lease implements ObservedClaim {
   /** The release, delete or keep that succeeded. */
   Action.@Nullable Kind endedBy;
 
-  Lease(Grant grant, Queue queue, int leaseMs, long askedAt, long askedMs, long grantedAt) {
+  Lease(
+      Grant grant,
+      Queue queue,
+      int stage,
+      int leaseMs,
+      long askedAt,
+      long askedMs,
+      long grantedAt) {
     this.grant = grant;
     this.queue = queue;
+    this.stage = stage;
     this.leaseMs = leaseMs;
     this.askedAt = askedAt;
     this.runsFromMs = askedMs;
@@ -81,7 +94,7 @@ final class Lease implements ObservedClaim {
 
   @Override
   public boolean endedIn(Action.Kind kind) {
-    return endedBy == kind;
+    return endedBy == kind && !mayBeOverruled;
   }
 
   @Override
@@ -118,6 +131,7 @@ final class Lease implements ObservedClaim {
     return mayHave(Action.Kind.RELEASE)
         || mayHave(Action.Kind.GIVE_BACK)
         || mayHave(Action.Kind.DELETE)
+        || mayHave(Action.Kind.PASS)
         || mayHave(Action.Kind.KEEP);
   }
 

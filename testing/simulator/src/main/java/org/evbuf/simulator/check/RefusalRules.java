@@ -109,7 +109,7 @@ public final class RefusalRules {
   }
 
   void onFull(EventHistory event, Action.Kind kind, long sentMs) {
-    if (enforced && kind != Action.Kind.KEEP && !overload.mayHaveHeldUp(sentMs)) {
+    if (enforced && !kind.handsOn() && !overload.mayHaveHeldUp(sentMs)) {
       throw new Violation(
           Violation.Rule.EVERY_EVENT_FINISHES, "%s: %s got FULL in no overload", event, kind);
     }

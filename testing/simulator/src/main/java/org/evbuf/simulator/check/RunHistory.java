@@ -17,6 +17,7 @@ final class RunHistory {
 
   final long run;
   final RunSettings settings;
+  final StageOrders orders;
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
@@ -37,11 +38,13 @@ final class RunHistory {
     this.rules = rules;
     this.run = run;
     this.settings = settings;
+    orders = new StageOrders(settings);
     quarantineAfter = settings.quarantineAfter();
     mayTimeOut = settings.incompleteAfterMs() > 0;
   }
 
   void onChangeSent(RunChange change) {
+    orders.onSent(change);
     RunSettings changed = change.applyTo(settings);
     quarantineAfter = Math.min(quarantineAfter, changed.quarantineAfter());
     mayTimeOut |= changed.incompleteAfterMs() > 0;
@@ -49,7 +52,7 @@ final class RunHistory {
 
   EventHistory event(long event) {
     return events.computeIfAbsent(
-        event, e -> new EventHistory(run, e, settings.subdetectors(), rules));
+        event, e -> new EventHistory(run, e, settings.subdetectors(), rules, orders));
   }
 
   Collection<EventHistory> events() {

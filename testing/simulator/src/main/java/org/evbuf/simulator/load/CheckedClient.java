@@ -31,8 +31,10 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.protocol.Stages;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.Decisions;
 import org.evbuf.simulator.check.Key;
@@ -64,6 +66,10 @@ public final class CheckedClient {
     this.host = host;
     deadlineMs = options.deadline().toMillis();
     client = new ClientCore(options, new SimLoop(host.program()), host, random.generator());
+  }
+
+  Stages stagesOf(long run) {
+    return checker.stagesOf(run);
   }
 
   public Host host() {
@@ -133,7 +139,11 @@ public final class CheckedClient {
   private Pending<List<Claim>> claim(
       ClaimOptions options, boolean byNumber, Supplier<CompletableFuture<List<Claim>>> call) {
     Consumer<Grant> check =
-        checker.claim(options.queue(), (int) options.lease().toMillis(), byNumber);
+        checker.claim(
+            options.queue(),
+            options.runs().orElse(Runs.ALL).stage(),
+            (int) options.lease().toMillis(),
+            byNumber);
     return follow(
             "claim " + options.queue(),
             call.get(),
@@ -189,7 +199,11 @@ public final class CheckedClient {
     Decision decision =
         kind == Action.Kind.KEEP
             ? Decisions.of(claim.token())
-            : new Decision("", Decision.NO_RESULT);
+            : new Decision(
+                "",
+                kind == Action.Kind.PASS
+                    ? Decisions.of(claim.token()).result()
+                    : Decision.NO_RESULT);
     CompletableFuture<Outcome> result =
         client.act(
             new Action(kind, claim.run(), claim.event(), claim.token(), decision.stream()),
@@ -211,8 +225,9 @@ public final class CheckedClient {
   }
 
   public Pending<RunRecord> changeRun(long run, RunChange change) {
-    checker.change(run, change);
-    return admin("change " + run + " " + change, admin -> admin.changeRun(run, change));
+    Runnable done = checker.change(run, change);
+    return admin("change " + run + " " + change, admin -> admin.changeRun(run, change))
+        .onValue(record -> done.run());
   }
 
   /** The run must be known to be closed. */

@@ -2,13 +2,18 @@ package org.evbuf.simulator.load;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.RunChange;
+import org.evbuf.protocol.Stages;
+import org.evbuf.simulator.check.Decisions;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Violation;
@@ -22,6 +27,8 @@ final class Operator {
   private final CheckedClient client;
   private final SeededRandom random;
   private final boolean absent;
+  private final boolean usesStages;
+  private final Set<Long> heldRuns = new HashSet<>();
   private final List<Run> opened = new ArrayList<>();
   private final List<Run> taking = new ArrayList<>();
   private int runsMade;
@@ -29,7 +36,8 @@ final class Operator {
   private boolean stopped;
 
   /** An absent one opens a single run of large events, and leaves it alone. */
-  Operator(CheckedClient client, SeededRandom random, boolean absent) {
+  Operator(CheckedClient client, SeededRandom random, boolean absent, boolean usesStages) {
+    this.usesStages = usesStages;
     this.absent = absent;
     this.client = client;
     this.random = random;
@@ -75,6 +83,9 @@ final class Operator {
     }
     Run run = random.pick(taking);
     keepBooks(random.pick(opened));
+    if (usesStages) {
+      holdOrKeep(random.pick(opened));
+    }
     Key key = run.recentKey(random);
     if (random.chance(0.25) && runsMade < MOST_RUNS) {
       boolean unwanted = random.chance(0.5);
@@ -99,6 +110,34 @@ final class Operator {
               .withIncompleteAfterMs(random.oneOf(0, 200, 2_000))
               .withQuarantineAfter(random.between(3, 5)));
     }
+  }
+
+  private void holdOrKeep(Run run) {
+    if (random.chance(0.5)) {
+      Span span = Inspector.spanBetween(run.recentKey(random), run.recentKey(random));
+      // Some reach beyond what has been triggered.
+      long last = random.chance(0.3) ? span.lastEvent() | 63 : span.lastEvent();
+      client.changeRun(
+          run.number,
+          RunChange.NONE.keeping(new KeptSpan(span.firstEvent(), last, Decisions.SPAN)));
+    } else if (heldRuns.add(run.number)) {
+      Stages stages = run.settings.stages();
+      String stage = random.pick(List.of("", "archive", stages.nameOf(stages.filters() - 1)));
+      insist(
+          () -> client.changeRun(run.number, RunChange.NONE.withHold(stage, true)),
+          () -> resumeLater(run));
+    }
+  }
+
+  private void resumeLater(Run run) {
+    callsUnderWay++;
+    Supplier<Pending<?>> resume =
+        () -> client.changeRun(run.number, RunChange.NONE.withHold("", false));
+    client
+        .host()
+        .program()
+        .afterMs(
+            random.between(100, 3_000), () -> retry(resume, () -> heldRuns.remove(run.number)));
   }
 
   /** Counts a span, takes the oldest claim back, and claims that event by its number. */
@@ -131,7 +170,8 @@ final class Operator {
     if (runsMade == MOST_RUNS) {
       return;
     }
-    Run run = absent ? Run.large(++runsMade, random) : Run.draw(++runsMade, random);
+    Run plain = absent ? Run.large(++runsMade, random) : Run.draw(++runsMade, random);
+    Run run = usesStages ? plain.inStages(random) : plain;
     open(run, () -> taking.add(run));
   }
 
@@ -141,6 +181,10 @@ final class Operator {
         () -> client.openRun(run.number, run.settings),
         () -> {
           opened.add(run);
+          if (run.settings.stages().held() != 0) {
+            heldRuns.add(run.number);
+            resumeLater(run);
+          }
           onOpen.run();
           if (stopped) {
             close(run);

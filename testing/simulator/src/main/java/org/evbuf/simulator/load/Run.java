@@ -1,11 +1,14 @@
 package org.evbuf.simulator.load;
 
+import java.util.List;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 
 /** A run as the trigger sees it: which event numbers it uses, and how far it has got. */
 final class Run {
+  static final String SECOND_STAGE = "second";
+
   private static final int MOST_EVENTS = 1 << 16;
 
   final long number;
@@ -62,6 +65,16 @@ final class Run {
   /** Its second readout is dead, and nothing but a full buffer or the close ends its events. */
   static Run halfBuilt(long number) {
     return new Run(number, new RunSettings(2, 1, 0, 1_000, 300_000, 3), 600, 0, 1);
+  }
+
+  /** The same run, most often in two stages, and perhaps held or with its claims delayed. */
+  Run inStages(SeededRandom random) {
+    RunSettings staged =
+        settings
+            .withStages(random.chance(0.8) ? List.of("first", SECOND_STAGE) : List.of())
+            .withClaimAfterMs(random.oneOf(0, 0, 100, 1_000))
+            .withHold("", random.chance(0.3));
+    return new Run(number, staged, largestFragmentBytes, firstEvent, stride);
   }
 
   long trigger() {

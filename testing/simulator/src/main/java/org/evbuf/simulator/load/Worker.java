@@ -23,6 +23,7 @@ final class Worker {
   private final CheckedClient client;
   private final SeededRandom random;
   private final Queue queue;
+  private final String stage;
   private final double gatheredShare;
   private boolean behaving;
   private boolean resting;
@@ -31,6 +32,11 @@ final class Worker {
   private int brokenClaims;
 
   Worker(CheckedClient client, SeededRandom random, Queue queue) {
+    this(client, random, queue, "");
+  }
+
+  Worker(CheckedClient client, SeededRandom random, Queue queue, String stage) {
+    this.stage = stage;
     this.client = client;
     this.random = random;
     this.queue = queue;
@@ -61,6 +67,7 @@ final class Worker {
     int leaseMs = behaving ? 2_000 : random.spread(100, 2_000);
     ClaimOptions options =
         ClaimOptions.of(queue)
+            .withStage(stage)
             .withMax(behaving ? 16 : random.spread(1, 8))
             .withLease(Duration.ofMillis(leaseMs))
             .withWait(Duration.ofMillis(random.oneOf(0, 100, 1_000, 3_000)))
@@ -106,7 +113,7 @@ final class Worker {
 
   private void work(Claim claim, int leaseMs) {
     if (behaving) {
-      finish(claim, finishing());
+      finish(claim, finishing(claim));
       return;
     }
     if (Long.remainderUnsigned(claim.event(), UNDECODABLE_ONE_IN) == 7) {
@@ -132,7 +139,7 @@ final class Worker {
     } else if (random.chance(0.08)) {
       act(claim, random.chance(0.7) ? Kind.RELEASE : Kind.GIVE_BACK);
     } else {
-      finish(claim, finishing());
+      finish(claim, finishing(claim));
     }
   }
 
@@ -153,7 +160,7 @@ final class Worker {
       case 0 -> client.read(claim, someSubdetectors());
       case 1 -> act(claim, Kind.RENEW);
       case 2 -> act(claim, Kind.RELEASE);
-      default -> finish(claim, finishing());
+      default -> finish(claim, finishing(claim));
     }
   }
 
@@ -161,7 +168,12 @@ final class Worker {
     return random.chance(gatheredShare) ? client.actGathered(claim, kind) : client.act(claim, kind);
   }
 
-  private Kind finishing() {
+  private Kind finishing(Claim claim) {
+    boolean mayPass =
+        queue == Queue.READY && stage.isEmpty() && client.stagesOf(claim.run()).filters() > 1;
+    if (mayPass && random.chance(0.6)) {
+      return Kind.PASS;
+    }
     return queue == Queue.READY && random.chance(0.2) ? Kind.KEEP : Kind.DELETE;
   }
 

@@ -39,13 +39,17 @@ public final class Workload {
     deadReadout = random.chance(0.08);
     meanGapMs = deadReadout ? 30 : random.spread(40, 300);
     lostShare = random.oneOf(0, 2, 2, 10, 60) / 100.0;
-    operator = new Operator(newClient.apply(Role.OPERATOR), random, deadReadout);
+    boolean usesStages = random.chance(0.4);
+    operator = new Operator(newClient.apply(Role.OPERATOR), random, deadReadout, usesStages);
     for (int i = 0; i < 2; i++) {
       readouts.add(new Readout(newClient.apply(Role.READOUT), random, windowBytes, this::onSaved));
       inspectors.add(new Inspector(newClient.apply(Role.WORKER), random));
       workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.READY));
     }
     workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.KEPT));
+    if (usesStages) {
+      workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.READY, Run.SECOND_STAGE));
+    }
     operator.start();
     Run halfBuilt = Run.halfBuilt(HALF_BUILT_RUN);
     operator.open(halfBuilt, () -> beginEvent(halfBuilt));

@@ -1,0 +1,65 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action.Kind;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.KeptSpan;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunChange;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Decisions;
+import org.junit.jupiter.api.Test;
+
+/** Stages, holds and kept spans, through failovers. */
+public class StageScenarioTest {
+  @Test
+  public void aPassOutlivesItsOwner() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1).withStages(List.of("a", "b", "c")));
+    scenario.save(0);
+    Claim first = scenario.claimOne();
+    assertThat(scenario.act(first, Kind.PASS)).isEqualTo(Answer.OK);
+    scenario.ownerOf(0).cutPower();
+    Claim second = scenario.claim(Scenario.options(Queue.READY).withStage("b")).get(0);
+    assertThat(second.grant().attempt()).isOne();
+    assertThat(scenario.act(second, Kind.PASS)).isEqualTo(Answer.OK);
+    assertThat(scenario.act(first, Kind.PASS)).isEqualTo(Answer.OK);
+    assertThat(scenario.act(first, Kind.DELETE)).isEqualTo(Answer.STALE_TOKEN);
+  }
+
+  @Test
+  public void aHoldOutlivesItsOwnerAndTheClose() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1).withHold("", true));
+    scenario.save(0);
+    scenario.ownerOf(0).cutPower();
+    scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(Scenario.RUN));
+    assertThat(scenario.claim(Scenario.options(Queue.READY))).isEmpty();
+    change(scenario, RunChange.NONE.withHold("", false));
+    scenario.drain();
+  }
+
+  @Test
+  public void aKeptSpanLooksBackAndOverrulesADelete() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1).withClaimAfterMs(2_000));
+    scenario.save(0);
+    Claim claim = scenario.claimOne();
+    scenario.save(1);
+    change(scenario, RunChange.NONE.keeping(new KeptSpan(0, 2, Decisions.SPAN)));
+    assertThat(scenario.act(claim, Kind.DELETE)).isEqualTo(Answer.OK);
+    scenario.ownerOf(0).cutPower();
+    scenario.save(2);
+    for (int events = 0; events < 3; events++) {
+      List<Claim> kept = scenario.claim(Scenario.options(Queue.KEPT));
+      assertThat(kept).as("the span's events").hasSize(1);
+      assertThat(scenario.act(kept.get(0), Kind.DELETE)).isEqualTo(Answer.OK);
+    }
+    assertThat(scenario.act(claim, Kind.DELETE)).isEqualTo(Answer.OK);
+  }
+
+  private static void change(Scenario scenario, RunChange change) {
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().changeRun(Scenario.RUN, change));
+  }
+}
