@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.evbuf.client.EvbufClient;
@@ -42,6 +43,14 @@ final class BookkeepingCommands {
         description = "The last event, which is included. Default: no end.")
     long last = -1;
 
+    @Option(
+        names = "--block",
+        paramLabel = "N",
+        converter = Values.Event.class,
+        description =
+            "Give this block's account, with its missing and incomplete events and its streams.")
+    @Nullable Long block;
+
     record Counted(
         long begun,
         long filling,
@@ -54,8 +63,25 @@ final class BookkeepingCommands {
         @Nullable BigInteger finishedThrough,
         List<GapView> gaps) {}
 
+    private int printBlock(EvbufClient client, long number) {
+      if (first != 0 || last != -1) {
+        throw new IllegalArgumentException("--block can't go with --from or --to");
+      }
+      Map<String, Object> fields = client.admin().blockLedger(key.run, number).join().fields();
+      output.print(
+          fields.entrySet().stream()
+              .map(
+                  field -> "%-18s %s".formatted(field.getKey().replace('_', ' '), field.getValue()))
+              .collect(Collectors.joining("\n")),
+          fields);
+      return Exit.OK;
+    }
+
     @Override
     int run(EvbufClient client) {
+      if (block != null) {
+        return printBlock(client, block);
+      }
       SpanLedger span = client.admin().ledger(key.run, first, last).join();
       Counted counted =
           new Counted(

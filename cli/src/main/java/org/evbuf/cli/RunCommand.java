@@ -63,6 +63,13 @@ final class RunCommand {
       if (settings.hasShare()) {
         text.append("\nits share of the buffer is ").append(settings.maxFillPercent()).append('%');
       }
+      if (settings.blocks().exist()) {
+        text.append("\nits blocks have ").append(settings.blocks().size()).append(" event numbers");
+      }
+      if (settings.blocks().closed() != 0) {
+        text.append(", and are closed through block ")
+            .append(Long.toUnsignedString(settings.blocks().closed() - 1));
+      }
       if (settings.headStartMs() > 0) {
         text.append("\nits events have a head start of ")
             .append(settings.headStartMs())
@@ -174,6 +181,12 @@ final class RunCommand {
     int maxFillPercent = DEFAULTS.maxFillPercent();
 
     @Option(
+        names = "--block-size",
+        paramLabel = "N",
+        description = "Cut the run into blocks of so many event numbers, to be closed one by one.")
+    long blockSize;
+
+    @Option(
         names = "--head-start",
         paramLabel = "TIME",
         converter = Values.Time.class,
@@ -205,6 +218,7 @@ final class RunCommand {
                   maxStoppedPercent)
               .withMaxFillPercent(maxFillPercent)
               .withHeadStartMs((int) headStart.toMillis())
+              .withBlockSize(blockSize)
               .withFullAfterMs((int) fullAfter.toMillis())
               .withStandIns(standIns);
       if (retryWindow != null) {
@@ -288,9 +302,19 @@ final class RunCommand {
 
   @Command(name = "close", description = "Stop a run's puts, and mark what is half-built.")
   static final class Close extends Change {
+    @Option(
+        names = "--block",
+        paramLabel = "N",
+        converter = Values.Event.class,
+        description = "Close only this block and those before it. The run stays open.")
+    @Nullable Long block;
+
     @Override
     RunRecord change(EvbufClient client) {
-      return client.admin().closeRun(key.run).join();
+      return (block == null
+              ? client.admin().closeRun(key.run)
+              : client.admin().closeBlock(key.run, block))
+          .join();
     }
   }
 

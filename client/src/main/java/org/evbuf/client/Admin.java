@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Gap;
@@ -12,6 +13,7 @@ import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
@@ -32,6 +34,27 @@ public interface Admin {
 
   /** Stops a run's puts and marks its filling events incomplete. It may be repeated. */
   CompletableFuture<RunRecord> closeRun(long run);
+
+  /**
+   * Closes a block and all earlier ones for good: their filling events are marked incomplete, and
+   * new fragments get {@code EVENT_CLOSED}. It is answered as {@link #changeRun} is, and may be
+   * repeated.
+   */
+  CompletableFuture<RunRecord> closeBlock(long run, long block);
+
+  /** The run's block size, or 0. Any role may ask, and only the first call needs a node. */
+  CompletableFuture<Long> blockSize(long run);
+
+  /**
+   * A block's account. Workers may ask too. It fails with {@code TOO_LATE} once it is forgotten.
+   */
+  CompletableFuture<BlockLedger> blockLedger(long run, long block);
+
+  /**
+   * Whether the run is closed, and no event of it is left for this queue's workers, or can come to
+   * them. Workers may ask too. It asks one node while the run is open, and then all its groups.
+   */
+  CompletableFuture<Boolean> hasEnded(long run, Queue queue);
 
   /**
    * Changes an open run's settings. It succeeds once they are in force in every group. If one can't

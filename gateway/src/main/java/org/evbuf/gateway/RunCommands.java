@@ -29,6 +29,7 @@ final class RunCommands {
     int claimAfterMs = 0;
     int maxFillPercent = defaults.maxFillPercent();
     int headStartMs = defaults.headStartMs();
+    long blockSize = 0;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -37,6 +38,7 @@ final class RunCommands {
             eventSpacing = arguments.number(keyword, 0, Limits.MAX_EVENT_SPACING);
         case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
         case "MAX-FILL" -> maxFillPercent = arguments.count(keyword);
+        case "BLOCK-SIZE" -> blockSize = arguments.number(keyword, 0, Long.MAX_VALUE);
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
@@ -61,6 +63,7 @@ final class RunCommands {
                 maxStoppedPercent)
             .withMaxFillPercent(maxFillPercent)
             .withHeadStartMs(headStartMs)
+            .withBlockSize(blockSize)
             .withFullAfterMs(fullAfterMs);
     settings = settings.withStages(stages).withClaimAfterMs(claimAfterMs);
     for (String stage : held) {

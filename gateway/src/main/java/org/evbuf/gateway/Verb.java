@@ -136,7 +136,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           order(
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
-                  + " [MAX-FILL percent] [HEAD-START ms]"
+                  + " [MAX-FILL percent] [HEAD-START ms] [BLOCK-SIZE numbers]"
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]"
                   + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]",
               RunCommands::open),
@@ -144,6 +144,17 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           order("EV.RESUME run [stage]", (admin, words) -> RunCommands.hold(admin, words, false)),
           order("EV.KEEPSPAN run first-event last-event stream", RunCommands::keepSpan),
           order("EV.CLOSE run", RunCommands::close),
+          order("EV.CLOSEBLOCK run block", BlockCommands::close),
+          of(
+              "EV.BLOCK run block",
+              new Request.CountBlock(0, 0, 0),
+              Overlap.NONE,
+              BlockCommands::ledger),
+          of(
+              "EV.ENDED run [KEPT]",
+              new Request.CountEvents(0, 0),
+              Overlap.NONE,
+              BlockCommands::ended),
           order(
               "EV.CHANGE run [INCOMPLETE-AFTER ms] [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
               RunCommands::change),

@@ -14,5 +14,6 @@ public enum Incomplete {
   /** Its group lost its majority for good, and the surviving replica lacked some payloads. */
   SALVAGED,
   /** A replay has put all that its archive holds of it. */
-  REPLAYED
+  REPLAYED,
+  BLOCK_CLOSED
 }

@@ -226,4 +226,7 @@ public sealed interface Reply {
 
   @Tag(51)
   record Summary(RunSummary summary) implements Reply {}
+
+  @Tag(125)
+  record BlockCounted(BlockLedger ledger) implements Reply {}
 }

@@ -22,7 +22,10 @@ public sealed interface Request {
         || this instanceof ClaimEvent
         || this instanceof Act) {
       return role == Role.WORKER || role == Role.OPERATOR;
-    } else if (this instanceof Read || this instanceof FindHolder) {
+    } else if (this instanceof Read
+        || this instanceof FindHolder
+        || this instanceof CountBlock
+        || this instanceof CountEvents) {
       return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof Status
         || this instanceof Describe
@@ -520,4 +523,15 @@ public sealed interface Request {
    */
   @Tag(54)
   record Discard(int group, long run) implements ToOwner, Order {}
+
+  /**
+   * Closes a block and all earlier ones: {@link Reply.Run}. The groups follow as for {@link
+   * Expect}.
+   */
+  @Tag(125)
+  record CloseBlock(long run, long block) implements RunOrder {}
+
+  /** The group's share of a block's ledger: {@link Reply.BlockCounted}. */
+  @Tag(126)
+  record CountBlock(int group, long run, long block) implements Bookkeeping {}
 }

@@ -24,6 +24,7 @@ import org.evbuf.client.core.rpc.NodeCall;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Gap;
@@ -32,6 +33,7 @@ import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -97,6 +99,47 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<RunRecord> changeRun(long run, RunChange change) {
     return revise(run, new Request.ChangeRun(run, change));
+  }
+
+  @Override
+  public CompletableFuture<RunRecord> closeBlock(long run, long block) {
+    return revise(run, new Request.CloseBlock(run, block));
+  }
+
+  @Override
+  public CompletableFuture<BlockLedger> blockLedger(long run, long block) {
+    return context.call(() -> bookkeeping.blockLedger(run, block));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasEnded(long run, Queue queue) {
+    return context.call(
+        () ->
+            maps.fetch(context.deadlineMs())
+                .thenCompose(
+                    known ->
+                        known
+                                .map
+                                .run(run)
+                                .filter(record -> record.state() == RunRecord.State.CLOSED)
+                                .isPresent()
+                            ? bookkeeping
+                                .ledger(run)
+                                .thenApply(
+                                    ledger ->
+                                        ledger.held()
+                                            == (queue == Queue.KEPT
+                                                ? 0
+                                                : ledger.kept() + ledger.quarantined()))
+                            : CompletableFuture.completedFuture(false)));
+  }
+
+  @Override
+  public CompletableFuture<Long> blockSize(long run) {
+    return context.call(
+        () ->
+            runs.find(run, context.deadlineMs())
+                .thenApply(placement -> placement.run().settings().blocks().size()));
   }
 
   /** Only once every group has closed the run, so that a refusal has discarded nothing. */

@@ -23,6 +23,8 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
@@ -77,6 +79,28 @@ final class Bookkeeping {
                     SingleCall.query(
                         new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted)))
         .thenCompose(LedgerShares::sumOfRun);
+  }
+
+  CompletableFuture<BlockLedger> blockLedger(long run, long block) {
+    long deadlineMs = context.deadlineMs();
+    IntFunction<SingleCall<BlockLedger>> count =
+        group ->
+            SingleCall.query(
+                new Request.CountBlock(group, run, block),
+                deadlineMs,
+                reply -> RetryingCall.expect(Reply.BlockCounted.class, reply).ledger());
+    return runs.find(run, deadlineMs)
+        .thenCompose(
+            placement -> {
+              Blocks blocks = placement.run().settings().blocks();
+              Optional<String> problem = blocks.problemWith(run, block);
+              if (problem.isPresent()) {
+                throw ClientContext.invalid(problem.get());
+              }
+              return askGroups(
+                  run, blocks.firstEvent(block), blocks.lastEvent(block), deadlineMs, count);
+            })
+        .thenApply(BlockLedger::sum);
   }
 
   CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {

@@ -63,7 +63,10 @@ final class RowHolders {
     } else if (settled == Answer.TOO_LATE) {
       return state.closed(run) ? Reply.Answers.TOO_LATE_HERE : Reply.Answers.UNRULED;
     }
-    return settled != null || state.begun(run, rows.event(row)) ? HERE : Reply.Answers.UNRULED;
+    // An event of a closed block may have begun in the other group.
+    return settled == Answer.FINISHED || state.begun(run, rows.event(row))
+        ? HERE
+        : Reply.Answers.UNRULED;
   }
 
   boolean isHere(int row) {

@@ -3,12 +3,14 @@ package org.evbuf.server.controller;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Judges;
@@ -95,6 +97,8 @@ public final class AdminCommands {
       return open(open.run(), open.settings());
     } else if (request instanceof Request.CloseRun close) {
       return withRun(close.run(), this::close);
+    } else if (request instanceof Request.CloseBlock close) {
+      return withRun(close.run(), run -> closeBlock(run, close.block()));
     } else if (request instanceof Request.ChangeRun change) {
       return withRun(change.run(), run -> change(run, change.change()));
     } else if (request instanceof Request.Expect expect) {
@@ -127,7 +131,7 @@ public final class AdminCommands {
             Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
       }
       RunSettings chosen = old.settings();
-      return chosen.equals(
+      return withoutCloses(chosen).equals(
               settings
                   .withDefaultWidth(chosen.rangeWidth())
                   .withDefaultSpacing(chosen.eventSpacing())
@@ -259,9 +263,26 @@ public final class AdminCommands {
                     replica.group() == group.id() && replica.trust() != NodeReport.Trust.FULL);
   }
 
+  /** As a run is opened, and as the map packs closed runs, whose blocks are all closed anyway. */
+  private static RunSettings withoutCloses(RunSettings settings) {
+    return settings.withBlockSize(settings.blocks().size());
+  }
+
+  private Reply closeBlock(RunRecord run, long block) {
+    Blocks blocks = run.settings().blocks();
+    Optional<String> problem = blocks.problemWith(run.run(), block);
+    if (problem.isPresent()) {
+      return invalid(problem.get());
+    }
+    return run.state() != State.OPEN || blocks.isClosed(block)
+        ? new Reply.Run(run)
+        : revise(
+            run, run.settings().withBlocks(blocks.closedThrough(block)), State.OPEN, run.leftOut());
+  }
+
   private Reply close(RunRecord run) {
     if (run.state() == State.OPEN) {
-      revise(run, run.settings(), State.CLOSING, run.leftOut());
+      revise(run, withoutCloses(run.settings()), State.CLOSING, run.leftOut());
     }
     return run.state() == State.CLOSED
         ? new Reply.Run(run)

@@ -249,10 +249,12 @@ final class Claims {
     }
     if (event.isWithFilter()) {
       event.run.deleted++;
+      index.blocks.onGoing(event, BlockTally.Fate.DELETED);
       index.count(RecentCounts.Count.DELETED, 1);
       onFiltered(event);
     } else {
       event.run.archived++;
+      index.blocks.onGoing(event, BlockTally.Fate.ARCHIVED);
       event.run.archivingFailed = false;
       index.count(RecentCounts.Count.ARCHIVED, 1);
     }

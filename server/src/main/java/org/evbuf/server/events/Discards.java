@@ -68,6 +68,7 @@ final class Discards {
       index.moveOn(event, Stages.ARCHIVE);
     } else {
       event.run.discarded++;
+      index.blocks.onGoing(event, BlockTally.Fate.DISCARDED);
       index.delete(event);
     }
   }

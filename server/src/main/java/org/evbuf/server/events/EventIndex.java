@@ -27,6 +27,7 @@ final class EventIndex {
   final Counters counters = new Counters();
   final Receipts receipts = new Receipts();
   final Salvage salvage = new Salvage(this);
+  final BlockTallies blocks = new BlockTallies(this);
   final RunIndex runs;
   final Rulings rulings;
 
@@ -228,6 +229,7 @@ final class EventIndex {
                 receipts.items(),
                 salvage.items(),
                 rulings.items(),
+                blocks.items(),
                 runs.retired())
             .<Item>flatMap(some -> some),
         runs.from(0).stream().flatMap(EventIndex::itemsOf));
@@ -252,6 +254,8 @@ final class EventIndex {
       return salvage.read(kind, in);
     } else if (kind == ItemKind.RULINGS) {
       return rulings.read(in);
+    } else if (kind == ItemKind.BLOCK_TALLIES || kind == ItemKind.BLOCK_TALLY) {
+      return blocks.read(kind, in);
     } else if (kind == ItemKind.RETIRED_RUNS) {
       return runs.readRetired(in);
     }
@@ -312,6 +316,7 @@ final class EventIndex {
       }
     }
     rulings.dropClosed();
+    blocks.link();
     unlinked.sort(Comparator.comparingLong(event -> event.order));
     clockMs.resume();
     for (Event event : unlinked) {

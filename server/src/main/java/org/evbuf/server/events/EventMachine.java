@@ -385,14 +385,19 @@ public final class EventMachine implements StateMachine {
       index.rulings.dropClosed();
       run.filling.all().forEach(event -> makeReady(event, Incomplete.RUN_CLOSED));
       index.retireIfDone(run);
+    } else {
+      run.filling.all().stream()
+          .filter(event -> config.shutsOut(event.number))
+          .forEach(event -> makeReady(event, Incomplete.BLOCK_CLOSED));
     }
+    index.blocks.forgetOldest();
   }
 
   @Override
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
     digest += index.counters.leastMapVersion + index.receipts.digest() + index.salvage.digest();
-    digest += index.rulings.digest();
+    digest += index.rulings.digest() + index.blocks.digest();
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);

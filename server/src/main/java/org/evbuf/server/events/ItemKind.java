@@ -20,7 +20,9 @@ enum ItemKind {
   RECEIPTS,
   SALVAGE,
   GAP,
-  RULINGS;
+  RULINGS,
+  BLOCK_TALLIES,
+  BLOCK_TALLY;
 
   static final ItemKind[] ALL = values();
 

@@ -291,7 +291,7 @@ public final class Offers {
   private boolean isUnbuilt(long event) {
     Event begun = run.events.get(event);
     return begun == null
-        ? !run.config().closed() && !run.forgot(event)
+        ? !run.config().shutsOut(event) && !run.forgot(event)
         : begun.state == EventState.FILLING;
   }
 }

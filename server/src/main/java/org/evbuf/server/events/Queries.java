@@ -3,10 +3,13 @@ package org.evbuf.server.events;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Gap;
@@ -66,7 +69,10 @@ public final class Queries {
       return switch (run.traceOf(rows.event(row))) {
         case FINISHED -> Answer.FINISHED;
         case UNCERTAIN -> Answer.TOO_LATE;
-        case NONE -> run.config().closed() ? Answer.RUN_CLOSED : null;
+        case NONE ->
+            run.config().closed()
+                ? Answer.RUN_CLOSED
+                : run.blocks().shutOut(rows.event(row)) ? Answer.EVENT_CLOSED : null;
       };
     }
     int subdetector = rows.subdetector(row);
@@ -240,6 +246,11 @@ public final class Queries {
     return found == null
         ? SpanLedger.empty(firstEvent)
         : SpanCounter.count(found, firstEvent, lastEvent);
+  }
+
+  /** The group's share of one of the run's blocks, unless it has forgotten that. */
+  public Optional<BlockLedger> blockLedger(long run, long block) {
+    return index.blocks.ledger(Objects.requireNonNull(index.runs.get(run)), block);
   }
 
   /** The group's gaps in the run that touch the span. */

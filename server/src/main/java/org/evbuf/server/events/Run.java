@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
@@ -319,6 +320,10 @@ final class Run extends Item {
   /** Call when a filter deletes or keeps one of its events. */
   void onFiltered(Event event, long nowMs) {
     lastHeldMs = event.claimedMs == 0 ? lastHeldMs : nowMs - event.claimedMs;
+  }
+
+  Blocks blocks() {
+    return config().settings().blocks();
   }
 
   int subdetectors() {

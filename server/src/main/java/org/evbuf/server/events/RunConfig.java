@@ -120,6 +120,11 @@ public record RunConfig(
     return anyDuties.isPresent();
   }
 
+  /** Whether the event's run or block is closed. */
+  boolean shutsOut(long event) {
+    return closed || settings.blocks().shutOut(event);
+  }
+
   public Duties duties() {
     return anyDuties.orElse(Duties.NONE);
   }

@@ -200,30 +200,35 @@ public final class Timers {
   }
 
   /**
-   * Closing a run marks every filling event, which may be most of the index. While they are many,
-   * this gives the entry that marks the oldest few in the same way.
+   * Closing a run or a block marks its filling events, which may be most of the index. While they
+   * are many, this gives the entry that marks the oldest few in the same way.
    */
   public @Nullable Command stepToward(RunConfig config) {
     Run run = index.runs.get(config.run());
-    if (!config.closed() || run == null || run.filling.size <= run.fewerIfWide(stepEvents)) {
+    Predicate<Event> shutOut = event -> config.shutsOut(event.number);
+    if (run == null || oldest(run, stepEvents + 1, shutOut).size() <= run.fewerIfWide(stepEvents)) {
       return null;
     }
     LeftOutSets leftOut = new LeftOutSets(config.leftOut());
     int step = run.fewerIfWide(stepEvents);
-    List<Long> completed = oldest(run, step, leftOut::complete);
+    List<Long> completed = oldest(run, step, shutOut.and(leftOut::complete));
     // Short steps might never catch up with the events that begin meanwhile.
     if (completed.size() >= step / 2) {
       return new Command.MarkEvents(run.number, completed, Incomplete.LEFT_OUT);
     }
     return new Command.MarkEvents(
-        run.number, oldest(run, step, event -> !leftOut.complete(event)), Incomplete.RUN_CLOSED);
+        run.number,
+        oldest(run, step, shutOut.and(event -> !leftOut.complete(event))),
+        config.closed() ? Incomplete.RUN_CLOSED : Incomplete.BLOCK_CLOSED);
   }
 
   /** Before a close, marks the events that lack only what was left out. */
   public Optional<Command> lastStepToward(RunConfig config) {
+    Predicate<Event> shutOut = event -> config.shutsOut(event.number);
     return Optional.ofNullable(index.runs.active(config.run()))
-        .filter(run -> config.closed())
-        .map(run -> oldest(run, stepEvents, new LeftOutSets(config.leftOut())::complete))
+        .map(
+            run ->
+                oldest(run, stepEvents, shutOut.and(new LeftOutSets(config.leftOut())::complete)))
         .filter(completed -> !completed.isEmpty())
         .map(completed -> new Command.MarkEvents(config.run(), completed, Incomplete.LEFT_OUT));
   }

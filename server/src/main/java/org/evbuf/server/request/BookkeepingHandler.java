@@ -1,9 +1,12 @@
 package org.evbuf.server.request;
 
+import java.util.Optional;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.support.Refusals;
 
 /** Answers questions about where a group's events are. */
@@ -26,9 +29,28 @@ final class BookkeepingHandler {
       return Long.compareUnsigned(find.firstEvent(), find.lastEvent()) > 0
           ? BACKWARDS
           : new Reply.Gaps(state.gaps(find.run(), find.firstEvent(), find.lastEvent()));
+    } else if (request instanceof Request.CountBlock count) {
+      return countBlock(state, count);
     } else if (request instanceof Request.FindClaim find) {
       return new Reply.Listed(state.listings().claimed(find.run(), find.event()));
     }
     return new Reply.Counted(state.ledger(request.run()));
+  }
+
+  private static Reply countBlock(Queries state, Request.CountBlock count) {
+    RunConfig config = state.config(count.run());
+    if (config == null) {
+      return new Reply.Busy(
+          Answer.NO_MAJORITY, "group " + count.group() + " has yet to take up run " + count.run());
+    }
+    Optional<String> problem = config.settings().blocks().problemWith(count.run(), count.block());
+    if (problem.isPresent()) {
+      return Refusals.invalid(problem.get());
+    }
+    return state
+        .blockLedger(count.run(), count.block())
+        .<Reply>map(Reply.BlockCounted::new)
+        .orElse(
+            new Reply.Refused(Answer.TOO_LATE, "the block's ledger has made way for newer ones"));
   }
 }
