@@ -116,7 +116,7 @@ final class IndexedHistory {
       case SPACE ->
           mayHaveOutlasted(eventHistory, run.fullAfterMs(), when)
               && firstFullUs - NEARLY_FULL_US <= when.endUs();
-      case NO, LEFT_OUT, SALVAGED, REPLAYED -> false;
+      case NO, LEFT_OUT, SALVAGED, REPLAYED, BLOCK_CLOSED -> false;
     };
   }
 

@@ -1,5 +1,6 @@
 package org.evbuf.simulator.check;
 
+import org.evbuf.protocol.BlockLedger;
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
 import static org.evbuf.simulator.world.Violation.Rule.READS_SEE_ALL_SAVED;
@@ -176,11 +177,11 @@ public final class Checker {
     KeyHistory.Value value = history.onSent(bytes);
     history.firstSentUs = Math.min(history.firstSentUs, timeline.nowUs());
     long sentAt = ++moment;
-    boolean tooLate = run.knownClosedAt < sentAt && !history.storedByAnotherCall(value);
+    boolean tooLate = (run.knownClosedAt < sentAt || run.blocks.shutOut(key.event())) && !history.storedByAnotherCall(value);
     return answer -> {
       switch (answer) {
         case SAVED -> {
-          require(!tooLate, SAVED_ONCE_ACKNOWLEDGED, "%s was saved in a closed run", key);
+          require(!tooLate, SAVED_ONCE_ACKNOWLEDGED, "%s was saved in a closed run or block", key);
           onStored(key, bytes);
         }
         case CONFLICT -> history.onConflict(value);
@@ -264,7 +265,8 @@ public final class Checker {
           grant.token() > 0 && tokens.add(grant.token()), "token %d is not new", grant.token());
       event.require(
           run.explains(grant, wasFull, salvaged), "nothing explains %s", grant.incomplete());
-      boolean tried = grant.filterAttempts() >= run.quarantineAfter;
+      event.require(salvaged || askedAt < run.knownEndedAt.getOrDefault(queue, NEVER), "claimed after its run had ended");
+boolean tried = grant.filterAttempts() >= run.quarantineAfter;
       event.require(
           queue == Queue.KEPT || askedAt < run.knownDiscardedAt, "claimed after its run's discard");
       event.require(!grant.quarantined() || (tried && queue == Queue.KEPT), "quarantined early");
@@ -463,7 +465,20 @@ public final class Checker {
     };
   }
 
-  // The end.
+  public Runnable closeBlock(long run, long block) { return run(run).blocks.onCloseSent(block); }
+
+public Consumer<BlockLedger> blockLedger(long run, long block) {
+var check = run(run).blocks.onAsked(block, ++moment);
+return ledger -> { if (!salvaged) { check.accept(ledger, ++moment); } }; }
+
+/** The result is whether the run has ended for the queue's workers. */
+public Consumer<Boolean> hasEnded(long run, Queue queue) {
+RunHistory history = run(run);
+return ended -> { if (ended) {
+ require(history.closeSent, Violation.Rule.EVERY_EVENT_FINISHES, "run %d ended unclosed", run);
+ history.knownEndedAt.putIfAbsent(queue, ++moment); } }; }
+
+// The end.
 
   /** The saved events that no worker can have deleted. */
   public List<String> unfinished() {

@@ -1,5 +1,8 @@
 package org.evbuf.simulator.check;
 
+import java.util.Map;
+import java.util.EnumMap;
+import org.evbuf.protocol.Queue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,10 +21,12 @@ final class RunHistory {
   final long run;
   final RunSettings settings;
   final StageOrders orders;
+  final BlockRules blocks;
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
-  boolean discardSent;
+  final Map<Queue, Long> knownEndedAt = new EnumMap<>(Queue.class);
+boolean discardSent;
   long knownDiscardedAt = Checker.NEVER;
 
   /** The lowest of the values that it may have had. */
@@ -40,7 +45,7 @@ final class RunHistory {
     this.settings = settings;
     orders = new StageOrders(settings);
     quarantineAfter = settings.quarantineAfter();
-    mayTimeOut = settings.incompleteAfterMs() > 0;
+    mayTimeOut = settings.incompleteAfterMs() > 0; blocks = new BlockRules(this, settings.blocks());
   }
 
   void onChangeSent(RunChange change) {
@@ -82,6 +87,7 @@ final class RunHistory {
       case LEFT_OUT -> lacks && grant.missing().length == 0;
       case MARKED -> lacks && marked(grant.event());
       case RUN_CLOSED -> lacks && closeSent;
+      case BLOCK_CLOSED -> lacks && blocks.mayShutOut(grant.event());
       case TIMED_OUT -> lacks && mayTimeOut;
       case SPACE -> lacks && (wasFull || settings.hasShare()) && settings.fullAfterMs() > 0;
       case SALVAGED -> salvaged;

@@ -1,5 +1,7 @@
 package org.evbuf.simulator.load;
 
+import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Queue;
 import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
 
 import java.util.ArrayList;
@@ -223,6 +225,18 @@ public final class CheckedClient {
     Runnable closed = checker.close(run);
     return admin("close " + run, admin -> admin.closeRun(run)).onValue(record -> closed.run());
   }
+
+  public Pending<RunRecord> closeBlock(long run, long block) {
+Runnable closed = checker.closeBlock(run, block);
+return admin("close " + run + " block " + block, admin -> admin.closeBlock(run, block)).onValue(record -> closed.run()); }
+
+public Pending<BlockLedger> blockLedger(long run, long block) {
+Consumer<BlockLedger> check = checker.blockLedger(run, block);
+return admin("ledger " + run + " block " + block, admin -> admin.blockLedger(run, block)).onValue(check); }
+
+public Pending<Boolean> hasEnded(long run, Queue queue) {
+Consumer<Boolean> check = checker.hasEnded(run, queue);
+return admin("ended " + run, admin -> admin.hasEnded(run, queue)).onValue(check); }
 
   public Pending<RunRecord> changeRun(long run, RunChange change) {
     Runnable done = checker.change(run, change);

@@ -1,5 +1,7 @@
 package org.evbuf.simulator.load;
 
+import org.evbuf.protocol.Blocks;
+import org.evbuf.protocol.Queue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,7 +24,7 @@ import org.evbuf.simulator.world.Violation;
  * Opens, changes, closes and discards runs, marks events incomplete, and takes subdetectors out.
  */
 final class Operator {
-  private static final int MOST_RUNS = 5;
+  private static final int MOST_RUNS = 5; private static final int BLOCKS_ASKED = 4;
 
   private final CheckedClient client;
   private final SeededRandom random;
@@ -87,7 +89,11 @@ final class Operator {
       holdOrKeep(random.pick(opened));
     }
     Key key = run.recentKey(random);
-    if (random.chance(0.25) && runsMade < MOST_RUNS) {
+    Blocks blocks = run.settings.blocks();
+if (blocks.exist() && run.rises()) {
+long block = blocks.of(run.recentKey(random).event());
+insist(() -> client.closeBlock(run.number, block), () -> client.blockLedger(run.number, block)); }
+if (random.chance(0.25) && runsMade < MOST_RUNS) {
       boolean unwanted = random.chance(0.5);
       close(
           run,
@@ -147,6 +153,9 @@ final class Operator {
             ? Span.ofEvents(0, -1)
             : Inspector.spanBetween(run.recentKey(random), run.recentKey(random));
     client.ledger(run.number, span.firstEvent(), span.lastEvent());
+client.hasEnded(run.number, random.chance(0.5) ? Queue.READY : Queue.KEPT);
+Blocks blocks = run.settings.blocks();
+for (int asked = 0; blocks.exist() && asked < BLOCKS_ASKED; asked++) { client.blockLedger(run.number, blocks.of(run.recentKey(random).event())); }
     client
         .admin("oldest", admin -> admin.oldestClaimed(run.number, 1))
         .onValue(

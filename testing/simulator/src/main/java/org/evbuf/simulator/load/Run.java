@@ -49,7 +49,8 @@ final class Run {
       stride = random.oneOf(400, 1 << 30) * (long) random.oneOf(1, 1_000);
       settings = settings.withEventSpacing(stride).withRangeWidth(stride * random.oneOf(0, 2, 8));
     }
-    return switch (random.between(0, 3)) {
+    settings = settings.withBlockSize(stride * random.oneOf(0, 0, 5, 16, 100));
+return switch (random.between(0, 3)) {
       case 0 -> new Run(number, settings, bytes, Long.MAX_VALUE - 20, stride);
       case 1 -> new Run(number, settings, bytes, -1, -stride);
       default -> new Run(number, settings, bytes, random.between(0, 3), stride);
