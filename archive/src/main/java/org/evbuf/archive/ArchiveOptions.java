@@ -1,5 +1,7 @@
 package org.evbuf.archive;
 
+import java.util.Optional;
+import java.time.Duration;
 import java.nio.file.Path;
 import org.evbuf.protocol.Runs;
 
@@ -11,8 +13,9 @@ import org.evbuf.protocol.Runs;
  * @param fileMs the longest that an event waits for its file to fill
  * @param leaseMs how long the events of an archiver that was killed stay out of reach
  * @param runs the events that it takes
+ * @param shipper if there is one, files go to it and don't stay in the folder
  */
-public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs) {
+public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs, Optional<Shipper> shipper) {
   static final long MAX_FILE_BYTES = 512L << 20;
 
   /** Well inside the ten minutes for which the client renews a claim. */
@@ -37,7 +40,9 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
     }
   }
 
-  /** Files of up to 128 MiB or 5 s, and leases of 15 s. */
+  public ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs) { this(out, fileBytes, fileMs, leaseMs, runs, Optional.empty()); }
+
+/** Files of up to 128 MiB or 5 s, and leases of 15 s. */
   public static ArchiveOptions of(Path out) {
     return new ArchiveOptions(out, 128L << 20, 5_000, 15_000, Runs.ALL);
   }
@@ -49,11 +54,11 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
   }
 
   public ArchiveOptions withFileBytes(long bytes) {
-    return new ArchiveOptions(out, bytes, fileMs, leaseMs, runs);
+    return new ArchiveOptions(out, bytes, fileMs, leaseMs, runs, shipper);
   }
 
   public ArchiveOptions withFileMs(long ms) {
-    return new ArchiveOptions(out, fileBytes, ms, leaseMs, runs);
+    return new ArchiveOptions(out, fileBytes, ms, leaseMs, runs, shipper);
   }
 
   public ArchiveOptions withLeaseMs(int ms) {
@@ -61,6 +66,11 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
   }
 
   public ArchiveOptions withRuns(Runs only) {
-    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, only);
+    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, only, shipper);
   }
+
+public ArchiveOptions withShipper(Shipper command) { return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, runs, Optional.of(command)); }
+
+/** The longest that shipping adds to a file. */
+Duration shipTime() { return shipper.map(Shipper::timeout).orElse(Duration.ZERO); }
 }

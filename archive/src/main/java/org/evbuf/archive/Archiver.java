@@ -1,5 +1,6 @@
 package org.evbuf.archive;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,10 @@ public final class Archiver {
     }
   }
 
-  private final EvbufClient client;
+  /** Which events share a file. */
+private record Place(Batch.Key stream, OptionalLong block) {}
+
+private final EvbufClient client; private final BlockFiles files;
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
   private final ClaimPacer pacer = new ClaimPacer();
@@ -65,7 +69,7 @@ public final class Archiver {
   private final BatchWriter giantsWriter;
   private final Giants giants;
   private final EventReader reader;
-  private final Map<Batch.Key, Batch> batches = new HashMap<>();
+  private final Map<Place, Batch> batches = new HashMap<>();
   private final List<CompletableFuture<List<Claim>>> claiming = new ArrayList<>();
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
@@ -89,13 +93,14 @@ public final class Archiver {
     if (this.options.fileBytes() < options.fileBytes()) {
       LOG.info("Files will have up to {} MiB, to fit the heap", this.options.fileBytes() >> 20);
     }
-    claimOptions =
-        ClaimOptions.of(Queue.KEPT)
+    ClaimOptions usual = ClaimOptions.of(Queue.KEPT);
+// An event waits for the file before its own too.
+claimOptions = usual.withLongestHold(usual.longestHold().plus(options.shipTime().multipliedBy(2)))
             .withLease(Duration.ofMillis(options.leaseMs()))
             .withRuns(options.runs());
-    ArchiveFolder folder = new ArchiveFolder(options.out());
-    writer = new BatchWriter(folder, stored, counts, options.leaseMs(), () -> {});
-    giantsWriter = new BatchWriter(folder, stored, counts, options.leaseMs(), answered::release);
+    ArchiveFolder folder = new ArchiveFolder(options.out()); options.shipper().ifPresent(folder::shipWith); files = new BlockFiles(client.admin(), folder);
+    writer = new BatchWriter(files, stored, counts, options, () -> {});
+    giantsWriter = new BatchWriter(files, stored, counts, options, answered::release);
     giants = new Giants(giantsWriter);
     reader = new EventReader(client, answered::release, this::take);
   }
@@ -108,9 +113,7 @@ public final class Archiver {
    *     runs may have the same numbers and so don't belong in the same folder
    */
   public Totals run() throws InterruptedException {
-    try (writer;
-        giants;
-        reader) {
+    try (files; writer; giants; reader) { files.start();
       try {
         while (!stopping) {
           claimMore();
@@ -198,7 +201,10 @@ public final class Archiver {
 
   private void take(Event event) {
     quietSinceMs = nowMs();
-    Claim claim = event.claim();
+    Claim claim = event.claim(); OptionalLong block;
+try { block = files.blockOf(claim.grant()); } catch (CompletionException failure) {
+LOG.warn("Can't look run {} up, and will try again: {}", claim.run(), failure.getMessage());
+writer.track(claim.giveBack()); return; }
     if (claim.grant().quarantined()) {
       LOG.warn(
           "Event {} of run {} is quarantined; the workers {} failed on it",
@@ -216,7 +222,7 @@ public final class Archiver {
       return;
     }
     for (Batch.Key key : streams) {
-      batches.computeIfAbsent(key, absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
+      batches.computeIfAbsent(new Place(key, block), absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
     }
     // One limit for all streams together bounds the memory, however many there are.
     while (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {
@@ -251,7 +257,7 @@ public final class Archiver {
   }
 
   private void write(Batch batch) {
-    batches.remove(batch.key());
+    batches.values().remove(batch);
     writer.write(batch);
   }
 

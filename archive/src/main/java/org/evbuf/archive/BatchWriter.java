@@ -33,8 +33,8 @@ final class BatchWriter implements AutoCloseable {
   private static final long SLOWEST_BYTES_PER_MS = 4 << 10;
   private static final long POLL_MS = 100;
 
-  private final ArchiveFolder folder;
-  private final int leaseMs;
+  private final BlockFiles files;
+  private final long leastMs;
   private final StoredStreams stored;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("evbuf-archive-writer", true));
@@ -48,15 +48,14 @@ final class BatchWriter implements AutoCloseable {
 
   /** {@code onFileEnded} is called on the writer's thread. */
   BatchWriter(
-      ArchiveFolder folder,
+      BlockFiles files,
       StoredStreams stored,
       FileCounts counts,
-      int leaseMs,
-      Runnable onFileEnded) {
+      ArchiveOptions options, Runnable onFileEnded) {
     this.counts = counts;
     this.onFileEnded = onFileEnded;
-    this.leaseMs = leaseMs;
-    this.folder = folder;
+    leastMs = (long) LEASES_PER_FILE * options.leaseMs() + options.shipTime().toMillis();
+    this.files = files;
     this.stored = stored;
   }
 
@@ -87,7 +86,7 @@ final class BatchWriter implements AutoCloseable {
       return false;
     }
     long nowNanos = System.nanoTime();
-    long leastMs = (long) LEASES_PER_FILE * leaseMs;
+    
     if (TimeUnit.NANOSECONDS.toMillis(nowNanos - beganNanos) <= leastMs) {
       return hung;
     }
@@ -155,7 +154,7 @@ final class BatchWriter implements AutoCloseable {
     List<Event> events = batch.events();
     Path file;
     try {
-      file = folder.store(batch);
+      file = files.store(batch);
     } catch (IOException failure) {
       LOG.error(
           "Can't write a file of run {} ({}); its {} events stay in the buffer",

@@ -1,5 +1,7 @@
 package org.evbuf.archive;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -21,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves an archive's files to another folder while archivers add to it. It removes a file only once
+ * Moves an archive's files to another folder, or to a {@link Shipper}, while archivers add to it. It removes a file only once
  * its copy is durable and has been compared with it, and it never removes a folder.
  */
 public final class Mover {
@@ -30,7 +32,7 @@ public final class Mover {
   private static final long PAUSE_AFTER_FAILURE_MS = 10_000;
 
   /** A file's name just before it is removed. */
-  private static final Pattern LEAVING = Pattern.compile("(.*\\.h5)\\.[-0-9a-f]+\\.leaving");
+  private static final Pattern LEAVING = Pattern.compile("(.*\\.(?:h5|json))\\.[-0-9a-f]+\\.leaving");
 
   /**
    * What a mover has done.
@@ -39,25 +41,32 @@ public final class Mover {
    */
   public record Totals(long files, long bytes, long failures) {}
 
-  private final Path from;
-  private final ArchiveFolder to;
+  /** Removes a file once it is safe elsewhere, and says whether no other mover was first. */
+private interface Destination { boolean take(Path file) throws IOException; }
+
+private final Path from; private final Destination destination;
   private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run, "evbuf-archive-mover");
   private Totals totals = new Totals(0, 0, 0);
 
   Mover(Path from, ArchiveFolder to) {
-    this.from = from;
-    this.to = to;
-  }
+    this(from, (Destination) file -> remove(file, copy(file, from.relativize(file), to))); }
+
+private Mover(Path from, Destination destination) { this.from = from; this.destination = destination; }
+
+/** Removes each file once the shipper has succeeded with it. */
+public static Mover shipping(Path from, Shipper shipper) throws IOException {
+requireFolder(from);
+return new Mover(from, file -> { shipper.ship(file, from.relativize(file)); return Files.deleteIfExists(file); }); }
+
+private static void requireFolder(Path from) throws IOException {
+ArchiveFolder.checkName(from);
+Volumes.local().require(from);
+if (!Files.isDirectory(from.toRealPath())) { throw new IOException(from + " is not a folder"); } }
 
   /** Makes the second folder if need be. Neither may lie inside the other. */
   public static Mover between(Path from, Path to) throws IOException {
-    ArchiveFolder.checkName(from);
-    Volumes.local().require(from);
-    Path source = from.toRealPath();
-    if (!Files.isDirectory(source)) {
-      throw new IOException(from + " is not a folder");
-    }
+    requireFolder(from); Path source = from.toRealPath();
     Path target = Volumes.realPath(to);
     if (source.startsWith(target) || target.startsWith(source)) {
       throw new IllegalArgumentException(
@@ -96,7 +105,7 @@ public final class Mover {
   public Totals moveAll() {
     Pass pass = new Pass();
     try {
-      Files.walkFileTree(from, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, pass);
+      Files.walkFileTree(from, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, pass); pass.moveManifests();
     } catch (IOException failure) {
       pass.visitFileFailed(from, failure);
     }
@@ -109,14 +118,19 @@ public final class Mover {
   private final class Pass extends SimpleFileVisitor<Path> {
     long failures;
 
-    @Override
+/** They go last, so that one that has arrived vouches for its files. */
+final List<Path> manifests = new ArrayList<>();
+
+void moveManifests() { for (Path manifest : manifests) { try { move(manifest); } catch (IOException failure) { visitFileFailed(manifest, failure); } } }
+
+@Override
     public FileVisitResult visitFile(Path found, BasicFileAttributes attributes) {
       String name = found.toString();
       Matcher leaving = LEAVING.matcher(name);
       try {
         if (name.endsWith(".h5")) {
           move(found);
-        } else if (leaving.matches()) {
+        } else if (Manifest.isAt(found)) { manifests.add(found); } else if (leaving.matches()) {
           move(Files.move(found, Path.of(leaving.group(1)), ATOMIC_MOVE));
         }
       } catch (IOException failure) {
@@ -142,15 +156,11 @@ public final class Mover {
   }
 
   private void move(Path file) throws IOException {
-    if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) {
-      throw new IOException("a link leads to it, and it is in the other folder already");
-    }
+    
     // Only an archiver's files appear whole. Whoever still writes to another would lose the rest.
-    ArchiveFile.requireFullLength(file);
+    if (!Manifest.isAt(file)) { ArchiveFile.requireFullLength(file); } else if (Manifest.hasFilesBeside(file)) { return; }
     long bytes = Files.size(file);
-    Path copy = copy(file);
-    if (remove(file, copy)) {
-      LOG.info("Moved {} to {}", file, copy);
+    if (destination.take(file)) { LOG.info("Moved {}", file);
       synchronized (this) {
         totals = new Totals(totals.files + 1, totals.bytes + bytes, totals.failures);
       }
@@ -158,8 +168,7 @@ public final class Mover {
   }
 
   /** An equal file that is already there is written again, since its sync may have failed. */
-  private Path copy(Path file) throws IOException {
-    Path copy = to.resolve(from.relativize(file));
+  private static Path copy(Path file, Path name, ArchiveFolder to) throws IOException {if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) { throw new IOException("a link leads to it, and it is in the other folder already"); } Path copy = to.resolve(name);
     if (Files.exists(copy) && Files.mismatch(file, copy) >= 0) {
       throw new IOException(copy + " is there already, with other bytes");
     }

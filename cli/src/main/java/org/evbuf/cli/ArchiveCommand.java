@@ -1,5 +1,6 @@
 package org.evbuf.cli;
 
+import org.evbuf.archive.Shipper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,7 +64,13 @@ final class ArchiveCommand extends ClientCommand {
       description = "Only move the files that are there, and exit. It needs no cluster.")
   boolean moveOnly;
 
-  private @Nullable Mover mover;
+  @Option(names = "--ship", paramLabel = "COMMAND", description = "Send each file away with this shell command, in which {file} is the file and {name} its path in the archive. Events are deleted only once it has succeeded.")
+@Nullable String ship;
+
+@Option(names = "--ship-timeout", paramLabel = "TIME", converter = Values.Time.class, description = "Kill that command after this long. Default: 120s.")
+Duration shipTimeout = Shipper.DEFAULT_TIMEOUT;
+
+private @Nullable Mover mover;
 
   @Mixin final MetricsPort metricsPort = new MetricsPort();
 
@@ -104,25 +111,27 @@ final class ArchiveCommand extends ClientCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!moveOnly) {
+    if (ship != null && moveTo != null) { throw new IllegalArgumentException("give --ship or --move-to, not both"); } else if (!moveOnly) {
       return super.call();
-    } else if (moveTo == null) {
-      throw new IllegalArgumentException("--move-only needs --move-to");
+    
     } else if (runs != null || !streams.isEmpty()) {
       throw new IllegalArgumentException(
           "--move-only takes all files: for one run or stream, name its folder in --out and --move-to");
     }
-    Mover.Totals moved = Mover.between(out, moveTo).moveAll();
+    Mover.Totals moved = loneMover().moveAll();
     output.print(describe(moved), moved);
     return moved.failures() == 0 ? Exit.OK : Exit.FAILED;
   }
 
-  private String describe(Mover.Totals moved) {
+  private Mover loneMover() throws IOException {
+if (ship != null) { return Mover.shipping(out, new Shipper(ship, shipTimeout)); } else if (moveTo == null) { throw new IllegalArgumentException("--move-only needs --move-to or --ship"); }
+return Mover.between(out, moveTo); }
+
+private String describe(Mover.Totals moved) {
     return "moved %s (%s) to %s%s"
         .formatted(
             Values.count(moved.files(), "file"),
-            Values.size(moved.bytes()),
-            moveTo,
+            Values.size(moved.bytes()), moveTo == null ? "remote storage" : moveTo,
             moved.failures() == 0 ? "" : ", and had to leave " + moved.failures() + " in " + out);
   }
 
@@ -150,7 +159,8 @@ final class ArchiveCommand extends ClientCommand {
     ArchiveOptions options = ArchiveOptions.of(out).withRuns(wanted);
     options = fileBytes == null ? options : options.withFileBytes(fileBytes);
     options = fileTime == null ? options : options.withFileMs(fileTime.toMillis());
-    Archiver archiver = new Archiver(client, options);
+    options = ship == null ? options : options.withShipper(new Shipper(ship, shipTimeout));
+Archiver archiver = new Archiver(client, options);
     mover = moveTo == null ? null : Mover.between(out, moveTo);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     // On Ctrl-C the JVM waits while the events in hand are written and deleted.

@@ -1,0 +1,124 @@
+package org.evbuf.archive;
+
+import org.slf4j.Logger;
+import org.evbuf.protocol.Answer;
+import java.util.List;
+import org.evbuf.protocol.Blocks;
+import org.evbuf.protocol.RunRecord;
+import java.util.concurrent.ScheduledExecutorService;
+import org.evbuf.protocol.BlockLedger;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletionException;
+import org.evbuf.protocol.ClusterMap;
+import java.util.Optional;
+import org.evbuf.client.Admin;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import org.evbuf.protocol.Grant;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import org.evbuf.client.EvbufException;
+/**
+ * Keeps account of the files of runs with blocks, and writes each block's {@link Manifest} once its
+ * ledger is final. A file's note is durable before its events are deleted, so none is missing then.
+ */
+final class BlockFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final long PAUSE_MS = 1_000;
+  private static final long LAST_PASS_MS = 10_000;
+
+  private final Admin admin;
+  private final ArchiveFolder folder;
+  private final BlockNotes notes;
+  private final Map<Long, Blocks> blocksByRun = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("evbuf-archive-manifests", true));
+
+  BlockFiles(Admin admin, ArchiveFolder folder) {
+    this.admin = admin;
+    this.folder = folder;
+    notes = new BlockNotes(folder);
+  }
+
+  void start() {
+    var unused = thread.scheduleWithFixedDelay(this::writeManifests, 0, PAUSE_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * The event's block, if its run has any. The first call for a run waits for a node.
+   *
+   * @throws CompletionException if none answers
+   */
+  OptionalLong blockOf(Grant event) {
+    Blocks blocks = blocksByRun.computeIfAbsent(event.run(), run -> new Blocks(admin.blockSize(run).join(), 0));
+    return blocks.exist() ? OptionalLong.of(blocks.of(event.event())) : OptionalLong.empty();
+  }
+
+  /** As {@link ArchiveFolder#store(Batch)}, for events that have been through {@link #blockOf}. */
+  Path store(Batch batch) throws IOException {
+    OptionalLong block = blockOf(batch.events().get(0).grant());
+    if (block.isEmpty()) {
+      return folder.store(batch);
+    }
+    return folder.store(batch.key(), batch.events(), Map.of(), (name, draft) -> {
+      FileNote note = FileNote.of(name, batch, draft);
+      return () -> notes.add(batch.key().run(), block.getAsLong(), note);
+    });
+  }
+
+  private void writeManifests() {
+    try {
+      List<BlockNotes.Pending> pending = notes.pending();
+      ClusterMap map = pending.isEmpty() ? ClusterMap.NONE : admin.map().join();
+      pending.stream().filter(block -> isClosed(block, map)).forEach(this::writeIfFinal);
+    } catch (IOException | RuntimeException failure) {
+      report(failure);
+    }
+  }
+
+  private static boolean isClosed(BlockNotes.Pending block, ClusterMap map) {
+    return map.run(block.run()).filter(run -> run.state() != RunRecord.State.OPEN || run.settings().blocks().isClosed(block.block())).isPresent();
+  }
+
+  private void writeIfFinal(BlockNotes.Pending block) {
+    try {
+      Optional<BlockLedger> ledger = ledgerOf(block);
+      if (ledger.map(BlockLedger::isFinal).orElse(true)) {
+        LOG.info("Wrote {}", notes.turnIntoManifest(block, ledger));
+      }
+    } catch (IOException | CompletionException failure) {
+      report(failure);
+    }
+  }
+
+  /** Nothing if the buffer has forgotten it. */
+  private Optional<BlockLedger> ledgerOf(BlockNotes.Pending block) {
+    try {
+      return Optional.of(admin.blockLedger(block.run(), block.block()).join());
+    } catch (CompletionException failure) {
+      if (EvbufException.of(failure).answer() == Answer.TOO_LATE) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  /** Notes that have gone were taken by another archiver. */
+  private static void report(Exception failure) {
+    if (!(failure instanceof NoSuchFileException)) {
+      LOG.warn("Can't write a manifest, and will try again: {}", failure.toString());
+    }
+  }
+
+  /** Waits a while for one more pass. The next archiver in the folder does what is left. */
+  @Override
+  public void close() {
+    CompletableFuture.runAsync(this::writeManifests, thread).completeOnTimeout(null, LAST_PASS_MS, TimeUnit.MILLISECONDS).join();
+    thread.shutdownNow();
+  }
+}
