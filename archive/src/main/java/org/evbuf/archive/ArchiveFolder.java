@@ -1,6 +1,5 @@
 package org.evbuf.archive;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 
 /** The folder of files, which archivers may share. A file appears in it whole or not at all. */
@@ -32,14 +32,19 @@ final class ArchiveFolder {
     void write(FileChannel channel, Path draft) throws IOException;
   }
 
-  interface Step { void run() throws IOException; }
+  interface Step {
+    void run() throws IOException;
+  }
 
-/** Sees a file before any mover can take it, and returns what to do once it is safe. */
-interface Bookkeeper { Step prepare(Path name, Path draft) throws IOException; }
+  /** Sees a file before any mover can take it, and returns what to do once it is safe. */
+  interface Bookkeeper {
+    Step prepare(Path name, Path draft) throws IOException;
+  }
 
-private final Sync sync;
+  private final Sync sync;
   private final Volumes volumes;
-  private final Path root; private Optional<Shipper> shipper = Optional.empty();
+  private final Path root;
+  private Optional<Shipper> shipper = Optional.empty();
 
   /** Creates the folder if need be, so that a wrong path shows before any event is claimed. */
   ArchiveFolder(Path out) throws IOException {
@@ -81,42 +86,71 @@ private final Sync sync;
   /** Likewise, for what {@link Hdf5Layout#write} takes. */
   Path store(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags)
       throws IOException {
-return store(key, rows, flags, (name, draft) -> () -> {}); }
+    return store(key, rows, flags, (name, draft) -> () -> {});
+  }
 
-/** Likewise, and the file stays only if the bookkeeper's entry is made. */
-Path store(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, Bookkeeper books) throws IOException {
-String first = Long.toUnsignedString(rows.get(0).grant().event());
-Path name = Path.of("run-" + key.run(), key.stream(), "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID() + ".h5");
-List<Step> entries = new ArrayList<>();
-try {
-  deliver(name, (channel, draft) -> { Hdf5Layout.write(key, rows, flags, channel); entries.add(books.prepare(name, draft)); });
-  entries.get(0).run();
-} catch (IOException failure) {
-  // Its events stay in the buffer, and each further try would leave another copy.
-  throw afterRemoving(List.of(resolve(name)), failure);
-}
-return shipper.isPresent() ? name : resolve(name); }
+  /** Likewise, and the file stays only if the bookkeeper's entry is made. */
+  Path store(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, Bookkeeper books)
+      throws IOException {
+    String first = Long.toUnsignedString(rows.get(0).grant().event());
+    Path name =
+        Path.of(
+            "run-" + key.run(),
+            key.stream(),
+            "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID() + ".h5");
+    List<Step> entries = new ArrayList<>();
+    try {
+      deliver(
+          name,
+          (channel, draft) -> {
+            Hdf5Layout.write(key, rows, flags, channel);
+            entries.add(books.prepare(name, draft));
+          });
+      entries.get(0).run();
+    } catch (IOException failure) {
+      // Its events stay in the buffer, and each further try would leave another copy.
+      throw afterRemoving(List.of(resolve(name)), failure);
+    }
+    return shipper.isPresent() ? name : resolve(name);
+  }
 
-/** From now on, files that are stored or delivered only pass through this folder. */
-void shipWith(Shipper command) { shipper = Optional.of(command); }
+  /** From now on, files that are stored or delivered only pass through this folder. */
+  void shipWith(Shipper command) {
+    shipper = Optional.of(command);
+  }
 
-/** Makes a file of the archive safe: at the shipper's end if there is one, and otherwise here. */
-void deliver(Path name, Content content) throws IOException {
-if (shipper.isEmpty()) { add(resolve(name), content); return; }
-Path partial = newPartial(root);
-try { writeAndSync(content, partial); shipper.get().ship(partial, name); } finally { Files.deleteIfExists(partial); } }
+  /** Makes a file of the archive safe: at the shipper's end if there is one, and otherwise here. */
+  void deliver(Path name, Content content) throws IOException {
+    if (shipper.isEmpty()) {
+      add(resolve(name), content);
+      return;
+    }
+    Path partial = newPartial(root);
+    try {
+      writeAndSync(content, partial);
+      shipper.get().ship(partial, name);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
 
-private Path newPartial(Path folder) throws IOException {
-createFolders();
-Path partials = partialsFor(folder);
-removeAbandoned(partials);
-return partials.resolve(UUID.randomUUID() + PARTIAL); }
+  private Path newPartial(Path folder) throws IOException {
+    createFolders();
+    Path partials = partialsFor(folder);
+    removeAbandoned(partials);
+    return partials.resolve(UUID.randomUUID() + PARTIAL);
+  }
 
-/** Makes a file anywhere below the root durable. After a failure it may be there, whole. */
-void add(Path file, Content content) throws IOException {
-Path folder = Objects.requireNonNull(file.getParent());
-Path partial = newPartial(folder);
-try { writeAndSync(content, partial); publish(partial, folder, file); } finally { Files.deleteIfExists(partial); }
+  /** Makes a file anywhere below the root durable. After a failure it may be there, whole. */
+  void add(Path file, Content content) throws IOException {
+    Path folder = Objects.requireNonNull(file.getParent());
+    Path partial = newPartial(folder);
+    try {
+      writeAndSync(content, partial);
+      publish(partial, folder, file);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
     // Every level, every time: another archiver may have made a folder and died before its sync.
     sync.force(root);
     syncBelowRoot(folder);

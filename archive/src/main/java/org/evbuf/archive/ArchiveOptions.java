@@ -1,8 +1,8 @@
 package org.evbuf.archive;
 
-import java.util.Optional;
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import org.evbuf.protocol.Runs;
 
 /**
@@ -15,7 +15,8 @@ import org.evbuf.protocol.Runs;
  * @param runs the events that it takes
  * @param shipper if there is one, files go to it and don't stay in the folder
  */
-public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs, Optional<Shipper> shipper) {
+public record ArchiveOptions(
+    Path out, long fileBytes, long fileMs, int leaseMs, Runs runs, Optional<Shipper> shipper) {
   static final long MAX_FILE_BYTES = 512L << 20;
 
   /** Well inside the ten minutes for which the client renews a claim. */
@@ -40,9 +41,11 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
     }
   }
 
-  public ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs) { this(out, fileBytes, fileMs, leaseMs, runs, Optional.empty()); }
+  public ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs) {
+    this(out, fileBytes, fileMs, leaseMs, runs, Optional.empty());
+  }
 
-/** Files of up to 128 MiB or 5 s, and leases of 15 s. */
+  /** Files of up to 128 MiB or 5 s, and leases of 15 s. */
   public static ArchiveOptions of(Path out) {
     return new ArchiveOptions(out, 128L << 20, 5_000, 15_000, Runs.ALL);
   }
@@ -69,8 +72,12 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs,
     return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, only, shipper);
   }
 
-public ArchiveOptions withShipper(Shipper command) { return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, runs, Optional.of(command)); }
+  public ArchiveOptions withShipper(Shipper command) {
+    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, runs, Optional.of(command));
+  }
 
-/** The longest that shipping adds to a file. */
-Duration shipTime() { return shipper.map(Shipper::timeout).orElse(Duration.ZERO); }
+  /** The longest that shipping adds to a file. */
+  Duration shipTime() {
+    return shipper.map(Shipper::timeout).orElse(Duration.ZERO);
+  }
 }

@@ -1,6 +1,5 @@
 package org.evbuf.archive;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -57,9 +57,10 @@ public final class Archiver {
   }
 
   /** Which events share a file. */
-private record Place(Batch.Key stream, OptionalLong block) {}
+  private record Place(Batch.Key stream, OptionalLong block) {}
 
-private final EvbufClient client; private final BlockFiles files;
+  private final EvbufClient client;
+  private final BlockFiles files;
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
   private final ClaimPacer pacer = new ClaimPacer();
@@ -94,11 +95,15 @@ private final EvbufClient client; private final BlockFiles files;
       LOG.info("Files will have up to {} MiB, to fit the heap", this.options.fileBytes() >> 20);
     }
     ClaimOptions usual = ClaimOptions.of(Queue.KEPT);
-// An event waits for the file before its own too.
-claimOptions = usual.withLongestHold(usual.longestHold().plus(options.shipTime().multipliedBy(2)))
+    // An event waits for the file before its own too.
+    claimOptions =
+        usual
+            .withLongestHold(usual.longestHold().plus(options.shipTime().multipliedBy(2)))
             .withLease(Duration.ofMillis(options.leaseMs()))
             .withRuns(options.runs());
-    ArchiveFolder folder = new ArchiveFolder(options.out()); options.shipper().ifPresent(folder::shipWith); files = new BlockFiles(client.admin(), folder);
+    ArchiveFolder folder = new ArchiveFolder(options.out());
+    options.shipper().ifPresent(folder::shipWith);
+    files = new BlockFiles(client.admin(), folder);
     writer = new BatchWriter(files, stored, counts, options, () -> {});
     giantsWriter = new BatchWriter(files, stored, counts, options, answered::release);
     giants = new Giants(giantsWriter);
@@ -113,7 +118,11 @@ claimOptions = usual.withLongestHold(usual.longestHold().plus(options.shipTime()
    *     runs may have the same numbers and so don't belong in the same folder
    */
   public Totals run() throws InterruptedException {
-    try (files; writer; giants; reader) { files.start();
+    try (files;
+        writer;
+        giants;
+        reader) {
+      files.start();
       try {
         while (!stopping) {
           claimMore();
@@ -201,10 +210,15 @@ claimOptions = usual.withLongestHold(usual.longestHold().plus(options.shipTime()
 
   private void take(Event event) {
     quietSinceMs = nowMs();
-    Claim claim = event.claim(); OptionalLong block;
-try { block = files.blockOf(claim.grant()); } catch (CompletionException failure) {
-LOG.warn("Can't look run {} up, and will try again: {}", claim.run(), failure.getMessage());
-writer.track(claim.giveBack()); return; }
+    Claim claim = event.claim();
+    OptionalLong block;
+    try {
+      block = files.blockOf(claim.grant());
+    } catch (CompletionException failure) {
+      LOG.warn("Can't look run {} up, and will try again: {}", claim.run(), failure.getMessage());
+      writer.track(claim.giveBack());
+      return;
+    }
     if (claim.grant().quarantined()) {
       LOG.warn(
           "Event {} of run {} is quarantined; the workers {} failed on it",
@@ -222,7 +236,10 @@ writer.track(claim.giveBack()); return; }
       return;
     }
     for (Batch.Key key : streams) {
-      batches.computeIfAbsent(new Place(key, block), absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
+      batches
+          .computeIfAbsent(
+              new Place(key, block), absent -> new Batch(key, nowMs() + options.fileMs()))
+          .add(event);
     }
     // One limit for all streams together bounds the memory, however many there are.
     while (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {

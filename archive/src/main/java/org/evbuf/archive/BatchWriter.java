@@ -51,7 +51,8 @@ final class BatchWriter implements AutoCloseable {
       BlockFiles files,
       StoredStreams stored,
       FileCounts counts,
-      ArchiveOptions options, Runnable onFileEnded) {
+      ArchiveOptions options,
+      Runnable onFileEnded) {
     this.counts = counts;
     this.onFileEnded = onFileEnded;
     leastMs = (long) LEASES_PER_FILE * options.leaseMs() + options.shipTime().toMillis();
@@ -86,7 +87,7 @@ final class BatchWriter implements AutoCloseable {
       return false;
     }
     long nowNanos = System.nanoTime();
-    
+
     if (TimeUnit.NANOSECONDS.toMillis(nowNanos - beganNanos) <= leastMs) {
       return hung;
     }

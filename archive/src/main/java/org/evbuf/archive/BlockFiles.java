@@ -1,29 +1,30 @@
 package org.evbuf.archive;
 
-import org.slf4j.Logger;
-import org.evbuf.protocol.Answer;
-import java.util.List;
-import org.evbuf.protocol.Blocks;
-import org.evbuf.protocol.RunRecord;
-import java.util.concurrent.ScheduledExecutorService;
-import org.evbuf.protocol.BlockLedger;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletionException;
-import org.evbuf.protocol.ClusterMap;
-import java.util.Optional;
-import org.evbuf.client.Admin;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import org.evbuf.protocol.Grant;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Blocks;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.RunRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Keeps account of the files of runs with blocks, and writes each block's {@link Manifest} once its
  * ledger is final. A file's note is durable before its events are deleted, so none is missing then.
@@ -37,7 +38,9 @@ final class BlockFiles implements AutoCloseable {
   private final ArchiveFolder folder;
   private final BlockNotes notes;
   private final Map<Long, Blocks> blocksByRun = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("evbuf-archive-manifests", true));
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("evbuf-archive-manifests", true));
 
   BlockFiles(Admin admin, ArchiveFolder folder) {
     this.admin = admin;
@@ -46,7 +49,8 @@ final class BlockFiles implements AutoCloseable {
   }
 
   void start() {
-    var unused = thread.scheduleWithFixedDelay(this::writeManifests, 0, PAUSE_MS, TimeUnit.MILLISECONDS);
+    var unused =
+        thread.scheduleWithFixedDelay(this::writeManifests, 0, PAUSE_MS, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -55,7 +59,8 @@ final class BlockFiles implements AutoCloseable {
    * @throws CompletionException if none answers
    */
   OptionalLong blockOf(Grant event) {
-    Blocks blocks = blocksByRun.computeIfAbsent(event.run(), run -> new Blocks(admin.blockSize(run).join(), 0));
+    Blocks blocks =
+        blocksByRun.computeIfAbsent(event.run(), run -> new Blocks(admin.blockSize(run).join(), 0));
     return blocks.exist() ? OptionalLong.of(blocks.of(event.event())) : OptionalLong.empty();
   }
 
@@ -65,10 +70,14 @@ final class BlockFiles implements AutoCloseable {
     if (block.isEmpty()) {
       return folder.store(batch);
     }
-    return folder.store(batch.key(), batch.events(), Map.of(), (name, draft) -> {
-      FileNote note = FileNote.of(name, batch, draft);
-      return () -> notes.add(batch.key().run(), block.getAsLong(), note);
-    });
+    return folder.store(
+        batch.key(),
+        batch.events(),
+        Map.of(),
+        (name, draft) -> {
+          FileNote note = FileNote.of(name, batch, draft);
+          return () -> notes.add(batch.key().run(), block.getAsLong(), note);
+        });
   }
 
   private void writeManifests() {
@@ -82,7 +91,12 @@ final class BlockFiles implements AutoCloseable {
   }
 
   private static boolean isClosed(BlockNotes.Pending block, ClusterMap map) {
-    return map.run(block.run()).filter(run -> run.state() != RunRecord.State.OPEN || run.settings().blocks().isClosed(block.block())).isPresent();
+    return map.run(block.run())
+        .filter(
+            run ->
+                run.state() != RunRecord.State.OPEN
+                    || run.settings().blocks().isClosed(block.block()))
+        .isPresent();
   }
 
   private void writeIfFinal(BlockNotes.Pending block) {
@@ -118,7 +132,9 @@ final class BlockFiles implements AutoCloseable {
   /** Waits a while for one more pass. The next archiver in the folder does what is left. */
   @Override
   public void close() {
-    CompletableFuture.runAsync(this::writeManifests, thread).completeOnTimeout(null, LAST_PASS_MS, TimeUnit.MILLISECONDS).join();
+    CompletableFuture.runAsync(this::writeManifests, thread)
+        .completeOnTimeout(null, LAST_PASS_MS, TimeUnit.MILLISECONDS)
+        .join();
     thread.shutdownNow();
   }
 }

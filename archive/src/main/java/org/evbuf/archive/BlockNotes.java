@@ -1,19 +1,20 @@
 package org.evbuf.archive;
 
-import java.util.regex.Pattern;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.UUID;
-import org.evbuf.protocol.BlockLedger;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.util.Optional;
 import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.evbuf.protocol.BlockLedger;
+
 /**
  * The {@link FileNote notes} of the blocks that have no manifest yet, a folder for each. Archivers
  * share them, and any finishes what another began: a folder is sealed by a rename, which also names
@@ -35,7 +36,8 @@ final class BlockNotes {
   }
 
   void add(long run, long block, FileNote note) throws IOException {
-    folder.add(pathOf(new Pending(run, block, "")).resolve(UUID.randomUUID() + ".note"), contentOf(note));
+    folder.add(
+        pathOf(new Pending(run, block, "")).resolve(UUID.randomUUID() + ".note"), contentOf(note));
   }
 
   /** The lowest blocks come first. */
@@ -44,7 +46,11 @@ final class BlockNotes {
     for (Path each : Files.isDirectory(all) ? list(all) : List.<Path>of()) {
       Matcher name = NAME.matcher(String.valueOf(each.getFileName()));
       if (name.matches()) {
-        found.add(new Pending(Long.parseLong(name.group(1)), Long.parseUnsignedLong(name.group(2)), Objects.requireNonNullElse(name.group(3), "")));
+        found.add(
+            new Pending(
+                Long.parseLong(name.group(1)),
+                Long.parseUnsignedLong(name.group(2)),
+                Objects.requireNonNullElse(name.group(3), "")));
       } else if (each.toString().endsWith(DONE)) {
         remove(each);
       }
@@ -53,7 +59,10 @@ final class BlockNotes {
     return found;
   }
 
-  /** Replaces the notes of a block whose events have all been archived, and returns the manifest's name. */
+  /**
+   * Replaces the notes of a block whose events have all been archived, and returns the manifest's
+   * name.
+   */
   Path turnIntoManifest(Pending notes, Optional<BlockLedger> ledger) throws IOException {
     Pending sealed = notes;
     if (notes.seal.isEmpty()) {
@@ -64,11 +73,16 @@ final class BlockNotes {
     for (Path note : list(pathOf(sealed))) {
       files.add(Manifest.JSON.readValue(Files.readAllBytes(note), FileNote.class));
     }
-    Path name = Path.of("run-" + notes.run, Manifest.FOLDER, "block-" + Long.toUnsignedString(notes.block) + sealed.seal + ".json");
+    Path name =
+        Path.of(
+            "run-" + notes.run,
+            Manifest.FOLDER,
+            "block-" + Long.toUnsignedString(notes.block) + sealed.seal + ".json");
     if (!files.isEmpty()) {
       folder.deliver(name, contentOf(Manifest.of(notes.run, notes.block, ledger, files)));
     }
-    remove(Files.move(pathOf(sealed), Path.of(pathOf(sealed) + DONE), StandardCopyOption.ATOMIC_MOVE));
+    remove(
+        Files.move(pathOf(sealed), Path.of(pathOf(sealed) + DONE), StandardCopyOption.ATOMIC_MOVE));
     return name;
   }
 
@@ -77,7 +91,9 @@ final class BlockNotes {
   }
 
   private static ArchiveFolder.Content contentOf(Object value) {
-    return (channel, draft) -> Channels.newOutputStream(channel).write(Manifest.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+    return (channel, draft) ->
+        Channels.newOutputStream(channel)
+            .write(Manifest.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
   }
 
   private static void remove(Path notes) throws IOException {

@@ -1,14 +1,15 @@
 package org.evbuf.archive;
 
-import java.nio.file.Files;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.HexFormat;
 import java.security.DigestOutputStream;
-import java.security.NoSuchAlgorithmException;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
 /**
  * What a manifest needs of a file. It stays in the folder when the file is moved or shipped.
  *
@@ -24,7 +25,11 @@ record FileNote(String path, String stream, long bytes, String sha256, List<Long
       throw new IllegalStateException(impossible);
     }
     long bytes = Files.copy(draft, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-    return new FileNote(name.toString(), batch.key().stream(), bytes, HexFormat.of().formatHex(digest.digest()),
+    return new FileNote(
+        name.toString(),
+        batch.key().stream(),
+        bytes,
+        HexFormat.of().formatHex(digest.digest()),
         batch.events().stream().map(event -> event.grant().event()).toList());
   }
 }

@@ -1,7 +1,5 @@
 package org.evbuf.archive;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -13,6 +11,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves an archive's files to another folder, or to a {@link Shipper}, while archivers add to it. It removes a file only once
- * its copy is durable and has been compared with it, and it never removes a folder.
+ * Moves an archive's files to another folder, or to a {@link Shipper}, while archivers add to it.
+ * It removes a file only once its copy is durable and has been compared with it, and it never
+ * removes a folder.
  */
 public final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
@@ -32,7 +33,8 @@ public final class Mover {
   private static final long PAUSE_AFTER_FAILURE_MS = 10_000;
 
   /** A file's name just before it is removed. */
-  private static final Pattern LEAVING = Pattern.compile("(.*\\.(?:h5|json))\\.[-0-9a-f]+\\.leaving");
+  private static final Pattern LEAVING =
+      Pattern.compile("(.*\\.(?:h5|json))\\.[-0-9a-f]+\\.leaving");
 
   /**
    * What a mover has done.
@@ -42,31 +44,48 @@ public final class Mover {
   public record Totals(long files, long bytes, long failures) {}
 
   /** Removes a file once it is safe elsewhere, and says whether no other mover was first. */
-private interface Destination { boolean take(Path file) throws IOException; }
+  private interface Destination {
+    boolean take(Path file) throws IOException;
+  }
 
-private final Path from; private final Destination destination;
+  private final Path from;
+  private final Destination destination;
   private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run, "evbuf-archive-mover");
   private Totals totals = new Totals(0, 0, 0);
 
   Mover(Path from, ArchiveFolder to) {
-    this(from, (Destination) file -> remove(file, copy(file, from.relativize(file), to))); }
+    this(from, (Destination) file -> remove(file, copy(file, from.relativize(file), to)));
+  }
 
-private Mover(Path from, Destination destination) { this.from = from; this.destination = destination; }
+  private Mover(Path from, Destination destination) {
+    this.from = from;
+    this.destination = destination;
+  }
 
-/** Removes each file once the shipper has succeeded with it. */
-public static Mover shipping(Path from, Shipper shipper) throws IOException {
-requireFolder(from);
-return new Mover(from, file -> { shipper.ship(file, from.relativize(file)); return Files.deleteIfExists(file); }); }
+  /** Removes each file once the shipper has succeeded with it. */
+  public static Mover shipping(Path from, Shipper shipper) throws IOException {
+    requireFolder(from);
+    return new Mover(
+        from,
+        file -> {
+          shipper.ship(file, from.relativize(file));
+          return Files.deleteIfExists(file);
+        });
+  }
 
-private static void requireFolder(Path from) throws IOException {
-ArchiveFolder.checkName(from);
-Volumes.local().require(from);
-if (!Files.isDirectory(from.toRealPath())) { throw new IOException(from + " is not a folder"); } }
+  private static void requireFolder(Path from) throws IOException {
+    ArchiveFolder.checkName(from);
+    Volumes.local().require(from);
+    if (!Files.isDirectory(from.toRealPath())) {
+      throw new IOException(from + " is not a folder");
+    }
+  }
 
   /** Makes the second folder if need be. Neither may lie inside the other. */
   public static Mover between(Path from, Path to) throws IOException {
-    requireFolder(from); Path source = from.toRealPath();
+    requireFolder(from);
+    Path source = from.toRealPath();
     Path target = Volumes.realPath(to);
     if (source.startsWith(target) || target.startsWith(source)) {
       throw new IllegalArgumentException(
@@ -105,7 +124,8 @@ if (!Files.isDirectory(from.toRealPath())) { throw new IOException(from + " is n
   public Totals moveAll() {
     Pass pass = new Pass();
     try {
-      Files.walkFileTree(from, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, pass); pass.moveManifests();
+      Files.walkFileTree(from, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, pass);
+      pass.moveManifests();
     } catch (IOException failure) {
       pass.visitFileFailed(from, failure);
     }
@@ -118,19 +138,29 @@ if (!Files.isDirectory(from.toRealPath())) { throw new IOException(from + " is n
   private final class Pass extends SimpleFileVisitor<Path> {
     long failures;
 
-/** They go last, so that one that has arrived vouches for its files. */
-final List<Path> manifests = new ArrayList<>();
+    /** They go last, so that one that has arrived vouches for its files. */
+    final List<Path> manifests = new ArrayList<>();
 
-void moveManifests() { for (Path manifest : manifests) { try { move(manifest); } catch (IOException failure) { visitFileFailed(manifest, failure); } } }
+    void moveManifests() {
+      for (Path manifest : manifests) {
+        try {
+          move(manifest);
+        } catch (IOException failure) {
+          visitFileFailed(manifest, failure);
+        }
+      }
+    }
 
-@Override
+    @Override
     public FileVisitResult visitFile(Path found, BasicFileAttributes attributes) {
       String name = found.toString();
       Matcher leaving = LEAVING.matcher(name);
       try {
         if (name.endsWith(".h5")) {
           move(found);
-        } else if (Manifest.isAt(found)) { manifests.add(found); } else if (leaving.matches()) {
+        } else if (Manifest.isAt(found)) {
+          manifests.add(found);
+        } else if (leaving.matches()) {
           move(Files.move(found, Path.of(leaving.group(1)), ATOMIC_MOVE));
         }
       } catch (IOException failure) {
@@ -156,11 +186,16 @@ void moveManifests() { for (Path manifest : manifests) { try { move(manifest); }
   }
 
   private void move(Path file) throws IOException {
-    
+
     // Only an archiver's files appear whole. Whoever still writes to another would lose the rest.
-    if (!Manifest.isAt(file)) { ArchiveFile.requireFullLength(file); } else if (Manifest.hasFilesBeside(file)) { return; }
+    if (!Manifest.isAt(file)) {
+      ArchiveFile.requireFullLength(file);
+    } else if (Manifest.hasFilesBeside(file)) {
+      return;
+    }
     long bytes = Files.size(file);
-    if (destination.take(file)) { LOG.info("Moved {}", file);
+    if (destination.take(file)) {
+      LOG.info("Moved {}", file);
       synchronized (this) {
         totals = new Totals(totals.files + 1, totals.bytes + bytes, totals.failures);
       }
@@ -168,7 +203,11 @@ void moveManifests() { for (Path manifest : manifests) { try { move(manifest); }
   }
 
   /** An equal file that is already there is written again, since its sync may have failed. */
-  private static Path copy(Path file, Path name, ArchiveFolder to) throws IOException {if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) { throw new IOException("a link leads to it, and it is in the other folder already"); } Path copy = to.resolve(name);
+  private static Path copy(Path file, Path name, ArchiveFolder to) throws IOException {
+    if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) {
+      throw new IOException("a link leads to it, and it is in the other folder already");
+    }
+    Path copy = to.resolve(name);
     if (Files.exists(copy) && Files.mismatch(file, copy) >= 0) {
       throw new IOException(copy + " is there already, with other bytes");
     }

@@ -1,6 +1,5 @@
 package org.evbuf.cli;
 
-import org.evbuf.archive.Shipper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
 import org.evbuf.archive.Mover;
+import org.evbuf.archive.Shipper;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.MetricsEndpoint;
 import org.evbuf.protocol.Runs;
@@ -64,13 +64,21 @@ final class ArchiveCommand extends ClientCommand {
       description = "Only move the files that are there, and exit. It needs no cluster.")
   boolean moveOnly;
 
-  @Option(names = "--ship", paramLabel = "COMMAND", description = "Send each file away with this shell command, in which {file} is the file and {name} its path in the archive. Events are deleted only once it has succeeded.")
-@Nullable String ship;
+  @Option(
+      names = "--ship",
+      paramLabel = "COMMAND",
+      description =
+          "Send each file away with this shell command, in which {file} is the file and {name} its path in the archive. Events are deleted only once it has succeeded.")
+  @Nullable String ship;
 
-@Option(names = "--ship-timeout", paramLabel = "TIME", converter = Values.Time.class, description = "Kill that command after this long. Default: 120s.")
-Duration shipTimeout = Shipper.DEFAULT_TIMEOUT;
+  @Option(
+      names = "--ship-timeout",
+      paramLabel = "TIME",
+      converter = Values.Time.class,
+      description = "Kill that command after this long. Default: 120s.")
+  Duration shipTimeout = Shipper.DEFAULT_TIMEOUT;
 
-private @Nullable Mover mover;
+  private @Nullable Mover mover;
 
   @Mixin final MetricsPort metricsPort = new MetricsPort();
 
@@ -111,9 +119,11 @@ private @Nullable Mover mover;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (ship != null && moveTo != null) { throw new IllegalArgumentException("give --ship or --move-to, not both"); } else if (!moveOnly) {
+    if (ship != null && moveTo != null) {
+      throw new IllegalArgumentException("give --ship or --move-to, not both");
+    } else if (!moveOnly) {
       return super.call();
-    
+
     } else if (runs != null || !streams.isEmpty()) {
       throw new IllegalArgumentException(
           "--move-only takes all files: for one run or stream, name its folder in --out and --move-to");
@@ -124,14 +134,20 @@ private @Nullable Mover mover;
   }
 
   private Mover loneMover() throws IOException {
-if (ship != null) { return Mover.shipping(out, new Shipper(ship, shipTimeout)); } else if (moveTo == null) { throw new IllegalArgumentException("--move-only needs --move-to or --ship"); }
-return Mover.between(out, moveTo); }
+    if (ship != null) {
+      return Mover.shipping(out, new Shipper(ship, shipTimeout));
+    } else if (moveTo == null) {
+      throw new IllegalArgumentException("--move-only needs --move-to or --ship");
+    }
+    return Mover.between(out, moveTo);
+  }
 
-private String describe(Mover.Totals moved) {
+  private String describe(Mover.Totals moved) {
     return "moved %s (%s) to %s%s"
         .formatted(
             Values.count(moved.files(), "file"),
-            Values.size(moved.bytes()), moveTo == null ? "remote storage" : moveTo,
+            Values.size(moved.bytes()),
+            moveTo == null ? "remote storage" : moveTo,
             moved.failures() == 0 ? "" : ", and had to leave " + moved.failures() + " in " + out);
   }
 
@@ -160,7 +176,7 @@ private String describe(Mover.Totals moved) {
     options = fileBytes == null ? options : options.withFileBytes(fileBytes);
     options = fileTime == null ? options : options.withFileMs(fileTime.toMillis());
     options = ship == null ? options : options.withShipper(new Shipper(ship, shipTimeout));
-Archiver archiver = new Archiver(client, options);
+    Archiver archiver = new Archiver(client, options);
     mover = moveTo == null ? null : Mover.between(out, moveTo);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     // On Ctrl-C the JVM waits while the events in hand are written and deleted.

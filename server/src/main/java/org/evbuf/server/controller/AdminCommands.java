@@ -131,12 +131,15 @@ public final class AdminCommands {
             Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
       }
       RunSettings chosen = old.settings();
-      return withoutCloses(chosen).equals(
-              settings
-                  .withDefaultWidth(chosen.rangeWidth())
-                  .withDefaultSpacing(chosen.eventSpacing())
-                  .withKeptSpans(
-                      settings.keptSpans().isEmpty() ? chosen.keptSpans() : settings.keptSpans()))
+      return withoutCloses(chosen)
+              .equals(
+                  settings
+                      .withDefaultWidth(chosen.rangeWidth())
+                      .withDefaultSpacing(chosen.eventSpacing())
+                      .withKeptSpans(
+                          settings.keptSpans().isEmpty()
+                              ? chosen.keptSpans()
+                              : settings.keptSpans()))
           ? new Reply.Run(old)
           : invalid("run " + run + " is already open, with " + difference(chosen, settings));
     }

@@ -1,6 +1,5 @@
 package org.evbuf.simulator.check;
 
-import org.evbuf.protocol.BlockLedger;
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
 import static org.evbuf.simulator.world.Violation.Rule.READS_SEE_ALL_SAVED;
@@ -25,6 +24,7 @@ import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
@@ -177,7 +177,9 @@ public final class Checker {
     KeyHistory.Value value = history.onSent(bytes);
     history.firstSentUs = Math.min(history.firstSentUs, timeline.nowUs());
     long sentAt = ++moment;
-    boolean tooLate = (run.knownClosedAt < sentAt || run.blocks.shutOut(key.event())) && !history.storedByAnotherCall(value);
+    boolean tooLate =
+        (run.knownClosedAt < sentAt || run.blocks.shutOut(key.event()))
+            && !history.storedByAnotherCall(value);
     return answer -> {
       switch (answer) {
         case SAVED -> {
@@ -265,8 +267,10 @@ public final class Checker {
           grant.token() > 0 && tokens.add(grant.token()), "token %d is not new", grant.token());
       event.require(
           run.explains(grant, wasFull, salvaged), "nothing explains %s", grant.incomplete());
-      event.require(salvaged || askedAt < run.knownEndedAt.getOrDefault(queue, NEVER), "claimed after its run had ended");
-boolean tried = grant.filterAttempts() >= run.quarantineAfter;
+      event.require(
+          salvaged || askedAt < run.knownEndedAt.getOrDefault(queue, NEVER),
+          "claimed after its run had ended");
+      boolean tried = grant.filterAttempts() >= run.quarantineAfter;
       event.require(
           queue == Queue.KEPT || askedAt < run.knownDiscardedAt, "claimed after its run's discard");
       event.require(!grant.quarantined() || (tried && queue == Queue.KEPT), "quarantined early");
@@ -465,20 +469,32 @@ boolean tried = grant.filterAttempts() >= run.quarantineAfter;
     };
   }
 
-  public Runnable closeBlock(long run, long block) { return run(run).blocks.onCloseSent(block); }
+  public Runnable closeBlock(long run, long block) {
+    return run(run).blocks.onCloseSent(block);
+  }
 
-public Consumer<BlockLedger> blockLedger(long run, long block) {
-var check = run(run).blocks.onAsked(block, ++moment);
-return ledger -> { if (!salvaged) { check.accept(ledger, ++moment); } }; }
+  public Consumer<BlockLedger> blockLedger(long run, long block) {
+    var check = run(run).blocks.onAsked(block, ++moment);
+    return ledger -> {
+      if (!salvaged) {
+        check.accept(ledger, ++moment);
+      }
+    };
+  }
 
-/** The result is whether the run has ended for the queue's workers. */
-public Consumer<Boolean> hasEnded(long run, Queue queue) {
-RunHistory history = run(run);
-return ended -> { if (ended) {
- require(history.closeSent, Violation.Rule.EVERY_EVENT_FINISHES, "run %d ended unclosed", run);
- history.knownEndedAt.putIfAbsent(queue, ++moment); } }; }
+  /** The result is whether the run has ended for the queue's workers. */
+  public Consumer<Boolean> hasEnded(long run, Queue queue) {
+    RunHistory history = run(run);
+    return ended -> {
+      if (ended) {
+        require(
+            history.closeSent, Violation.Rule.EVERY_EVENT_FINISHES, "run %d ended unclosed", run);
+        history.knownEndedAt.putIfAbsent(queue, ++moment);
+      }
+    };
+  }
 
-// The end.
+  // The end.
 
   /** The saved events that no worker can have deleted. */
   public List<String> unfinished() {

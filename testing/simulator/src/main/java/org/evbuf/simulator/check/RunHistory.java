@@ -1,16 +1,16 @@
 package org.evbuf.simulator.check;
 
-import java.util.Map;
-import java.util.EnumMap;
-import org.evbuf.protocol.Queue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 
@@ -26,7 +26,7 @@ final class RunHistory {
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
   final Map<Queue, Long> knownEndedAt = new EnumMap<>(Queue.class);
-boolean discardSent;
+  boolean discardSent;
   long knownDiscardedAt = Checker.NEVER;
 
   /** The lowest of the values that it may have had. */
@@ -45,7 +45,8 @@ boolean discardSent;
     this.settings = settings;
     orders = new StageOrders(settings);
     quarantineAfter = settings.quarantineAfter();
-    mayTimeOut = settings.incompleteAfterMs() > 0; blocks = new BlockRules(this, settings.blocks());
+    mayTimeOut = settings.incompleteAfterMs() > 0;
+    blocks = new BlockRules(this, settings.blocks());
   }
 
   void onChangeSent(RunChange change) {

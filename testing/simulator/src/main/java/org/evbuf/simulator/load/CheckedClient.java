@@ -1,7 +1,5 @@
 package org.evbuf.simulator.load;
 
-import org.evbuf.protocol.BlockLedger;
-import org.evbuf.protocol.Queue;
 import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
 
 import java.util.ArrayList;
@@ -25,10 +23,12 @@ import org.evbuf.client.Span;
 import org.evbuf.client.core.ClientCore;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
@@ -227,16 +227,21 @@ public final class CheckedClient {
   }
 
   public Pending<RunRecord> closeBlock(long run, long block) {
-Runnable closed = checker.closeBlock(run, block);
-return admin("close " + run + " block " + block, admin -> admin.closeBlock(run, block)).onValue(record -> closed.run()); }
+    Runnable closed = checker.closeBlock(run, block);
+    return admin("close " + run + " block " + block, admin -> admin.closeBlock(run, block))
+        .onValue(record -> closed.run());
+  }
 
-public Pending<BlockLedger> blockLedger(long run, long block) {
-Consumer<BlockLedger> check = checker.blockLedger(run, block);
-return admin("ledger " + run + " block " + block, admin -> admin.blockLedger(run, block)).onValue(check); }
+  public Pending<BlockLedger> blockLedger(long run, long block) {
+    Consumer<BlockLedger> check = checker.blockLedger(run, block);
+    return admin("ledger " + run + " block " + block, admin -> admin.blockLedger(run, block))
+        .onValue(check);
+  }
 
-public Pending<Boolean> hasEnded(long run, Queue queue) {
-Consumer<Boolean> check = checker.hasEnded(run, queue);
-return admin("ended " + run, admin -> admin.hasEnded(run, queue)).onValue(check); }
+  public Pending<Boolean> hasEnded(long run, Queue queue) {
+    Consumer<Boolean> check = checker.hasEnded(run, queue);
+    return admin("ended " + run, admin -> admin.hasEnded(run, queue)).onValue(check);
+  }
 
   public Pending<RunRecord> changeRun(long run, RunChange change) {
     Runnable done = checker.change(run, change);

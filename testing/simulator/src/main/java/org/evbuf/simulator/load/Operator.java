@@ -1,7 +1,5 @@
 package org.evbuf.simulator.load;
 
-import org.evbuf.protocol.Blocks;
-import org.evbuf.protocol.Queue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +9,7 @@ import java.util.function.Supplier;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.RunChange;
@@ -24,7 +23,8 @@ import org.evbuf.simulator.world.Violation;
  * Opens, changes, closes and discards runs, marks events incomplete, and takes subdetectors out.
  */
 final class Operator {
-  private static final int MOST_RUNS = 5; private static final int BLOCKS_ASKED = 4;
+  private static final int MOST_RUNS = 5;
+  private static final int BLOCKS_ASKED = 4;
 
   private final CheckedClient client;
   private final SeededRandom random;
@@ -90,10 +90,12 @@ final class Operator {
     }
     Key key = run.recentKey(random);
     Blocks blocks = run.settings.blocks();
-if (blocks.exist() && run.rises()) {
-long block = blocks.of(run.recentKey(random).event());
-insist(() -> client.closeBlock(run.number, block), () -> client.blockLedger(run.number, block)); }
-if (random.chance(0.25) && runsMade < MOST_RUNS) {
+    if (blocks.exist() && run.rises()) {
+      long block = blocks.of(run.recentKey(random).event());
+      insist(
+          () -> client.closeBlock(run.number, block), () -> client.blockLedger(run.number, block));
+    }
+    if (random.chance(0.25) && runsMade < MOST_RUNS) {
       boolean unwanted = random.chance(0.5);
       close(
           run,
@@ -153,9 +155,11 @@ if (random.chance(0.25) && runsMade < MOST_RUNS) {
             ? Span.ofEvents(0, -1)
             : Inspector.spanBetween(run.recentKey(random), run.recentKey(random));
     client.ledger(run.number, span.firstEvent(), span.lastEvent());
-client.hasEnded(run.number, random.chance(0.5) ? Queue.READY : Queue.KEPT);
-Blocks blocks = run.settings.blocks();
-for (int asked = 0; blocks.exist() && asked < BLOCKS_ASKED; asked++) { client.blockLedger(run.number, blocks.of(run.recentKey(random).event())); }
+    client.hasEnded(run.number, random.chance(0.5) ? Queue.READY : Queue.KEPT);
+    Blocks blocks = run.settings.blocks();
+    for (int asked = 0; blocks.exist() && asked < BLOCKS_ASKED; asked++) {
+      client.blockLedger(run.number, blocks.of(run.recentKey(random).event()));
+    }
     client
         .admin("oldest", admin -> admin.oldestClaimed(run.number, 1))
         .onValue(

@@ -50,7 +50,7 @@ final class Run {
       settings = settings.withEventSpacing(stride).withRangeWidth(stride * random.oneOf(0, 2, 8));
     }
     settings = settings.withBlockSize(stride * random.oneOf(0, 0, 5, 16, 100));
-return switch (random.between(0, 3)) {
+    return switch (random.between(0, 3)) {
       case 0 -> new Run(number, settings, bytes, Long.MAX_VALUE - 20, stride);
       case 1 -> new Run(number, settings, bytes, -1, -stride);
       default -> new Run(number, settings, bytes, random.between(0, 3), stride);
