@@ -332,6 +332,7 @@ void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& se
   Command command("EV.ORDER", "EV.OPEN", run, subdetectors);
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
   if (settings.max_fill_percent) command.add("MAX-FILL", *settings.max_fill_percent);
+  if (settings.block_size) command.add("BLOCK-SIZE", *settings.block_size);
   if (settings.head_start) command.add("HEAD-START", settings.head_start->count());
   std::string stages;
   for (const std::string& name : settings.stages) stages += "," + name;
@@ -359,6 +360,43 @@ void Client::resume_run(Run run, const std::string& stage) {
 
 void Client::keep_span(Run run, Event first, Event last, const std::string& stream) {
   link_->order(Command("EV.ORDER", "EV.KEEPSPAN", run, first, last, stream));
+}
+
+void Client::close_block(Run run, std::uint64_t block) {
+  link_->order(Command("EV.ORDER", "EV.CLOSEBLOCK", run, block));
+}
+
+BlockLedger Client::block_ledger(Run run, std::uint64_t block) {
+  Reply reply = link_->call(Command("EV.BLOCK", run, block));
+  auto count = [&](std::string_view name) { return field(*reply, name).integer; };
+  auto events = [&](std::string_view name) {
+    const redisReply* listed = find(*reply, name);
+    return listed ? std::optional(std::string(text_of(*listed))) : std::nullopt;
+  };
+  std::map<std::string, std::int64_t> streams;
+  const redisReply& pairs = field(*reply, "streams");
+  for (std::size_t i = 0; i < pairs.elements; i += 2) {
+    streams.emplace(text_of(at(pairs, i)), at(pairs, i + 1).integer);
+  }
+  return {std::string(text_of(field(*reply, "state"))),
+          count("begun"),
+          count("unfiltered"),
+          count("kept"),
+          count("deleted"),
+          count("archived"),
+          count("discarded"),
+          count("missing"),
+          count("incomplete"),
+          events("missing-events"),
+          events("incomplete-events"),
+          count("salvaged") != 0,
+          std::move(streams)};
+}
+
+bool Client::has_ended(Run run, bool kept) {
+  Command command("EV.ENDED", run);
+  if (kept) command.add("KEPT");
+  return link_->call(command)->integer != 0;
 }
 
 std::int64_t Client::discard_run(Run run) {

@@ -127,6 +127,24 @@ void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::R
   client.remove(again);
 }
 
+void a_block_is_closed_and_its_run_ends(evbuf::Client& client, evbuf::Run run) {
+  const evbuf::Run other = run + 100;
+  evbuf::RunSettings settings;
+  settings.block_size = 10;
+  client.open_run_with(other, 2, settings);
+  client.put(other, {13, 0, "half"});
+  client.close_block(other, 1);
+  evbuf::BlockLedger ledger = client.block_ledger(other, 1);
+  CHECK(ledger.state == "closed" && ledger.begun == 1 && ledger.missing == 9);
+  CHECK(ledger.missing_events == "10-12,14-19" && ledger.incomplete_events == "13");
+  client.close_run(other);
+  CHECK(!client.has_ended(other));
+  client.discard_run(other);
+  // Until the node that is asked has heard of the close.
+  while (!client.has_ended(other, true)) std::this_thread::yield();
+  CHECK(client.block_ledger(other, 1).state == "final");
+}
+
 void a_run_is_opened_changed_and_discarded(evbuf::Client& client, evbuf::Run run) {
   const evbuf::Run other = run + 100;
   evbuf::RunSettings settings;
@@ -263,12 +281,13 @@ void a_lost_connection_is_an_exception() {
 int main() try {
   evbuf::Client client(evbuf::Options::from_environment());
   evbuf::Run run = 1000;
-  for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
-                    a_loop_passes_to_a_held_stage_and_a_span_is_kept,
-                    a_chosen_event_is_taken_back_and_kept_with_a_result,
-                    each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
-                    a_run_is_opened_changed_and_discarded, threads_get_their_own_answers,
-                    a_forked_child_is_refused_and_leaves_its_parent_connected}) {
+  for (auto test :
+       {the_last_event_is_kept_in_a_stream_byte_for_byte,
+        a_loop_passes_to_a_held_stage_and_a_span_is_kept,
+        a_chosen_event_is_taken_back_and_kept_with_a_result,
+        each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
+        a_block_is_closed_and_its_run_ends, a_run_is_opened_changed_and_discarded,
+        threads_get_their_own_answers, a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);
   }

@@ -81,6 +81,21 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(kept.stream, "supernova")
         client.delete(kept)
 
+    def test_a_block_is_closed_and_its_run_ends(self) -> None:
+        run = next(RUNS)
+        self.client.open_run(run, 2, block_size=10)
+        self.client.put(run, 13, 0, b"half")
+        self.client.close_block(run, 1)
+        ledger = self.client.block_ledger(run, 1)
+        self.assertEqual((ledger.state, ledger.begun, ledger.missing), ("closed", 1, 9))
+        self.assertEqual((ledger.missing_events, ledger.incomplete_events), ("10-12,14-19", "13"))
+        self.client.close_run(run)
+        self.assertFalse(self.client.has_ended(run))
+        self.client.discard_run(run)
+        while not self.client.has_ended(run, kept=True):
+            pass  # Until the node that is asked has heard of the close.
+        self.assertEqual(self.client.block_ledger(run, 1).state, "final")
+
     def test_a_run_is_opened_changed_and_discarded(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, event_spacing=5_000_000_000, max_stopped_percent=25)

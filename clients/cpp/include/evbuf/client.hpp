@@ -131,6 +131,11 @@ class Client {
   void resume_run(Run run, const std::string& stage = {});
   // Archives every event of the span that isn't yet deleted, whatever the filters say.
   void keep_span(Run run, Event first, Event last, const std::string& stream);
+  // Closes a block and all earlier ones for good. The run stays open.
+  void close_block(Run run, std::uint64_t block);
+  BlockLedger block_ledger(Run run, std::uint64_t block);
+  // Whether the run is closed, with nothing left for filters, or if `kept` for archivers.
+  bool has_ended(Run run, bool kept = false);
   // Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay.
   std::int64_t discard_run(Run run);
   RunSummary summary(Run run);

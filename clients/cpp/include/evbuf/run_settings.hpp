@@ -26,6 +26,7 @@ struct RunSettings : RunChange {
   std::optional<unsigned> max_fill_percent;              // Its share of the buffer.
   // Its events go ahead of other runs' that have waited up to this much longer.
   std::optional<std::chrono::milliseconds> head_start;
+  std::optional<std::int64_t> block_size;
 };
 
 }  // namespace evbuf

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -148,6 +149,16 @@ struct Sample {
   Event event;
   Fragments fragments;
   bool truncated;  // Further fragments follow, which Client::scan can read.
+};
+
+// A block's account. `begun` is the sum of the next five.
+struct BlockLedger {
+  std::string state;  // "open", "closed" or "final"
+  std::int64_t begun, unfiltered, kept, deleted, archived, discarded, missing, incomplete;
+  // As in "7,64-127", or nothing if they are too scattered.
+  std::optional<std::string> missing_events, incomplete_events;
+  bool salvaged;
+  std::map<std::string, std::int64_t> streams;
 };
 
 // Where a span's events are. `begun` is the sum of the next six.

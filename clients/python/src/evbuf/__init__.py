@@ -5,6 +5,7 @@ from evbuf._client import Client
 from evbuf._values import (
     Action,
     Answer,
+    BlockLedger,
     BusySignal,
     Claim,
     Fragment,
@@ -26,6 +27,7 @@ from evbuf._writer import Writer
 __all__ = [
     "Action",
     "Answer",
+    "BlockLedger",
     "BusySignal",
     "BusyWatch",
     "Claim",

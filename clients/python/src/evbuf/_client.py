@@ -14,6 +14,7 @@ from evbuf._resp import outcome_of, outcomes_of, put_command
 from evbuf._socket import is_path
 from evbuf._values import (
     Action,
+    BlockLedger,
     BusySignal,
     Claim,
     Fragment,
@@ -299,6 +300,7 @@ class Client:
         claim_after_ms: int = 0,
         max_fill_percent: int | None = None,
         head_start_ms: int = 0,
+        block_size: int = 0,
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
@@ -306,6 +308,8 @@ class Client:
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
         if max_fill_percent is not None:
             settings += ["MAX-FILL", index(max_fill_percent)]
+        if block_size:
+            settings += ["BLOCK-SIZE", index(block_size)]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
         if names := stages if isinstance(stages, str) else ",".join(stages):
@@ -345,6 +349,24 @@ class Client:
     def keep_span(self, run: int, first_event: int, last_event: int, stream: str) -> None:
         """Archives every event of the span that isn't yet deleted, whatever the filters say."""
         self._link.order("EV.KEEPSPAN", index(run), index(first_event), index(last_event), stream)
+
+    def close_block(self, run: int, block: int) -> None:
+        """Closes a block and all earlier ones for good. The run stays open."""
+        self._link.order("EV.CLOSEBLOCK", index(run), index(block))
+
+    def block_ledger(self, run: int, block: int) -> BlockLedger:
+        reply = _mapping(self._link.call("EV.BLOCK", index(run), index(block)))
+        streams = {name.decode(): count for name, count in _mapping(reply.pop(b"streams")).items()}
+        salvaged = bool(reply.pop(b"salvaged"))
+        fields: dict[str, Any] = {
+            name.decode().replace("-", "_"): value if isinstance(value, int) else value.decode()
+            for name, value in reply.items()
+        }
+        return BlockLedger(**fields, salvaged=salvaged, streams=streams)
+
+    def has_ended(self, run: int, *, kept: bool = False) -> bool:
+        """Whether the run is closed, with nothing left for filters, or if `kept` for archivers."""
+        return bool(self._link.call("EV.ENDED", index(run), *(["KEPT"] if kept else [])))
 
     def discard_run(self, run: int) -> int:
         """Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay."""

@@ -150,6 +150,28 @@ class Sample(NamedTuple):
     """Whether further fragments follow, which `Client.scan` can read."""
 
 
+class BlockLedger(NamedTuple):
+    """A block's account. Its state is open, closed or final. `begun` is the sum of the next five.
+
+    Events are listed as in "7,64-127", or are None if they are too scattered.
+    """
+
+    state: str
+    events: str
+    begun: int
+    unfiltered: int
+    kept: int
+    deleted: int
+    archived: int
+    discarded: int
+    missing: int
+    incomplete: int
+    salvaged: bool
+    streams: dict[str, int]
+    missing_events: str | None = None
+    incomplete_events: str | None = None
+
+
 class Ledger(NamedTuple):
     """Where a span's events are. `begun` is the sum of the next six."""
 

@@ -69,10 +69,7 @@ public final class Queries {
       return switch (run.traceOf(rows.event(row))) {
         case FINISHED -> Answer.FINISHED;
         case UNCERTAIN -> Answer.TOO_LATE;
-        case NONE ->
-            run.config().closed()
-                ? Answer.RUN_CLOSED
-                : run.blocks().shutOut(rows.event(row)) ? Answer.EVENT_CLOSED : null;
+        case NONE -> untracedAnswer(run, rows.event(row));
       };
     }
     int subdetector = rows.subdetector(row);
@@ -85,6 +82,13 @@ public final class Queries {
     boolean same =
         event.length(subdetector) == rows.length(row) && event.hash(subdetector) == rows.hash(row);
     return same ? Answer.SAVED : Answer.CONFLICT;
+  }
+
+  private static @Nullable Answer untracedAnswer(Run run, long event) {
+    if (run.config().closed()) {
+      return Answer.RUN_CLOSED;
+    }
+    return run.blocks().shutOut(event) ? Answer.EVENT_CLOSED : null;
   }
 
   /** Whether the run is known, and not yet retired. */

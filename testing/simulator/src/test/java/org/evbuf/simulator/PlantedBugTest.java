@@ -55,6 +55,10 @@ class PlantedBugTest {
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
   enum Bug {
     ACKNOWLEDGING_BEFORE_FSYNC(new Patch("replica.StoredEntry", "sequence", "return 0L;")),
+    LETTING_EVENTS_BEGIN_IN_A_CLOSED_BLOCK(
+        new Patch("events.Queries", "untracedAnswer", "if (!$1.config().closed()) return null;")),
+    MISCOUNTING_A_BLOCK(
+        new Patch("events.BlockTally", "add", "if ($1.archiveAttempts > 0) return;")),
     CUTTING_OFF_A_DAMAGED_TAIL(
         new Patch(
             "store.LogReader", CONSTRUCTOR, "$4 = org.evbuf.server.store.LogPosition.START;")),
