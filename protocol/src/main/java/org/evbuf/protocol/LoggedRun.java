@@ -58,6 +58,7 @@ public record LoggedRun(
     return slots == otherSlots
         && settings.subdetectors() == other.subdetectors()
         && settings.stages().names().equals(other.stages().names())
+        && settings.blocks().size() == other.blocks().size()
         && settings.rangeWidth() == other.rangeWidth();
   }
 }

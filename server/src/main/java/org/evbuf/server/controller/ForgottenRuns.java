@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.LoggedRun;
@@ -142,12 +143,22 @@ final class ForgottenRuns {
     boolean closes = record.state() == State.OPEN && logs.stream().anyMatch(LoggedRun::closed);
     return new RunRecord(
         record.run(),
-        withKeptSpansOf(logs, record.settings()),
+        withClosesOf(logs, withKeptSpansOf(logs, record.settings())),
         record.groupList(),
         closes ? State.CLOSING : record.state(),
         1 + logs.stream().mapToInt(LoggedRun::revision).reduce(record.revision(), Math::max),
         record.leftOut(),
         record.judges());
+  }
+
+  /** No order opens a block again, so a close that a group has was forgotten. */
+  private static RunSettings withClosesOf(List<LoggedRun> logs, RunSettings known) {
+    Blocks blocks = known.blocks();
+    for (LoggedRun logged : logs) {
+      long closed = logged.settings().blocks().closed();
+      blocks = closed == 0 ? blocks : blocks.closedThrough(closed - 1);
+    }
+    return known.withBlocks(blocks);
   }
 
   /** No order ends a kept span, so one that a group has was forgotten. */

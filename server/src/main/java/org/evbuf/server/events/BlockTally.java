@@ -73,9 +73,10 @@ final class BlockTally extends Item {
   }
 
   private static List<String> streamsOf(Event event) {
-    return event.stream.isEmpty()
+    String streams = event.streams();
+    return streams.isEmpty()
         ? List.of(Runs.nameOfNoStream(event.quarantined))
-        : Arrays.stream(event.stream.split(",", -1)).distinct().toList();
+        : Arrays.stream(streams.split(",", -1)).distinct().toList();
   }
 
   /** Its like neighbours are listed too, or each that stays longer would cut a span in two. */
