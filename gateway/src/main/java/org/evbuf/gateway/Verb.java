@@ -166,7 +166,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               RunCommands::expect),
           of(
               "EV.LEDGER run [first-event last-event]",
-              new Request.CountEvents(0, 0),
+              new Request.CountSpan(0, 0, 0, 0),
               Overlap.NONE,
               RunCommands::ledger),
           of(
