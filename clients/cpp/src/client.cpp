@@ -73,6 +73,7 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   for (std::size_t i = 0; i < failed.elements; i++) {
     claim.failed_workers.push_back(at(failed, i).integer);
   }
+  if (const redisReply* freed = find(map, "freed")) claim.freed = subdetectors_of(*freed);
   if (const redisReply* result = find(map, "result")) claim.result = text_of(*result);
   return claim;
 }
@@ -333,6 +334,7 @@ void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& se
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
   if (settings.max_fill_percent) command.add("MAX-FILL", *settings.max_fill_percent);
   if (settings.block_size) command.add("BLOCK-SIZE", *settings.block_size);
+  for (const std::string& stream : settings.partial_streams) command.add("STREAM", stream);
   if (settings.head_start) command.add("HEAD-START", settings.head_start->count());
   std::string stages;
   for (const std::string& name : settings.stages) stages += "," + name;

@@ -145,6 +145,21 @@ void a_block_is_closed_and_its_run_ends(evbuf::Client& client, evbuf::Run run) {
   CHECK(client.block_ledger(other, 1).state == "final");
 }
 
+void a_keep_frees_what_its_stream_does_not_need(evbuf::Client& client, evbuf::Run run) {
+  const evbuf::Run other = run + 300;
+  evbuf::RunSettings settings;
+  settings.partial_streams = {"calib=1"};
+  client.open_run_with(other, 2, settings);
+  client.put(other, {1, 0, "freed"});
+  client.put(other, {1, 1, "needed"});
+  client.keep(client.claim().at(0), "calib");
+  evbuf::ClaimOptions kept;
+  kept.kept = true;
+  const evbuf::Claim claim = client.claim(kept).at(0);
+  CHECK(claim.freed == std::vector<evbuf::Subdetector>{0} && claim.fragments.size() == 1);
+  client.remove(claim);
+}
+
 void a_run_is_opened_changed_and_discarded(evbuf::Client& client, evbuf::Run run) {
   const evbuf::Run other = run + 100;
   evbuf::RunSettings settings;
@@ -287,6 +302,7 @@ int main() try {
         a_chosen_event_is_taken_back_and_kept_with_a_result,
         each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
         a_block_is_closed_and_its_run_ends, a_run_is_opened_changed_and_discarded,
+a_keep_frees_what_its_stream_does_not_need,
         threads_get_their_own_answers, a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);

@@ -96,6 +96,15 @@ class ClientTest(unittest.TestCase):
             pass  # Until the node that is asked has heard of the close.
         self.assertEqual(self.client.block_ledger(run, 1).state, "final")
 
+    def test_a_keep_frees_what_its_stream_does_not_need(self) -> None:
+        run = next(RUNS)
+        self.client.open_run(run, 2, partial_streams=["calib=1"])
+        self.client.put_many(run, [Fragment(1, 0, b"freed"), Fragment(1, 1, b"needed")])
+        self.client.keep(self.client.claim(run=run, wait_ms=20_000)[0], "calib")
+        [kept] = self.client.claim(run=run, kept=True, wait_ms=20_000)
+        self.assertEqual((kept.fragments, kept.freed, kept.missing), ({1: b"needed"}, [0], []))
+        self.client.delete(kept)
+
     def test_a_run_is_opened_changed_and_discarded(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, event_spacing=5_000_000_000, max_stopped_percent=25)

@@ -27,6 +27,8 @@ struct RunSettings : RunChange {
   // Its events go ahead of other runs' that have waited up to this much longer.
   std::optional<std::chrono::milliseconds> head_start;
   std::optional<std::int64_t> block_size;
+  // The streams that need only some subdetectors, as in "calib=0-3,7" or "tla=none".
+  std::vector<std::string> partial_streams;
 };
 
 }  // namespace evbuf

@@ -133,6 +133,7 @@ struct Claim {
   Fragments fragments;
   std::vector<std::int64_t> failed_workers;  // The last that released it or let its lease end.
   std::string result;                        // What its last filter saved with it.
+  std::vector<Subdetector> freed;            // At its keep, as none of its streams needs them.
 
   // A kept event's streams. In `stream` they have commas between them.
   std::vector<std::string> streams() const;

@@ -301,6 +301,7 @@ class Client:
         max_fill_percent: int | None = None,
         head_start_ms: int = 0,
         block_size: int = 0,
+        partial_streams: Iterable[str] = (),
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
@@ -310,6 +311,8 @@ class Client:
             settings += ["MAX-FILL", index(max_fill_percent)]
         if block_size:
             settings += ["BLOCK-SIZE", index(block_size)]
+        for stream in partial_streams:  # As in "calib=0-3,7" or "tla=none".
+            settings += ["STREAM", stream]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
         if names := stages if isinstance(stages, str) else ",".join(stages):
@@ -475,6 +478,7 @@ def _claim(reply: Any) -> Claim:
         incomplete=None if fields[b"incomplete"] == b"NO" else fields[b"incomplete"].decode(),
         missing=fields[b"missing"],
         left_out=fields[b"left-out"],
+        freed=fields.get(b"freed", []),
         quarantined=bool(fields[b"quarantined"]),
         stream=fields[b"stream"].decode(),
         result=fields.get(b"result", b""),

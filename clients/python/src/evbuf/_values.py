@@ -134,6 +134,8 @@ class Claim:
     """The last filters that released it or let its lease run out."""
     result: bytes = field(default=b"", repr=False)
     """What the filter that kept it or passed it on saved with it."""
+    freed: list[int] = field(default_factory=list)
+    """The subdetectors whose fragments its keep freed, as none of its streams needs them."""
 
     @property
     def streams(self) -> list[str]:

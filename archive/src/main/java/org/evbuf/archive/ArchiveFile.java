@@ -66,7 +66,8 @@ final class ArchiveFile implements AutoCloseable {
         sound &=
             switch (state.get(cell)) {
               case Hdf5Layout.PRESENT, Hdf5Layout.LACKING, Hdf5Layout.DAMAGED -> at == dataBytes;
-              case Hdf5Layout.MISSING, Hdf5Layout.LEFT_OUT -> at == 0 && bytes == 0;
+              case Hdf5Layout.MISSING, Hdf5Layout.LEFT_OUT, Hdf5Layout.NOT_KEPT ->
+                  at == 0 && bytes == 0;
               default -> false;
             };
         dataBytes += bytes;

@@ -120,7 +120,8 @@ final class Event implements Row {
   /** The event is deleted once the file is durable, so the file must hold all of it. */
   private void checkWhole(int fragments) {
     Grant grant = claim.grant();
-    int accounted = fragments + grant.missing().length + grant.leftOut().length;
+    int accounted =
+        fragments + grant.missing().length + grant.leftOut().length + grant.freed().length;
     if (accounted != grant.subdetectors()) {
       throw new IllegalArgumentException(
           "only " + accounted + " of its " + grant.subdetectors() + " subdetectors are known");

@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32;
 import org.evbuf.protocol.Grant;
@@ -22,6 +24,9 @@ final class Hdf5Layout {
   static final byte PRESENT = 0;
   static final byte MISSING = 1;
   static final byte LEFT_OUT = 2;
+
+  /** It was saved, but the file's stream doesn't need it, or its keep freed it. */
+  static final byte NOT_KEPT = 5;
 
   // Only a dump has these two states, and this dataset.
   static final byte LACKING = 3;
@@ -59,7 +64,7 @@ final class Hdf5Layout {
     file.intAttribute("run", (int) key.run(), false);
     file.textAttribute("stream", key.stream());
     Hdf5Layout layout = new Hdf5Layout(file, rows);
-    layout.writeFragments();
+    layout.writeFragments(key.stream());
     layout.writeColumn("event", Long.BYTES, Grant::event);
     layout.writeColumn("filter_attempts", Integer.BYTES, Grant::filterAttempts);
     layout.writeColumn("archive_attempt", Integer.BYTES, Grant::attempt);
@@ -142,22 +147,44 @@ final class Hdf5Layout {
     return checksum.getValue();
   }
 
-  private void writeFragments() throws IOException {
+  private void writeFragments(String stream) throws IOException {
+    Optional<BitSet> needed = neededBy(stream);
     Arrays.fill(state.array(), MISSING);
     for (int row = 0; row < events.size(); row++) {
       int firstCell = row * columns;
       for (int subdetector : events.get(row).grant().leftOut()) {
         state.setByte(firstCell + subdetector, LEFT_OUT);
       }
+      for (int subdetector : events.get(row).grant().freed()) {
+        state.setByte(firstCell + subdetector, NOT_KEPT);
+      }
+      boolean whole = needed.isEmpty() || events.get(row).grant().partial().isEmpty();
       events
           .get(row)
-          .writeTo((subdetector, found, value) -> writeCell(firstCell + subdetector, found, value));
+          .writeTo(
+              (subdetector, found, value) -> {
+                if (whole || needed.get().get(subdetector)) {
+                  writeCell(firstCell + subdetector, found, value);
+                } else {
+                  state.setByte(firstCell + subdetector, NOT_KEPT);
+                }
+              });
     }
     endBytes("data", dataBytes);
     writeTable("state", Byte.BYTES, state);
     writeTable("offset", Long.BYTES, offset);
     writeTable("length", Integer.BYTES, length);
     writeTable("crc32", Integer.BYTES, crc32);
+  }
+
+  /** Nothing if the stream needs all. */
+  private Optional<BitSet> neededBy(String stream) {
+    return events.stream()
+        .flatMap(event -> event.grant().partial().stream())
+        .flatMap(partial -> partial.streams().stream())
+        .filter(partial -> partial.name().equals(stream))
+        .findFirst()
+        .map(partial -> partial.needed(columns));
   }
 
   private void writeCell(int cell, byte found, byte[] value) throws IOException {

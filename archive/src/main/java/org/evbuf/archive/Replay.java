@@ -221,7 +221,7 @@ public final class Replay {
     // Like a trigger, it starts no event while the signal is up, but finishes those begun.
     if (sentSinceLook) {
       send();
-      while (client.awaitBusy(false, BUSY_WAIT).join().busy()) {
+      while (client.awaitBusy(run, false, BUSY_WAIT).join().busy()) {
         LOG.info("Waiting for the busy signal to clear");
       }
       sentSinceLook = false;

@@ -3,11 +3,13 @@ package org.evbuf.cli;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
@@ -75,6 +77,13 @@ final class RunCommand {
             .append(settings.headStartMs())
             .append("ms");
       }
+      settings
+          .partialStreams()
+          .forEach(
+              stream ->
+                  text.append(
+                      "\nstream %s needs the subdetectors: %s"
+                          .formatted(stream.name(), stream.subdetectors())));
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
       StageCommands.linesOf(settings).forEach(line -> text.append('\n').append(line));
       return text.toString();
@@ -195,6 +204,13 @@ final class RunCommand {
     Duration headStart = Duration.ofMillis(DEFAULTS.headStartMs());
 
     @Option(
+        names = "--stream",
+        paramLabel = "NAME=LIST",
+        description =
+            "A stream that needs only some subdetectors, as in calib=0-3,7 or tla=none. May be repeated.")
+    List<String> streams = new ArrayList<>();
+
+    @Option(
         names = "--stand-ins",
         paramLabel = "true|false",
         arity = "1",
@@ -219,6 +235,7 @@ final class RunCommand {
               .withMaxFillPercent(maxFillPercent)
               .withHeadStartMs((int) headStart.toMillis())
               .withBlockSize(blockSize)
+              .withPartialStreams(streams.stream().map(PartialStream::parse).toList())
               .withFullAfterMs((int) fullAfter.toMillis())
               .withStandIns(standIns);
       if (retryWindow != null) {

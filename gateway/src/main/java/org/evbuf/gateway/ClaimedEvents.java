@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
@@ -67,7 +68,7 @@ final class ClaimedEvents {
   }
 
   static long bytesOf(Grant grant) {
-    long absent = (long) grant.missing().length + grant.leftOut().length;
+    long absent = (long) grant.missing().length + grant.leftOut().length + grant.freed().length;
     return CLAIM_BYTES + Integer.BYTES * absent + grant.result().length;
   }
 
@@ -130,7 +131,7 @@ final class ClaimedEvents {
 
   private int selectedIn(Grant grant) {
     IntStream absent =
-        IntStream.concat(Arrays.stream(grant.missing()), Arrays.stream(grant.leftOut()));
+        Stream.of(grant.missing(), grant.leftOut(), grant.freed()).flatMapToInt(Arrays::stream);
     return (int)
         (IntStream.range(0, grant.subdetectors()).filter(selection::includes).count()
             - absent.filter(selection::includes).count());
@@ -138,7 +139,8 @@ final class ClaimedEvents {
 
   /** Writes a claim's map up to its last key, whose value is the fragments. */
   private static void write(RespWriter out, Grant grant) {
-    out.map(grant.result().length == 0 ? 11 : 12);
+    int[] freed = grant.freed();
+    out.map(11 + Integer.signum(grant.result().length) + Integer.signum(freed.length));
     out.text("run").integer(grant.run());
     out.text("event").event(grant.event());
     out.text("token").integer(grant.token());
@@ -146,6 +148,9 @@ final class ClaimedEvents {
     out.text("incomplete").text(grant.incomplete().name());
     out.text("missing").integers(grant.missing());
     out.text("left-out").integers(grant.leftOut());
+    if (freed.length > 0) {
+      out.text("freed").integers(freed);
+    }
     out.text("quarantined").integer(grant.quarantined() ? 1 : 0);
     out.text("stream").text(grant.stream());
     if (grant.result().length > 0) {

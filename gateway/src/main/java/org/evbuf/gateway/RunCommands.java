@@ -7,6 +7,7 @@ import org.evbuf.client.Admin;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 
@@ -30,6 +31,7 @@ final class RunCommands {
     int maxFillPercent = defaults.maxFillPercent();
     int headStartMs = defaults.headStartMs();
     long blockSize = 0;
+    List<PartialStream> streams = new ArrayList<>();
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -39,6 +41,7 @@ final class RunCommands {
         case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
         case "MAX-FILL" -> maxFillPercent = arguments.count(keyword);
         case "BLOCK-SIZE" -> blockSize = arguments.number(keyword, 0, Long.MAX_VALUE);
+        case "STREAM" -> streams.add(PartialStream.parse(arguments.text(keyword)));
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
@@ -64,6 +67,7 @@ final class RunCommands {
             .withMaxFillPercent(maxFillPercent)
             .withHeadStartMs(headStartMs)
             .withBlockSize(blockSize)
+            .withPartialStreams(streams)
             .withFullAfterMs(fullAfterMs);
     settings = settings.withStages(stages).withClaimAfterMs(claimAfterMs);
     for (String stage : held) {

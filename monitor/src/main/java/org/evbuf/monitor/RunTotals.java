@@ -144,7 +144,8 @@ final class RunTotals {
             Math.min(ledger.ready(), total.filtering().withheld()),
             record.settings().stages().claimAfterMs(),
             record.settings().keptSpans().stream().map(Object::toString).toList()),
-        record.settings().headStartMs());
+        record.settings().headStartMs(),
+        record.settings().partialStreams());
   }
 
   private static Summary.@Nullable Share shareOf(RunRecord record, List<NodeReport> up) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +156,8 @@ public record Summary(
       List<Readout> readouts,
       @Nullable Share share,
       Holds holds,
-      int headStartMs) {}
+      int headStartMs,
+      List<PartialStream> partialStreams) {}
 
   /**
    * What keeps a run's events from its filters.

@@ -1,5 +1,6 @@
 package org.evbuf.protocol;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +21,7 @@ import java.util.Optional;
  * @param inline whether the reply carries its selected fragments; if not (they are too large, or
  *     being repaired), read them with the token
  * @param rows how many rows of the reply's fragments are this event's
+ * @param partial for a kept event that is in a {@link PartialStream}
  */
 public record Grant(
     long run,
@@ -37,7 +39,58 @@ public record Grant(
     boolean suspect,
     long ageMs,
     boolean inline,
-    int rows) {
+    int rows,
+    Optional<Partial> partial) {
+  /**
+   * What its files go without.
+   *
+   * @param freed the bits of the subdetectors whose fragments its keep freed
+   * @param streams those of its streams that need only some fragments
+   */
+  public record Partial(byte[] freed, List<PartialStream> streams) {}
+
+  /** Of an event that is in no partial stream. */
+  public Grant(
+      long run,
+      long event,
+      long token,
+      int attempt,
+      int filterAttempts,
+      int subdetectors,
+      Incomplete incomplete,
+      int[] missing,
+      int[] leftOut,
+      boolean quarantined,
+      Optional<Decision> decision,
+      List<Long> failedWorkers,
+      boolean suspect,
+      long ageMs,
+      boolean inline,
+      int rows) {
+    this(
+        run,
+        event,
+        token,
+        attempt,
+        filterAttempts,
+        subdetectors,
+        incomplete,
+        missing,
+        leftOut,
+        quarantined,
+        decision,
+        failedWorkers,
+        suspect,
+        ageMs,
+        inline,
+        rows,
+        Optional.empty());
+  }
+
+  /** The subdetectors whose fragments were freed at its keep, as none of its streams needs them. */
+  public int[] freed() {
+    return partial.isEmpty() ? new int[0] : BitSet.valueOf(partial.get().freed).stream().toArray();
+  }
 
   /** A kept event's stream, or empty. Several have commas between them. */
   public String stream() {
@@ -71,6 +124,7 @@ public record Grant(
         suspect,
         ageMs,
         false,
-        0);
+        0,
+        partial);
   }
 }

@@ -26,6 +26,8 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param maxFillPercent the run's share of each node. There it begins no more events, and shortly
  *     before it a busy signal of its own rises. At 100 it has no share
  * @param headStartMs claims take its events as if they had waited this much longer
+ * @param partialStreams a keep frees the fragments that none of its streams needs. Any other stream
+ *     needs all
  */
 public record RunSettings(
     int subdetectors,
@@ -40,6 +42,7 @@ public record RunSettings(
     Stages stages,
     int maxFillPercent,
     int headStartMs,
+    List<PartialStream> partialStreams,
     Blocks blocks,
     List<KeptSpan> keptSpans) {
 
@@ -80,6 +83,10 @@ public record RunSettings(
     check("max-fill percentage", maxFillPercent, 1, WHOLE_BUFFER);
     check("head start in ms", headStartMs, 0, Integer.MAX_VALUE);
     keptSpans = KeptSpan.joined(keptSpans);
+    partialStreams = List.copyOf(partialStreams);
+    if (!partialStreams.isEmpty()) {
+      PartialStream.check(partialStreams, subdetectors);
+    }
   }
 
   /** With the defaults for the rest. */
@@ -107,6 +114,7 @@ public record RunSettings(
         Stages.DEFAULT,
         WHOLE_BUFFER,
         0,
+        List.of(),
         Blocks.NONE,
         List.of());
   }
@@ -225,6 +233,10 @@ public record RunSettings(
     return with(draft -> draft.headStartMs = ms);
   }
 
+  public RunSettings withPartialStreams(List<PartialStream> streams) {
+    return with(draft -> draft.partialStreams = streams);
+  }
+
   public RunSettings withStandIns(boolean wanted) {
     return withStandIns(wanted ? StandIns.IF_ENOUGH_NODES : StandIns.NEVER);
   }
@@ -302,6 +314,7 @@ public record RunSettings(
     int maxFillPercent = maxFillPercent();
     int headStartMs = headStartMs();
     List<KeptSpan> keptSpans = keptSpans();
+    List<PartialStream> partialStreams = partialStreams();
 
     RunSettings settings() {
       return new RunSettings(
@@ -317,6 +330,7 @@ public record RunSettings(
           stages,
           maxFillPercent,
           headStartMs,
+          partialStreams,
           blocks,
           keptSpans);
     }

@@ -95,6 +95,7 @@ function runOf(run, counted) {
     ...run.holds.keptSpans.map((span) => `keeps ${span}`),
     run.share && `${Math.floor(run.share.fillPermille / 10)}% of its ${run.share.percent}% share used`,
     run.headStartMs && `head start of ${number(run.headStartMs / 1000)} s`,
+    ...run.partialStreams.map((stream) => `stream ${stream.name} needs ${stream.subdetectors}`),
   ].filter(Boolean);
   return element(
     "div",

@@ -250,7 +250,8 @@ public final class ClaimSelector {
         event.isWithFilter() && mayHaveKilled(event),
         Math.max(0, index.clockMs.getAsLong() - event.sinceMs),
         inline,
-        rows);
+        rows,
+        event.run.partialKeeps().forArchiver(event));
   }
 
   private static long bytesOf(Event event, Selection selection) {

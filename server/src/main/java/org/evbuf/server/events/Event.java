@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.evbuf.protocol.Action;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class Event extends Item {
   /** The length of a fragment that hasn't come. */
   private static final int ABSENT = -1;
+
+  /** A fragment that its keep freed has this, less the length that it had. */
+  private static final int FREED = -2;
 
   /** The position of a payload that must be fetched from a peer. */
   static final long LACKING = StateMachine.NO_VALUES;
@@ -262,7 +266,28 @@ final class Event extends Item {
   }
 
   boolean has(int subdetector) {
-    return length(subdetector) != ABSENT;
+    return length(subdetector) >= 0;
+  }
+
+  /** Its length and hash stay, so that a retry is still compared. Release its payload first. */
+  void free(int subdetector) {
+    int length = length(subdetector);
+    drop(subdetector);
+    setLength(subdetector, FREED - length);
+  }
+
+  boolean isFreed(int subdetector) {
+    return length(subdetector) <= FREED;
+  }
+
+  /** The length with which the fragment was saved, even if it has been freed since. */
+  int savedLength(int subdetector) {
+    int length = length(subdetector);
+    return length <= FREED ? FREED - length : length;
+  }
+
+  long savedBytes() {
+    return IntStream.range(0, subdetectors).mapToLong(each -> Math.max(0, savedLength(each))).sum();
   }
 
   /** Whether the fragment has bytes on this node's disk. */
@@ -348,7 +373,7 @@ final class Event extends Item {
     for (int subdetector = 0;
         fragments < subdetectors && subdetector < subdetectors;
         subdetector++) {
-      if (!has(subdetector)
+      if (length(subdetector) == ABSENT
           && leftOut
               == (incomplete == Incomplete.LEFT_OUT || run.leftOut().of(number).get(subdetector))) {
         found.add(subdetector);

@@ -128,8 +128,9 @@ public final class EventMachine implements StateMachine {
         event -> {
           Event there = later.index.find(event.run.number, event.number);
           boolean deleted = there == null || there.state == EventState.GONE;
-          for (int subdetector = 0; deleted && subdetector < event.subdetectors; subdetector++) {
-            if (event.hasCopy(subdetector)) {
+          for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+            if ((deleted || (there != null && there.isFreed(subdetector)))
+                && event.hasCopy(subdetector)) {
               index.payloads.move(event, subdetector, Event.LACKING);
             }
           }
@@ -264,9 +265,23 @@ public final class EventMachine implements StateMachine {
         giveBack(action.run(), action.event(), action.token(), rules);
       } else {
         codes[i] = claims.act(action, resultOf.apply(i), rules).code();
+        if (action.kind() == Action.Kind.KEEP) {
+          freeUnneeded(action);
+        }
       }
     }
     return inDoubt ? new Reply.InDoubt() : new Reply.Answers(codes, 0, "");
+  }
+
+  /** A keep that may never have committed frees nothing, as another may have won. */
+  private void freeUnneeded(Action keep) {
+    Event event = inDoubt ? null : index.find(keep.run(), keep.event());
+    if (event != null
+        && event.isKept() && event.state == EventState.WAITING
+        && keep.token() != 0
+        && event.keepToken == keep.token()) {
+      event.run.partialKeeps().freeUnneeded(event, index);
+    }
   }
 
   /** Returns whether the token was the event's current one. */

@@ -14,7 +14,7 @@ public record PayloadKey(long run, long event, int subdetector, int length, long
         event.run.number,
         event.number,
         subdetector,
-        event.length(subdetector),
+        event.savedLength(subdetector),
         event.hash(subdetector));
   }
 

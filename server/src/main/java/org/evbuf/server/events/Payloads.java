@@ -340,7 +340,7 @@ public final class Payloads {
   }
 
   boolean matches(Event event, int subdetector, ByteBuf values, int index) {
-    return hasher.hash(values, index, event.length(subdetector)) == event.hash(subdetector);
+    return hasher.hash(values, index, event.savedLength(subdetector)) == event.hash(subdetector);
   }
 
   void damaged(Event event, int subdetector) {

@@ -73,14 +73,14 @@ public final class Queries {
       };
     }
     int subdetector = rows.subdetector(row);
-    if (!event.has(subdetector)) {
+    int length = event.savedLength(subdetector);
+    if (length < 0) {
       return event.state == EventState.FILLING ? null : Answer.EVENT_CLOSED;
     }
     if (event.state == EventState.GONE) {
       CoverageMark.RETRY_AFTER_DELETE.reached();
     }
-    boolean same =
-        event.length(subdetector) == rows.length(row) && event.hash(subdetector) == rows.hash(row);
+    boolean same = length == rows.length(row) && event.hash(subdetector) == rows.hash(row);
     return same ? Answer.SAVED : Answer.CONFLICT;
   }
 

@@ -42,7 +42,8 @@ public final class Remains {
       if (actions.get(i).kind().handsOn()) {
         Command keep =
             new Command.ActWithResults(List.of(actions.get(i)), List.of(resultOf.apply(i)));
-        machine.apply(Stamped.CODEC.encode(Stamped.of(logTimeMs(), keep)), EventMachine.NO_VALUES);
+        machine.applyInDoubt(
+            () -> machine.apply(Stamped.of(logTimeMs(), keep), EventMachine.NO_VALUES));
       }
     }
   }

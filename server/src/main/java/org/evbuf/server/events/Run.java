@@ -185,6 +185,7 @@ final class Run extends Item {
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
+  private @Nullable PartialKeeps partialKeeps;
   private @Nullable LeftOutSets leftOut;
 
   /** The map's, if the config has none of its own. Only an owner keeps them current. */
@@ -272,6 +273,7 @@ final class Run extends Item {
     if (keptSpans.set(newConfig.settings().keptSpans())) {
       waitingIn(Stages.ARCHIVE).onStreamsChanged();
     }
+    partialKeeps = null;
     leftOut = null;
     leftOutInMap = null;
   }
@@ -324,6 +326,13 @@ final class Run extends Item {
 
   Blocks blocks() {
     return config().settings().blocks();
+}
+
+  PartialKeeps partialKeeps() {
+    if (partialKeeps == null) {
+      partialKeeps = new PartialKeeps(config().settings());
+    }
+    return partialKeeps;
   }
 
   int subdetectors() {

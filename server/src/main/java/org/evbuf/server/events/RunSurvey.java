@@ -111,7 +111,7 @@ public final class RunSurvey {
         Stream.concat(run.waitingLists(), Stream.of(run.gone))
             .map(list -> list.last)
             .filter(Objects::nonNull)
-            .mapToLong(Event::payloadBytes)
+            .mapToLong(Event::savedBytes)
             .average()
             .orElse(0);
   }

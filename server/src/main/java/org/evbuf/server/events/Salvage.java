@@ -159,7 +159,11 @@ public final class Salvage extends Item {
   void drop(Payloads.Wanted keys) {
     for (PayloadKey key : PayloadKey.ofRows(keys.run(), new FragmentTable(keys.table()))) {
       Event event = index.find(key.run(), key.event());
-      if (event != null && event.state != EventState.GONE && event.token == 0 && key.isOf(event)) {
+      if (event != null
+          && event.state != EventState.GONE
+          && event.token == 0
+          && key.isOf(event)
+          && event.has(key.subdetector())) {
         drop(event, key.subdetector());
       }
     }

@@ -119,7 +119,8 @@ public final class StoredEvents {
           /* suspect= */ false,
           /* ageMs= */ 0,
           /* inline= */ false,
-          /* rows= */ 0);
+          /* rows= */ 0,
+          PartialKeeps.forDump(event));
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -34,6 +35,16 @@ public class HeadStartScenarioTest {
         assertThat(++passed * HANDLER_MS).as("the express event's wait").isLessThan(1_500);
       }
     }
+  }
+
+  @Test
+  public void anExpressEventPassesABacklogInItsGroup() {
+    start(3, 600_000);
+    for (long event = 0; event < 6; event++) {
+      scenario.save(64 * event);
+    }
+    saveExpress(0);
+    assertThat(LongStream.generate(this::filterOne).limit(7).toArray()).startsWith(EXPRESS);
   }
 
   @Test

@@ -92,6 +92,36 @@ class PlantedBugTest {
         new Patch("events.Counters", "issuesTokensOf", "if ($1 != 0L) return true;")),
     FORGETTING_A_FINISHED_EVENT(
         new Patch("events.Finished", "contains", "if ($0 != null) return false;")),
+    IGNORING_A_SHARE(
+        new Catcher(
+            ShareScenarioTest.class,
+            "aShareFullOfHalfBuiltEventsDrains",
+            "shares filled the buffer"),
+        new Patch("peer.ShareGossip", "isUsedUp", "if ($0 != null) return false;")),
+    IGNORING_A_HEAD_START(
+        new Catcher(
+            HeadStartScenarioTest.class,
+            "anExpressEventPassesABacklogInItsGroup",
+            "ahead of its head start"),
+        new Patch("events.EventQueue", "turnMs", "if ($1 != null) return $1.sinceMs;")),
+    STARVING_FOR_A_HEAD_START(
+        new Catcher(
+            HeadStartScenarioTest.class,
+            "aFloodOfThemDelaysOthersOnlyByTheHeadStart",
+            "the other's wait"),
+        new Patch(
+            "events.EventQueue",
+            "turnMs",
+            "if ($1.run.config().settings().headStartMs() > 0) return -1000000L;")),
+    FREEING_WHAT_ANOTHER_STREAM_NEEDS(
+        new Catcher(
+            PartialKeepScenarioTest.class,
+            "aBufferKeepsTwiceItsSizeWithoutAnArchiver",
+            NO_MAJORITY),
+        new Patch(
+            "events.PartialKeeps",
+            "namesOf",
+            "if ($1 != null) return java.util.Collections.singletonList($1.stream.split(\",\")[0]);")),
     LEAVING_LIVE_READOUTS_OUT(
         new Catcher(
             LeaveOutScenarioTest.class,

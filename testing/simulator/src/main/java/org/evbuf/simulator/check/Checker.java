@@ -76,6 +76,7 @@ public final class Checker {
   /** The groups in which a filter may have finished an event. */
   private final Set<Integer> filteredGroups = new HashSet<>();
 
+  private final HeadStartRule headStarts = new HeadStartRule();
   private Saves saves = new Saves() {};
   private long moment;
   private boolean wasFull;
@@ -211,7 +212,9 @@ public final class Checker {
     EventHistory event = run(key.run()).event(key.event());
     KeyHistory history = event.keys.get(key.subdetector());
     history.onStored(bytes, ++moment);
-    saves.onSaved(key, bytes, history.firstSentUs, event::mayBeDeleted);
+    PartialRules partial = new PartialRules(run(key.run()).settings);
+    saves.onSaved(
+        key, bytes, history.firstSentUs, () -> partial.mayBeGone(event, key.subdetector()));
   }
 
   private void onTooLate(
@@ -303,6 +306,7 @@ public final class Checker {
         requireClaimAfter(run, event, grant);
       }
       Lease lease = new Lease(grant, queue, stage, leaseMs, askedAt, askedMs, ++moment);
+      new PartialRules(run.settings).check(event, grant, salvaged);
       event.onGranted(lease);
       Lease before = event.before(lease);
       if (before != null) {
@@ -322,6 +326,18 @@ public final class Checker {
                   key.firstSentUs / 1000, timeline.nowMs(), run.settings.stages().claimAfterMs()),
           "claimed within its claim-after time");
     }
+}
+
+  /** A filter's claim that names no run. The result is each grant, if any. */
+  public Consumer<Grant> claimOfAnyRun() {
+    long askedAt = ++moment;
+    return grant -> {
+      RunHistory run = run(grant.run());
+      if (grant.filterAttempts() == 1 && !salvaged) {
+        headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings);
+      }
+      headStarts.onFreeChoice(grant, run.settings, askedAt);
+    };
   }
 
   private void requireBackOff(EventHistory event, Lease before, Lease lease) {
@@ -354,7 +370,11 @@ public final class Checker {
     accept(new ReadRules(run(grant.run()), span, selection), fragments);
     long owed =
         IntStream.range(0, grant.subdetectors())
-            .filter(s -> selection.includes(s) && !Lease.lacks(grant, s))
+            .filter(
+                s ->
+                    selection.includes(s)
+                        && !Lease.lacks(grant, s)
+                        && !PartialRules.isFreed(grant, s))
             .count();
     String event = run(grant.run()).event(grant.event()).toString();
     require(

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.evbuf.checker.Breach;
 import org.evbuf.checker.Rules;
@@ -225,6 +226,11 @@ final class EventHistory {
 
   private boolean isOverruled(Lease lease) {
     return lease.queue == Queue.READY && orders.keptBefore(event, lease.firstSentAt(DELETE));
+  }
+
+  boolean mayBeKeptBy(LongPredicate token) {
+    return leases.values().stream()
+        .anyMatch(lease -> lease.mayHave(KEEP) && token.test(lease.token()));
   }
 
   private boolean knownKept() {

@@ -37,7 +37,10 @@ record ReadRules(RunHistory run, Span span, Selection selection) {
           require(!event.deletedBefore(sentAt), "%s was read after its deletion", key);
         } else if (asksFor(key)) {
           require(
-              rules.readMayLack(history.knownStoredAt(), sentAt, event.mayBeDeleted()),
+              rules.readMayLack(
+                  history.knownStoredAt(),
+                  sentAt,
+                  new PartialRules(run.settings).mayBeGone(event, key.subdetector())),
               "a read missed %s, which was saved before it began",
               key);
         }

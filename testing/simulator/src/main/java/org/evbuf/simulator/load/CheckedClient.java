@@ -146,6 +146,10 @@ public final class CheckedClient {
             options.runs().orElse(Runs.ALL).stage(),
             (int) options.lease().toMillis(),
             byNumber);
+    Consumer<Grant> checkOrder =
+        options.queue() == Queue.READY && options.runs().isEmpty() && !byNumber
+            ? checker.claimOfAnyRun()
+            : grant -> {};
     return follow(
             "claim " + options.queue(),
             call.get(),
@@ -156,6 +160,7 @@ public final class CheckedClient {
               for (Claim claim : claims) {
                 timeline.trace("%s got %s", host, claim.grant());
                 check.accept(claim.grant());
+                checkOrder.accept(claim.grant());
                 if (options.runs().filter(runs -> !runs.includes(claim.run())).isPresent()) {
                   throw new Violation(
                       Violation.Rule.ONE_FENCED_CLAIM,

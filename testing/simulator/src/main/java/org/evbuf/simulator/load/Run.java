@@ -2,6 +2,7 @@ package org.evbuf.simulator.load;
 
 import java.util.List;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Decisions;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 
@@ -41,6 +42,7 @@ final class Run {
     settings =
         settings
             .withMaxFillPercent(random.oneOf(100, 100, 100, 30, 5))
+            .withPartialStreams(Decisions.drawPartialStreams(random, settings.subdetectors()))
             .withHeadStartMs(random.oneOf(0, 0, 1_000, 60_000));
     int bytes = random.oneOf(40, 600, 4_000, 7_000);
     long stride = random.oneOf(1, 1, 1, 3, 64, MOST_EVENTS);
