@@ -296,14 +296,13 @@ void a_lost_connection_is_an_exception() {
 int main() try {
   evbuf::Client client(evbuf::Options::from_environment());
   evbuf::Run run = 1000;
-  for (auto test :
-       {the_last_event_is_kept_in_a_stream_byte_for_byte,
-        a_loop_passes_to_a_held_stage_and_a_span_is_kept,
-        a_chosen_event_is_taken_back_and_kept_with_a_result,
-        each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
-        a_block_is_closed_and_its_run_ends, a_run_is_opened_changed_and_discarded,
-a_keep_frees_what_its_stream_does_not_need,
-        threads_get_their_own_answers, a_forked_child_is_refused_and_leaves_its_parent_connected}) {
+  for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
+                    a_loop_passes_to_a_held_stage_and_a_span_is_kept,
+                    a_chosen_event_is_taken_back_and_kept_with_a_result,
+                    each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
+                    a_block_is_closed_and_its_run_ends, a_run_is_opened_changed_and_discarded,
+                    a_keep_frees_what_its_stream_does_not_need, threads_get_their_own_answers,
+                    a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);
   }

@@ -137,7 +137,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
                   + " [MAX-FILL percent] [HEAD-START ms] [BLOCK-SIZE numbers]"
-+ " [STREAM name=subdetectors]..."
+                  + " [STREAM name=subdetectors]..."
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]"
                   + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]",
               RunCommands::open),

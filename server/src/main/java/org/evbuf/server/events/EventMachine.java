@@ -277,7 +277,8 @@ public final class EventMachine implements StateMachine {
   private void freeUnneeded(Action keep) {
     Event event = inDoubt ? null : index.find(keep.run(), keep.event());
     if (event != null
-        && event.isKept() && event.state == EventState.WAITING
+        && event.isKept()
+        && event.state == EventState.WAITING
         && keep.token() != 0
         && event.keepToken == keep.token()) {
       event.run.partialKeeps().freeUnneeded(event, index);

@@ -326,7 +326,7 @@ final class Run extends Item {
 
   Blocks blocks() {
     return config().settings().blocks();
-}
+  }
 
   PartialKeeps partialKeeps() {
     if (partialKeeps == null) {

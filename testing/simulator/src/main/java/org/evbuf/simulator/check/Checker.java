@@ -326,7 +326,7 @@ public final class Checker {
                   key.firstSentUs / 1000, timeline.nowMs(), run.settings.stages().claimAfterMs()),
           "claimed within its claim-after time");
     }
-}
+  }
 
   /** A filter's claim that names no run. The result is each grant, if any. */
   public Consumer<Grant> claimOfAnyRun() {
