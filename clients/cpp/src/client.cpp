@@ -119,6 +119,7 @@ void require(const std::vector<Outcome>& outcomes) {
 const Command& with_settings(Command& command, const RunChange& given) {
   if (given.incomplete_after) command.add("INCOMPLETE-AFTER", given.incomplete_after->count());
   if (given.quarantine_after) command.add("QUARANTINE-AFTER", *given.quarantine_after);
+  if (given.max_fill_percent) command.add("MAX-FILL", *given.max_fill_percent);
   if (given.max_stopped_percent) command.add("MAX-STOPPED", *given.max_stopped_percent);
   return command;
 }
@@ -332,7 +333,6 @@ void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds 
 void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& settings) {
   Command command("EV.ORDER", "EV.OPEN", run, subdetectors);
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
-  if (settings.max_fill_percent) command.add("MAX-FILL", *settings.max_fill_percent);
   if (settings.block_size) command.add("BLOCK-SIZE", *settings.block_size);
   for (const std::string& stream : settings.partial_streams) command.add("STREAM", stream);
   if (settings.head_start) command.add("HEAD-START", settings.head_start->count());

@@ -13,6 +13,7 @@ struct RunChange {
   std::optional<std::chrono::milliseconds> incomplete_after;  // 0 is for ever.
   std::optional<unsigned> quarantine_after;                   // Failed claims.
   std::optional<unsigned> max_stopped_percent;  // With more groups stopped, the cluster is busy.
+  std::optional<unsigned> max_fill_percent;     // Its share of the buffer.
 };
 
 // What a run is opened with. Those left empty get their defaults.
@@ -23,7 +24,6 @@ struct RunSettings : RunChange {
   std::vector<std::string> stages;  // Its filter stages, in order.
   std::vector<std::string> held;    // The stages that start held, or "*" for all of the filters'.
   std::optional<std::chrono::milliseconds> claim_after;  // A built event waits so long.
-  std::optional<unsigned> max_fill_percent;              // Its share of the buffer.
   // Its events go ahead of other runs' that have waited up to this much longer.
   std::optional<std::chrono::milliseconds> head_start;
   std::optional<std::int64_t> block_size;

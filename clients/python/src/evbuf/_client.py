@@ -306,9 +306,9 @@ class Client:
         max_stopped_percent: int | None = None,
     ) -> None:
         """`event_spacing` is how far apart its event numbers are, on average."""
-        settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
-        if max_fill_percent is not None:
-            settings += ["MAX-FILL", index(max_fill_percent)]
+        settings = _run_settings(
+            incomplete_after_ms, quarantine_after, max_stopped_percent, max_fill_percent
+        )
         if block_size:
             settings += ["BLOCK-SIZE", index(block_size)]
         for stream in partial_streams:  # As in "calib=0-3,7" or "tla=none".
@@ -334,9 +334,12 @@ class Client:
         incomplete_after_ms: int | None = None,
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
+        max_fill_percent: int | None = None,
     ) -> None:
         """Changes the given settings of an open run."""
-        settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
+        settings = _run_settings(
+            incomplete_after_ms, quarantine_after, max_stopped_percent, max_fill_percent
+        )
         self._link.order("EV.CHANGE", index(run), *settings)
 
     def close_run(self, run: int) -> None:
@@ -433,12 +436,16 @@ def _mapping(reply: Any) -> dict[Any, Any]:
 
 
 def _run_settings(
-    incomplete_after_ms: int | None, quarantine_after: int | None, max_stopped_percent: int | None
+    incomplete_after_ms: int | None,
+    quarantine_after: int | None,
+    max_stopped_percent: int | None,
+    max_fill_percent: int | None,
 ) -> list[str | int]:
     given = {
         "INCOMPLETE-AFTER": incomplete_after_ms,
         "QUARANTINE-AFTER": quarantine_after,
         "MAX-STOPPED": max_stopped_percent,
+        "MAX-FILL": max_fill_percent,
     }
     return [word for name, n in given.items() if n is not None for word in (name, index(n))]
 

@@ -259,12 +259,20 @@ public final class Archiver {
     if (holdsEvents && full.isDone() && nowMs() - quietSinceMs >= QUIET_MS) {
       quietSinceMs = nowMs();
       full =
-          client
-              .busy()
-              .handle(
-                  (signal, failure) -> failure == null && signal.cause() == BusySignal.Cause.FULL);
+          batches.keySet().stream()
+              .map(Batch.Key::run)
+              .distinct()
+              .map(run -> lacksRoom(client.busy(run)))
+              .reduce(lacksRoom(client.busy()), (a, b) -> a.thenCombine(b, Boolean::logicalOr));
     }
     return false;
+  }
+
+  private static CompletableFuture<Boolean> lacksRoom(CompletableFuture<BusySignal> asked) {
+    return asked
+        .thenApply(BusySignal::cause)
+        .handle(
+            (cause, failure) -> cause == BusySignal.Cause.FULL || cause == BusySignal.Cause.SHARE);
   }
 
   private void writeDue(long byMs) {

@@ -295,6 +295,13 @@ final class RunCommand {
           converter = Values.Percent.class,
           description = "Raise the busy signal while more of the run's groups are stopped.")
       @Nullable Integer maxStoppedPercent;
+
+      @Option(
+          names = "--max-fill",
+          paramLabel = "PERCENT",
+          converter = Values.Percent.class,
+          description = "The run's share of the buffer.")
+      @Nullable Integer maxFillPercent;
     }
 
     @Override
@@ -304,14 +311,18 @@ final class RunCommand {
               Optional.ofNullable(asked.incompleteAfter).map(time -> (int) time.toMillis()),
               Optional.ofNullable(asked.quarantineAfter),
               Optional.ofNullable(asked.maxStoppedPercent));
+      if (asked.maxFillPercent != null) {
+        change = change.withMaxFillPercent(asked.maxFillPercent);
+      }
       View view = View.of(client.admin().changeRun(key.run, change).join());
       output.print(
-          "run %d now has --incomplete-after %dms --quarantine-after %d --max-stopped %d%%"
+          "run %d now has --incomplete-after %dms --quarantine-after %d --max-stopped %d%% --max-fill %d%%"
               .formatted(
                   key.run,
                   view.settings.incompleteAfterMs(),
                   view.settings.quarantineAfter(),
-                  view.settings.maxStoppedPercent()),
+                  view.settings.maxStoppedPercent(),
+                  view.settings.maxFillPercent()),
           view);
       return Exit.OK;
     }

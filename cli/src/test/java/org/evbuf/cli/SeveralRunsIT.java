@@ -41,6 +41,9 @@ class SeveralRunsIT {
       assertThat(claim(client).run()).isEqualTo(2);
       assertThat(cluster.evbuf("run show 1").out()).contains("share of the buffer is 20%");
       assertThat(cluster.evbuf("status").out()).contains("run 1 is told to pause");
+
+      cluster.evbuf("run change 1 --max-fill 60%").ok();
+      cluster.evbuf("busy --run 1 --until clear --wait 1m").ok();
     }
   }
 

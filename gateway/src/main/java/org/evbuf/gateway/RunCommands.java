@@ -91,6 +91,7 @@ final class RunCommands {
           switch (keyword) {
             case "INCOMPLETE-AFTER" -> change.withIncompleteAfterMs(arguments.count(keyword));
             case "QUARANTINE-AFTER" -> change.withQuarantineAfter(arguments.count(keyword));
+            case "MAX-FILL" -> change.withMaxFillPercent(arguments.count(keyword));
             case "MAX-STOPPED" -> change.withMaxStoppedPercent(arguments.count(keyword));
             default -> throw arguments.unknownKeyword(keyword);
           };

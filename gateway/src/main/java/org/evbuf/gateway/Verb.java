@@ -157,7 +157,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.NONE,
               BlockCommands::ended),
           order(
-              "EV.CHANGE run [INCOMPLETE-AFTER ms] [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
+              "EV.CHANGE run [INCOMPLETE-AFTER ms] [MAX-FILL percent] [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
               RunCommands::change),
           order("EV.DISCARD run CONFIRM", RunCommands::discard),
           forAnyRole("EV.SUMMARY run", BusyCommands::summary),

@@ -20,6 +20,7 @@ public final class RecentOrders {
     INCOMPLETE_AFTER,
     QUARANTINE_AFTER,
     MAX_STOPPED,
+    MAX_FILL,
     HOLDS
   }
 
@@ -87,6 +88,7 @@ public final class RecentOrders {
       change.change().incompleteAfterMs().ifPresent(any -> parts.add(Part.INCOMPLETE_AFTER));
       change.change().quarantineAfter().ifPresent(any -> parts.add(Part.QUARANTINE_AFTER));
       change.change().maxStoppedPercent().ifPresent(any -> parts.add(Part.MAX_STOPPED));
+      change.change().maxFillPercent().ifPresent(any -> parts.add(Part.MAX_FILL));
       change.change().hold().ifPresent(any -> parts.add(Part.HOLDS));
       return settings(change.run(), parts);
     }
