@@ -260,7 +260,7 @@ public final class Archiver {
       quietSinceMs = nowMs();
       full =
           batches.keySet().stream()
-              .map(Batch.Key::run)
+              .map(place -> place.stream().run())
               .distinct()
               .map(run -> lacksRoom(client.busy(run)))
               .reduce(lacksRoom(client.busy()), (a, b) -> a.thenCombine(b, Boolean::logicalOr));

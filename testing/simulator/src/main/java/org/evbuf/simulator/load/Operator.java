@@ -12,6 +12,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.KeptSpan;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.Stages;
 import org.evbuf.simulator.check.Decisions;

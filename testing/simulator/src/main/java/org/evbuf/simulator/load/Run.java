@@ -80,6 +80,11 @@ final class Run {
     return new Run(number, staged, largestFragmentBytes, firstEvent, stride);
   }
 
+  /** Only then can its blocks be closed as it goes, since a close takes in all lower ones. */
+  boolean rises() {
+    return stride > 0;
+  }
+
   long trigger() {
     return eventAt(triggered++);
   }
