@@ -50,3 +50,22 @@ queue that does, and only if it has something to choose from.
 
 When the workers fall behind during an overload, the buffer fills, and refusals last until they have made room. Two more runs on the noisy host,
 nearer the capacity, ended so: 85 and 99% complete, with refusals for 3.8 and 2.5 s.
+
+## The rules, as of 0.12.0
+
+`Admission` decides when each put enters the log. `ByteLimits` has the sizes.
+
+- Redirects and retries of saved fragments need no room, and pass at once.
+- The node and each group have a window of uncommitted bytes. A stuck group soon stops counting against the node's, so it holds up no other.
+- A link's credit follows how much it has lately sent, and how long that had waited. So all readouts move through the events together.
+- A link is paused if it is beyond its credit while many puts wait. It is also paused by [the bounds on clients](../server/README.md#what-one-client-can-cost-a-node).
+- `OverloadDetector` compares the puts' wait with their deadline. At a fifth of it the node is *busy*, and a put that is much younger than the rest begins no event.
+- If the wait stays longer still, the node is *overloaded*. A client asks about a
+  [late batch](../docs/client.md#puts) before it sends the payload, and an overloaded node sheds those events then.
+- A busy or full node narrows its `PutWindow` while workers are short of their share, ready events wait, and claims take longer than handlers. Otherwise it widens it.
+- `RefusedEvents` remembers what was shed or found no room, so that all of an event's readouts get the same answer.
+- A payload that has already arrived is refused only near its deadline, so that its readout is left in no doubt.
+- As the disk falls behind, the scrub and late copies stop first. Compaction and puts stop next, and other owners' entries last.
+
+`WorkerQueue` holds claims and range reads. A call that has waited too long is told to ask again, which it may do at another node.
+A node without room wakes no watchers, since turning them away would cost more than the puts do.

@@ -16,3 +16,5 @@ A slow reply to the gateway makes a connection look older, which can only refuse
 **The wait of 5 ms for a hang-up stays.** It was meant to go. But a frozen gateway accepts a connection late, so that its age says nothing, and closes, marks and take-backs have no setting to compare.
 
 The simulator has no gateway, so this rule is tested by `RecentOrdersTest` and on real nodes by `LateOrdersTest`.
+
+In an `EV.ORDER`, each group's first `READY` doesn't count against the gateway's `--timeout`, but those of retries do.

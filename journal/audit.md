@@ -515,3 +515,25 @@ Its proxies reset, cut, stalled or stopped reading 1,294 times, at random bytes,
 | A server takes over the folders of 0.9.1 | Six stopped nodes came back with all 12 fragments, also with unlike capacities and a changed port. Folders that weren't renamed were refused, with advice |
 
 The native hash also [left its folder behind](bugs/native-hash-leaves-its-folder.md), which is fixed. Not tried: four I/O threads, high rates, systemd, and the return of groups after 75 s.
+
+## Its load, bounds and gaps, as of 0.12.0
+
+It starts nodes of 128M (`--capacity`) behind TCP proxies, and a gateway. Half of its clients use Java, and half a stock Redis client. They put 200
+events a second, with late, repeated and conflicting fragments, and act as good and bad workers, archivers, readers, and operators who take claims back.
+While a minority is killed, wiped, frozen, drained, cut off or lagging, and as it returns, puts may go unanswered for 5 s at a time, or 15 s if a node is half dead.
+`FULL` counts as no answer if every node was under a quarter full. That bound is off in an overload, and doesn't cover claims or reads.
+Every group must take new events, and after each fault regain its copies, within 90 s. A violation prints the
+event's story, keeps the nodes' folders and logs, and makes the exit code 1. A seed fixes the faults, not the timing.
+
+A SIGKILL keeps unsynced writes, so power cuts need machines of their own. Start new nodes there, each in its own zone, and run this on a machine that stays up:
+
+```sh
+testing/audit/run --connect buf1:7400,buf2:7400,buf3:7400 --credentials creds --seconds 180
+```
+
+It forms the cluster, and says when it is ready for faults. Cut the power as you like, and have every node running again by the end.
+It notes which nodes are silent, and then checks the same rules, except that it can't know when no majority ran.
+
+The audit doesn't cover roles, a growing cluster, a cluster formed anew,
+leaving a subdetector out, salvage, archive files, the C++ and Python libraries, the order of claims, the quarantine's threshold, a lease's longest life,
+jumping clocks, or a failed sync.

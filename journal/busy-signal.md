@@ -46,3 +46,14 @@ Refusals come from clients, because only they know how a put ended. Reports are 
 loses up to a second of counts, or more while the controller is down.
 
 The summaries are new items and a new command of the controller's group, outside the map, which would otherwise change on every node each second.
+
+## The rules, as of 0.12.0
+
+Each node raises its own [warnings](../docs/running-a-fill.md#the-busy-signal), and tells the nodes 1, 2, 3, 9, 27... places from it in the map.
+A warning carries a count of hops, so it runs out by itself. It reaches 500 nodes in six ticks. A client follows any one node with a long poll.
+
+The nodes also share a clock that runs while the signal is up. The controller stores its value at each run's start and stop.
+
+Each replica vouches for its group while it knows of an owner. The same gossip carries every group's distance from such a replica, and a group
+that is out of reach is stopped. A node that reaches no more than half of the nodes may be the one that is cut off. A client believes it only if no other knows better.
+While the signal says `STOPPED`, the client goes from node to node, and lowers it if together they know enough groups to be served.

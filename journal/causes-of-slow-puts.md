@@ -22,3 +22,18 @@ The kernel counts the thief as busy, so the benchmark adds its time to what was 
 Which share claimed an event took about a byte to record, and no rule asks. So the coordinator pools the ordinary claims, and alone keeps records.
 On a made-up `halden` history, with 100 shares that each claim single events and fill their count of slow puts, the shares' records shrank from 57 to 25 MB.
 The samples of 500 nodes add 6 MB. That leaves out the coordinator's own notes, `report.json` and any unsaved puts. No real run of that size has been measured.
+
+## The causes, as of 0.12.0
+
+A put's cause follows from where it spent most of its time.
+
+| `cause` | The put waited |
+|---|---|
+| `OWNER` | For credit, on its way to or from the owner, or there. A prompt refusal counts here too |
+| `FOLLOWER` | For a follower, after the owner had synced it |
+| `CHANGE_OF_OWNER` | Through a handover or an election, or at a node that never answered |
+| `RULING` | Until it knew which group holds its range |
+| `TWO_BAD_MEMBERS` | In any of those ways, while too many of its group were dead, sick or slow to leave a good majority |
+| `LOAD_MACHINE` | For the load generator, or in the client while half a core or more was stolen there |
+
+Nodes are asked for their fitness one to five times a second. A share keeps the group and node for its first 2,500 kinds of wait, and `without_group` counts the other puts.

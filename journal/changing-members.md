@@ -69,3 +69,14 @@ Such a payload also kept every replica in repair, so no drain ended and no dead 
 | **Acknowledge with a digest of the lacking keys** | Eight bytes. If all voters lack the same keys, a member that lacks only those is filled |
 
 A silent voter may have the last copy, so the change waits until it returns, is replaced at its address, or is declared lost. Fetching never stops.
+
+## The rules for followers and members, as of 0.12.0
+
+- **A follower that lags** is served from memory, then from disk. It pins no space. If its entries are gone, the owner offers the index until the
+  follower has room for it. The follower then follows the log at once, and keeps the payloads that it has.
+- **Members** are promoted or removed only when a majority of the resulting voters hold every live payload durably. Commits wait while the
+  slowest of that majority catches up. A payload that no answering voter has is lost. Once the log says so, it holds up no repair.
+  But a damaged copy of it may yet read right, so its voter stays. One that has failed, shares a zone, or is in a swap stays as a learner.
+- **A move** is a *swap*: Raft's joint consensus of the voters with the old member and with the new. The voters that stay are a quorum, so the loss of a zone
+  that has both stops nothing. `MemberChange` pairs each learner with the leaver of its own zone.
+- **A learner** gets a new owner's entries only once the first has committed. It never stands for election, so its log must not be the only one with the newest term.

@@ -49,3 +49,13 @@ now 1.1% of the loop, and applying entries 5.2%, half of it for puts. A cache in
 
 Sending a group's state to a new replica, installing it, and marking the oldest quarter of a buffer that is stuck full.
 The first two cost a copy of one group's index, 16 MB on a 35 GB node with 24 replicas; they were not timed.
+
+## The rules, as of 0.12.0
+
+A checkpoint saves the events that changed since the last one, for all groups and as of one instant. It is written afterwards, a slice
+with each round of writes, so it doesn't stop the node. If an event is about to change before its slice is written, it is written first.
+
+An event's old copy stays until under a third of its chunk's bytes are current. A restart builds only the newest copy, and none of an event that
+has been forgotten, so it needs no more heap than the running node did.
+
+Checkpoints live in the same file as the log. So there is no rename or folder sync to get wrong, and nothing else can fill a node's disk.

@@ -19,3 +19,12 @@ So a node whose file has no name left closes its ports, keeps the file open, and
 **On three real nodes,** after `rm -r`, `umount -l`, `cp` over the file and `dd conv=notrunc`, none of 100 further puts was saved. After `rm -r`, the logged commands and a restart, all 1,000 earlier fragments read right.
 
 **What that missed.** One of the three nodes outlived `dd`, probably since it was writing votes just then. So [a busy node reads back older blocks](bugs/busy-node-misses-an-overwrite.md) on the timer.
+
+## The checks, as of 0.12.0
+
+A node locks the data file itself, and `inspect` and `dump` take a shared lock. A process must open it only through `DataFolder`, since closing any other descriptor drops the lock.
+
+**A sync counts only if a restart would find the file** (`AnchoredFile`). After each, and once a second, the folder's path must lead to the same inode at its full size, which takes about 2 µs to check.
+Once a second, and after a pause of 50 ms, a superblock and an old block are read back too (`WitnessBlocks`), which finds a copy over the file. A node that fails either check stops.
+If the path only leads elsewhere or nowhere, the sync first waits 5 s for it to come back, as when a link is made anew.
+If its file has no name left, the process keeps it open until it is ended, so that it can be copied out of `/proc`.

@@ -119,3 +119,17 @@ Two rounds of 15 s on a shared host then gave these times of the three loops, in
 
 So the reflective codec of `0c4e1f9` seems to cost a tenth where messages are small, though it [cost nothing](cost-of-an-event.md#the-codec) where they are large.
 About as much was lost after `d7645a0`, to a change that is not yet known. The other runs on that host differed by as much, so both need longer runs.
+
+## Links, rounds and timers, as of 0.12.0
+
+- **Links.** Each pair of nodes has two links each way, so heartbeats and votes never queue behind data. Entries go to followers straight
+  from the log's memory.
+- **Receipts.** Each packet counts what its sender has had on the receiver's links, and a link that stalls is dialled again (`LinkWatch`).
+  A node that is heard but gets nothing, or whose disk hangs, is *sick*. It counts as dead for room, the busy signal and repair.
+- **Rounds.** A write with its sync costs much the same however little it carries. Readouts linger until the same instants, so a busy owner
+  makes one round of their puts (`GroupCommit`). Claims and deletes join that round. A worker loop's claim says how long it can wait to share one.
+- **Wake-ups** cost more than most messages. Ticks follow the time of day, so the heartbeats and gossip of nodes whose clocks agree arrive together.
+  A follower acknowledges a heartbeat in the packet of its node's own next ones, unless a read or a change waits for it.
+  While input trickles in and puts take long anyway, turns are up to 5 ms apart (`TurnPacer`), but not during an election, nor with I/O threads.
+- **Timers** follow the monotonic clock. A node that was paused reads its peers' links first, and counts little of the pause, so it suspects nobody.
+  A node's clock is set from the time of day at its start, so neighbours tick together and share their wake-ups. `LeaderSilence` lengthens the election timeout where leaders have been late.

@@ -69,3 +69,17 @@ freed room before new events do. The price showed in the audit: at 98% full, wit
 
 **A retry of a saved fragment could get `FULL`,** which says that nothing was saved. A retry needs no room, only a comparison with what is held. A gateway
 without memory for the value now hashes it as it streams past, and sends the owner a `Compare` (`d73082a`).
+
+## The rules, as of 0.12.0
+
+A put that may complete nothing is *ordinary*, and never enters [the last reserve](../server/storage.md#reserves) (`PutRoom`). Each replica's health gives a group a share of the room above that.
+A larger put waits until every replica has set its room aside (`OrdinaryRoom`).
+
+1. A fragment that is refused twice is *offered*, and an event is *covered* once all that it waits for is (`Offers`).
+2. The owner picks covered events that fit, the lowest first: one for each run, and more within a quarter of the free room (`RoomGrants`).
+3. Each replica sets that *grant* aside in its node's `RoomLedger`. They are asked in the order of their ids, and a no lets all go (`Reservations`). Dead, sick and stuck ones aren't asked.
+4. The next resends get in. A replica frees the grant once it has applied their entries, or a later term's.
+
+None of this is stored. A restarted node gives out nothing until it has asked its groups' owners what they hold.
+An offer that isn't repeated lapses after 10 to 20 s. That time then doubles, so a slow readout gets through too.
+A node that was away can return to more half-built events than leave it a reserve. It is then *overfull*, and hands its groups over. While a majority can do without it, it is neither asked nor sent payloads. Its late copies leave the reserve alone, as a repair does.

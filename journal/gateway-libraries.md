@@ -31,3 +31,15 @@ with the load and need no timer. Refused fragments go behind fresh ones, which m
 fill the cluster. Taking turns with the hand-pipelined readout that it replaced, on a machine with a load of
 50 to 70, the C++ loop gave 83,000, 93,000 and 175,000 fragments a second against 106,000, 119,000 and
 212,000. It allocates and copies each fragment once more, and has not been profiled.
+
+## Errors, threads and forks, as of 0.12.0
+
+A single call that is refused raises `RefusedError` (`evbuf::Refused`), which holds the answer. A connection that
+is lost, refused or out of time raises `ConnectionError` and drops the batches in flight; the next call reconnects.
+The timeout, 30 s by default, is a deadline for the whole call, on top of a claim's wait.
+
+Threads that share a client take turns, and only the thread that has batches in flight may call it meanwhile. In a
+forked child, a Python client makes its own connection. A C++ client that the parent had used throws
+`std::logic_error`, and in both a writer refuses and a busy watch says busy.
+
+A writer or a busy watch that can't reach its gateway logs why: C++ to file descriptor 2, and Python to the logger `evbuf`. A watch's `trouble` gives the same reason.

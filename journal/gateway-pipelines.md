@@ -26,3 +26,15 @@ the deletes that free the buffer.
 
 A test of malformed input found that the decoder's errors arrive wrapped in a `DecoderException`. They
 had been taken for a broken socket, so the connection closed without its error.
+
+## Threads, and claims whose connection closes, as of 0.12.0
+
+`--socket /run/evbuf/gateway` adds a Unix socket, which the gateway's umask opens to its user or more. It takes the same TLS and passwords, under the name `localhost`.
+A gateway runs a client for every two cores, up to four. Connections of one [name](../docs/monitoring.md#readouts-and-workers) share one, and so one thread.
+
+Without `WORKER`, each connection counts as one worker. The gateway renews leases only for an `EV.WORK` loop, and only while it hears from the worker. So a frozen worker's lease ends
+although its connection stays open. When a connection closes, the events of a reply that had not begun are
+given back, and the others stay claimed until their leases end. An event whose read gets `DAMAGED` is released, so it backs off.
+
+An event of any size is sent a page at a time, as fast as the client reads. If its claim ends or its owner is lost
+part-way, the gateway closes the connection.

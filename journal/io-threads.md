@@ -76,3 +76,14 @@ Each cell has the events finished a second, for 3 s and then 4 s. The rows are d
 Narrowing sooner stops the backlog. It was left out because it may [lose events in a burst](overload-levels-off.md#what-is-left), which was not tested.
 
 `SpeedMeter` times only the loop. So a node with I/O threads reports a shorter time for a range than one without, and a cluster of both kinds has not been tried.
+
+## The rules, as of 0.12.0
+
+A node has an I/O thread for each core of its share beyond two, and four at most (`MachineShare`). They serve clients' links and peers' data links.
+Handshakes and peers' control links stay on the deciding loop.
+
+- **In.** A thread reads and decrypts frames, and runs the `FrameChecker`, which marks intact payloads as `CheckedBytes`. The core checks whatever is unmarked.
+  Without I/O threads, as in the simulator, the core runs the same checker.
+- **Bounds.** A link isn't read while it has 2 MiB queued. With 4 MiB queued for its clients a thread reads no puts, and with 12 MiB no calls at all.
+- **Leases.** The loop asks each thread how far it has read, so a renewal that waits there counts as unread.
+- **Out.** Entries and claims are views of the log's memory. A claim is gathered as it is flushed, so a slow worker pins none of that.

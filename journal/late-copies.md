@@ -43,3 +43,15 @@ The price is a longer failover, [0.2 to 0.4 s for a kill](one-machine-speed.md) 
 ## Checking
 
 The simulator checks after every step that each acknowledged payload is on a majority's disks, and catches the bugs planted against that rule.
+
+## Choosing followers and fetching payloads, as of 0.12.0
+
+`FollowerChoice` picks the followers that get payloads. It changes them in mid-range only if a spare could start over and still finish sooner.
+A late follower is replaced, not joined: in a burst all are somewhat late, and a third copy would make them later.
+All are chosen while a copy is being repaired, or the members are to change. But a voter that needs relief, is overfull or is taken out stays a spare while better ones make a majority.
+
+`PayloadRepair` fetches payloads by key. The same fetch makes a late copy, fills a new replica and mends damage.
+A node that needs relief fetches and is asked only for what callers wait for, what is damaged, and what has waited for 45 s. A learner is filled regardless, and other repairs get its room to spare.
+An owner first fetches what reads and claims wait for, and starts a lease only with the payloads at hand.
+Each fetch has a payload for every read that waits, and the rest for those that lack least. So a wide scan holds up no other read.
+An owner with no room to store payloads serves them from memory.

@@ -22,3 +22,19 @@ did not. CPU seconds per GB without TLS, both ends, one run each of `LinkCost` o
 | 4 MiB | 0.65 | 1.00 | 0.99 | 1.07 |
 
 Links now use the pooled one, which loses only on the rare largest frames. The cause on Java 25 was not tracked down.
+
+## Each bound on clients' links, as of 0.12.0
+
+| Bound | Value | Past it |
+|---|---|---|
+| Look-up, connect and handshake | 5 s | The connection is closed. |
+| Connections in their handshake | 4,096, and 1,024 from one address | The oldest silent caller is closed, or one of the address that holds most. Failing both, the newcomer is. |
+| Open client links | 16,384, and 8,192 from one address | Further ones are refused with the reason. Nodes still get in. |
+| Frame size | 256 bytes in the handshake, then 16 MiB | The link is closed, as for any malformed frame. |
+| Time to finish a frame | 30 s, or 2 s if others wait for its room | The link is closed. |
+| Room for unfinished frames over 256 KiB | 48 MiB for all clients, but 16 MiB at least for each I/O thread | They take turns. Smaller frames never wait. |
+| Unread replies | 8 MiB a link | The node stops reading from that link. |
+| Memory held for one link | 96 MiB | The link is closed. |
+| Memory held for all clients | 160 MiB | The link that holds most is closed. |
+
+A client hangs up on a node that is silent for 2 s, and its pings wait behind its calls. So while more of a slow frame keeps arriving, the node sends a sign of life every 100 ms.

@@ -44,3 +44,18 @@ replica, which can't fill until that owner has applied what the old one committe
 `v0.1.0` is commit 6ce5f7b, the first to do the main job. Its first run of `steady`, on a busy machine: put wait 3.2 / 16.4 /
 31.5 ms (p50 / p99 / max), 2.55 ms of server CPU an event, 3.25 bytes written a payload byte. On a quiet one and 8 s long, so with
 more of the compiler in it: 3.8 / 21.8 / 54 ms and 3.9 ms.
+
+## The rules of a group's events, as of 0.12.0
+
+- A token is the group's claim counter, with the group's number in its low bits. The cluster's id sets the counter's start and masks the number.
+- An owner ends a lease or an event's wait only once a later entry has committed, so one that is cut off ends none. It first takes the calls that wait for it (`Deadlines`).
+- Quarantine needs evidence against the event: a worker that finished another of the group meanwhile (`ProvenWorkers`), or that nothing else fails (`SoleFailures`).
+  The last try voids it if the farm seems broken (`FirstFailures`).
+- A change to a run reaches each group through its owner's map. The client answers once every group has confirmed it from its log.
+- Leave-outs stay in the map, so they need no room in a group. Its owner reads them there, and marks the events that have waited in vain (`LeftOutWait`).
+  The log names a version of the map, and no later owner goes by an older one (`RequireMap`).
+- A quiet group that holds events logs its time ever more seldom. An empty group never does.
+- A group keeps the finished numbers of its own slot and of its guests apart (`Share`), since both count from 0.
+- When the numbers of finished events [take too much room](../docs/promises.md#limits), the owner proposes spans in place of the oldest.
+  A span holds no live event, and no wide gap (`FinishedStretch`).
+- A worker watches more nodes while they have few other watchers. In a backlog, its claim names the age that it expects.

@@ -25,3 +25,21 @@ fourfold. The round trip can at most double a wait.
 Later the controller came to choose the width. With 400 readouts on 20 two-core nodes, the bare pipeline used 1.13 cores in a burst at 64,
 1.06 at 128, and 1.10 with twice the wait at 256. So clusters of 16 nodes or more get 128. That threshold, and the cap of 32,768
 fragments a range, are guesses.
+
+## How the Java client sends puts, as of 0.12.0
+
+`connect` returns at once and dials on first use. Call `prepare(run)` before the first burst, so that no put waits for a connection.
+It dials eight nodes at a time, and each gets the whole deadline. `close` ends calls in progress as their deadlines would, so wait for them first.
+
+A put goes at once if the client is idle. Otherwise puts *linger* for 3 ms, or until there are 256 KB, and go as one message a group.
+On a slow cluster the linger grows to 12 ms, and a small batch may wait 48 ms for the rest of its range. The linger ends at set times of day,
+so readouts whose clocks agree share the nodes' syncs. Each node has its own queue, so a dead one delays only its share.
+
+Puts keep [a writer's promises](../clients/README.md#the-writer). To ride out an outage, set a longer deadline. A result is `stopped()` if its group
+had no owner for 3 s. `slowPuts()` says [where the time went](../docs/monitoring.md#slow-puts) of the client's ten slowest messages since the last call, and `trace()` that of any slow or unsaved put.
+A program that puts for others, as the gateway does, uses `relay()`, and gives each put its readout's name.
+
+A retry of a saved fragment needs no room. So if a queue is full, or a batch is unanswered at 60% of its deadline, the client asks the
+owner to compare keys, lengths and hashes. `putIfSaved` is that call, for a program that has no room for the value itself.
+It also asks before it repeats a put of 256 KiB or more that ended `UNKNOWN`, since on a slow link that may have been saved late.
+While a node [sheds events](../docs/architecture.md#overload), the client asks ever sooner, down to 10% of the deadline.

@@ -62,3 +62,45 @@ Two more came from later seeds, about one in 600. Asking learners let one with t
 that was founded only after the controller's minute then waited its own. It first counted the time in which its node was in touch with other groups.
 That left out a node that had just joined and held none, one seed in 5,000. It also proved little, since a group's few members may all have stale maps. It now
 counts the time in which it heard the controller: a group that has data is in the maps of most of the controller's voters.
+
+## The invariants and why they are enough, as of 0.12.0
+
+**Assumption.** Of a group's voters, a minority at most have lost or rolled back their disks. A disk counts until its copy is rebuilt, and
+so does one that was lost since the older copy was made. Each entry or vote that mattered was given within a majority, so an intact
+member of that majority still has it. The other members are a replica's *witnesses*.
+
+A start whose file doesn't pass clears the groups. A node that distrusts its disk does so too, and a replica that diverges clears its own.
+A group that is laid out after a restart needs no wait either: the node asks the controller's owner how many there are, and a round confirms the answer.
+Once a user has 256 markers, a start deletes those whose folders hold no data, and those of its own folder's earlier identities.
+
+| | Rule | Checked in |
+|---|---|---|
+| 1 | Each packet carries its sender's *sequence*, a count of the entries and votes that it has synced. A peer that sees a node start below its sequence never hears it again. | the simulator's `DurableSequences` |
+| 2 | Unless its marker vouches for it, a restarted replica neither votes, stands nor acknowledges until it has an answer, made since its restart, from a witness of every majority that it may have been in. | `RollbackGuard.checkTakesPart`, `Election` |
+| 3 | It then votes in none of their terms, and for no log behind the best of theirs, its own included. That binds until its own log has got as far. One that needn't wait gives no new vote in the term that it restarts in. | `Election.won` |
+| 4 | It gives up on a witness only on an operator's [declaration](../docs/operations.md#declare-a-node-lost), or if the witness says that it distrusts its disk. It asks one that it doesn't hear through the others. | `RestartWait.settle` |
+| 5 | Giving up on one witness leaves the others' words in force. A witness that answers again binds again, until the replica holds an entry of the new era. | `Election.won` |
+| 6 | A voter that gives up skips to a later *era* of terms, drawn at random, in the same generation. Logs remember their last 32 changes of era. | `Forks.termOfLaterEra` |
+| 7 | A replica never drops an entry that it knows to be committed. If a change of era left one out, it has *diverged*: it keeps its data and takes no part. | `RaftLog.truncateAfter`, `RollbackGuard.checkTakesPart` |
+| 8 | Salvage starts a new *generation*, in the high bits of terms and indexes. Heirs with the same map never start the same one, unless both are outside a group in a cluster of over 55 nodes. A replica that meets a later one gives up its log, so it never again votes, leads or acknowledges in its own, also after a restart. It keeps its events until a state accounts for them, or a dump has them. | `Election.won`, the simulator's `MajorityRule` |
+
+Sequences only make the common case quick. Peers save them 150 ms late, so the argument doesn't rest on them.
+
+**Who must answer (2).** The replica goes by the best log that it hears of, since its own may name too few members. Either of these covers every majority:
+
+- Every other voter, in that log's newest and committed memberships. A voter that was given up is excused. Another node at its address
+  can't speak for it. One that has discarded its replica is no witness of the newest. With an even number of voters the learners must answer too, since promoting one doesn't raise the majority.
+- A majority of trusted voters without this replica, in an owner's term, that hold an entry made since the restart. A candidate with
+  a forgotten vote lacks that entry, so it can't win.
+
+**No entry is lost (3).** A new owner needs a vote from the majority that committed the entry. That voter either has the entry, or was
+rolled back. Then it has heard an intact member of that majority, and refuses the candidate as if it still had the entry.
+
+**A forgotten payload is no late copy.** Committed entries come bare. So what a restarted replica lacks, through its own log and the best of its witnesses',
+counts as repair, and its group is short of a copy until that is fetched.
+
+**No term has two owners (3, 6).** A forgotten vote's term is known to a witness, or else lies in an era that the replica has left.
+
+**No stall without a name (4).** The best log belongs to a witness that can be elected, or the status names that witness. A
+witness reports only what it could hand on: synced entries, and no uncommitted ones if one is unreadable. A
+learner's log binds nobody, and no commit counts on a new voter in place of an old one before it holds its own promotion.

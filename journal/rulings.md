@@ -67,3 +67,15 @@ Not tried: a calendar at the controller, and letting a ruling wait for the judge
 
 All 578 seeds with judges among the first 2,000 passed at `212e7ecd`. In 170 a range left an unfit home, and in 101 a silent one.
 No seed reaches the cap or a salvage, so those have scenarios.
+
+## The policy, as of 0.12.0
+
+No safety rests on this. Each message gives its group's `Condition`: fit, degraded, over 80% full, slow or stopped.
+
+1. Every 400 ms a group asks for its slot's ranges that are due within a second, by the pace of all its node's groups (`RunPaces`). Its span doubles while it asks often and shrinks otherwise, so it lasts about a second at most (`SpanWidth`).
+2. The home asks its stand-in. A fit home asks the referee too after 150 ms, or at once if a put waits. An unfit one does so after 400 ms.
+3. The stand-in seeks AWAY if its condition is better than the home's, and the referee answers. Otherwise it rules HOME. A home that is silent for 400 ms counts as stopped.
+4. A put that finds no ruling waits for up to 600 ms, which doesn't count as load (`UnruledPuts`). A client's question without payload starts the same search.
+
+A group stores up to 32,768 spans, or fewer on small nodes. It then rules HOME on all the rest of the slot that has most.
+A group that has no room for a new run still rules in it, by the map.

@@ -74,3 +74,14 @@ The third fails its scenario's own assertion, and the others fail the rule.
 Of 600 seeds, 595 passed. Four showed [a run that the controller forgot](bugs/salvage-forgets-a-young-run.md), and pass since its fix. In seed 326, [silent nodes hid the map](bugs/silent-nodes-hide-the-map.md).
 
 **A wrong test.** The expected failure for two survivors could never have passed. Its small heir had no room to fetch the last puts, so 32 of those 40 fragments were on neither survivor.
+
+## The rules, as of 0.12.0
+
+- The heir starts a [generation](../server/rollback.md#invariants) as the only voter, with the other survivors as learners. `Salvage` keeps their list and the runs' gaps in the group's state. Runs that turn up until the map shows the salvage get a gap too.
+- Its uncommitted entries may be a deposed owner's. It applies them, but they narrow no gap, and a delete among them only ends its claim.
+- A replica that meets a later generation loses its log, but `Replica.discard` keeps its events, with the puts and keeps of its unapplied entries. It is then *outdated*: blank to Raft, and a source for fetches.
+- It takes a new state only if that lists each of its copies and keeps (`Remains`). Otherwise, or if it is no member, it is set aside until a `DumpReceipt` frees it.
+- `ReplicaState.isVouchedForBy` says whose word lets events go: an owner's of their own generation, unless they are a survivor's and the heir was still alone. An `UntrustedNode` asks it of each salvaged group before it empties its disk.
+- While the heir lacks payloads, it adds and promotes nobody. `SurvivorPoll` drops a fragment once every survivor has denied having it, and marks it as lost if only damaged copies are left.
+- A salvaged map can be older than the groups. Nodes report the runs, closes and revisions that it lacks, and `ForgottenRuns` restores them. Meanwhile such a number can't be opened, nor any new one until each group's owner has compared.
+- Survivors stay members until the group has all its voters, since the heir's copies may have rotted unnoticed.

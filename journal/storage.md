@@ -38,3 +38,48 @@ The price is that a first start writes the whole capacity (about 2 s for three n
 - With superblocks written alternately, rot in the newer leaves the older, whose segments may have been reused. Both are written,
   the stale one first, before anything is freed.
 - Checksumming fragments by CRC would make all that end in their own CRC compare equal, so retries are compared by XXH3.
+
+## The rules for space, reads and damage, as of 0.12.0
+
+A segment is free once a durable checkpoint has no pointer into it. When space is short, the node empties sparse segments:
+
+1. It copies their surviving payloads forward.
+2. It syncs.
+3. It records the new places in a checkpoint.
+4. It frees the segments.
+
+A segment is worth that with 30% of garbage, which includes its unused end if its survivors are small enough to pack. A start estimates that end from the survivors. With 5% it is too, if begun events are refused, or the node holds the trigger back while nothing is deleted.
+
+A freed segment is reused after a gigabyte of further log, in preference to older ones. So a buffer that keeps up writes to little of its file.
+
+Any claim, mark or copy may change all of the index, so the last of these is always free. Checkpoints have segments of their own, so one of everything
+frees all that the earlier ones took. A node writes such a one when old copies are in the way. So **the index is charged twice its size when it grows,
+and no checkpoint takes room from anyone** (`Space`).
+
+- An entry pays for the events that it begins and the results that it keeps as it enters a log, at the owner and at each follower (`IndexGrowth`).
+  A follower that lacks the room doesn't take it, and later gets the group's state instead.
+- A held event is charged the most that it can grow to without a result: 248 bytes, and 20 for each subdetector.
+- A group is charged its first 32 KB of results from the start, so even an overfull replica takes them as it takes a delete.
+  A full group takes more only if the replicas that still follow its log have room.
+- The map is one item, and is charged as much again for the end of a segment that it may leave unused. An owner delays a new run's config that has no room, and refuses its puts as `FULL`.
+- Room that a group's index gives up counts once a checkpoint has made that durable (`IndexReserve`).
+- Earlier versions could use up the reserves. A start enlarges such a file by what it lacks, as `node resize` would. The folder's file `capacity` then notes its first size, which fixes that of its segments.
+  Each start fills the added part's holes, until the empty file `allocated` says that it has none.
+
+An owner admits a put only if its fullest replica has room. It leaves behind a minority that has the room, but whose slow disk has yet to free it. Payloads that a replica has yet to fetch count as used space.
+The index has a limit on the heap too, which keeps room for a copy of the largest group (`IndexRoom`).
+
+A read comes from the newest segments, which are still in memory, or through a cache of 8 KB blocks. Neighbouring blocks are read together.
+The first claim on a range reads the rest of that range ahead.
+
+A batch's checksum is salted anew at each start, so a segment's old contents never replay. A record's head and its values have separate
+checksums. So a damaged payload costs only a fetch, while a damaged head costs the node its identity: it rejoins empty. Before it does,
+each group's owner confirms that a majority holds all that it held.
+
+A read error may pass, so a payload's damaged copy keeps its place until a good one has replaced it, in checkpoints too (`DamagedCopies`).
+Meanwhile it counts as lacking, its segment is not emptied, and `Rereader` tries it up to four times a second. If it reads right, it is copied forward and serves again.
+A node without room to replace them all replaces those of one segment at a time, which can then be emptied (`Unpinning`).
+
+The scrub reads 1.5 MB or 1,500 fragments a second, whichever is less. It reads the disk even where the payload is still in memory.
+
+The last half of the first reserve is for each group's lowest offered event. The third also takes late copies, and up to 256 KB of each full group's results.

@@ -32,3 +32,8 @@ The slowest put, in simulated ms, over 8 seeds each. The deadline is 5,000:
 It has run only in the simulator. The random faults of 300 seeds caused no such loan, so they show no false alarm, but don't test the handover either.
 A minority that is cut off stays so, and a worker that only waits for events doesn't complain. While the cut lasts, each group comes back every
 2 to 10 minutes and stalls again, for up to 2.4 s in 6 seeds.
+
+## Calls that a peer passes on, as of 0.12.0
+
+A client that can't reach a node asks one of its peers to pass calls on (`Detour`, `Forwarder`). The peer dials a link for that client alone, proves that it is a node, and names the client's role.
+The welcome repeats that role under TLS. On both nodes the link counts as a client's, and the peer reads neither end while 1 MiB waits for the other.

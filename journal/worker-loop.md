@@ -43,3 +43,18 @@ A gathered action's deadline at first ran from its send. In 9 of 2,000 simulated
 
 In C++ and Python, one thread sends a batch of verdicts and renewals and waits for all its answers. A group without a majority can so hold up the next batch for the
 gateway's timeout of 4 s, which a lease under 6 s may not survive. [The gateway now runs their loop](loop-promises.md), which ended that.
+
+## When the Java client claims and sends verdicts, as of 0.12.0
+
+| | |
+|---|---|
+| Claiming | Once a quarter of the slots are free, or one has been for 100 ms. While events have been ready for 0.1 s, a slot counts as free from 25 ms before its handler usually ends. At a node that many claim from, a claim may wait for a 16th of the last handler's time, up to 16 ms |
+| Verdicts and renewals | Gathered for up to 0.25 s. Sent at once in a lease's last second, or if the slots would otherwise wait |
+| `withListener` | Hears each answer, failed handler and outage; by default failures are logged. `work` gives it a thread, and `workAsync` the client's, or one of yours |
+
+A claim gives an empty list if nothing is ready, and fails with `NO_MAJORITY` if no node answers. A frozen node delays it by under 200 ms, or by up to
+1 s if it was slow before or not yet dialled. Cancel the future to stop waiting; a grant that then arrives goes to another call or is given back.
+Claims share what the link brings in about a second, or in half the shortest lease, so on a slow link each gets fewer events.
+One that finds no room by its deadline, or whose events keep arriving after their lease, fails with `NO_MAJORITY`.
+
+Releases, deletes and keeps of one claim take effect in the order of their calls. A renewal waits for none of them.

@@ -28,7 +28,6 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>archive/README.md</include>
-        <include>gateway/README.md</include>
         <include>monitor/README.md</include>
         <include>server/*.md</include>
         <include>testing/*.md</include>

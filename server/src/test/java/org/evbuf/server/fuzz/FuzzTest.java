@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A quick, seeded pass through each fuzzing target. testing/fuzzing.md has the long runs. */
+/** A quick, seeded pass through each fuzzing target. testing/README.md has the long runs. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
 class FuzzTest {

@@ -23,7 +23,7 @@ public final class PutCauses {
   private static final Set<Holdup.Stage> EITHER_END =
       Set.of(Holdup.Stage.UNSENT, Holdup.Stage.ANSWER);
 
-  /** testing/benchmark.md defines each. */
+  /** journal/causes-of-slow-puts.md defines each. */
   public enum Cause {
     OWNER,
     FOLLOWER,
