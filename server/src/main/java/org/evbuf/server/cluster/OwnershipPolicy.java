@@ -235,7 +235,7 @@ public final class OwnershipPolicy {
       Optional<Member> borrower = best(this::borrows);
       borrower.ifPresent(
           member -> {
-            monitor.restAfter(MAX_DRAIN_MS);
+            monitor.rest();
             lend(member, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
           });
       return borrower.isPresent();
