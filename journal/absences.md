@@ -30,3 +30,17 @@ The share of the rate that the command prints is arithmetic on payload copies, a
 `MonthsOfRunningIT` failed its first two runs, at the restart beside a lost node: a trigger that obeyed the busy signal got `FULL`. A client
 doesn't send a put with less than two round trips left, and took any such put for an overload's once an owner answered. A unit test covered
 this, but only with instant round trips. Now a put that spent over half its time without an owner gets `NO_MAJORITY`.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+- The zone first hands its groups over. The command returns once the other voters hold every live payload, and commit without it.
+- It is refused if a group or the controller would lose its majority, or a dead node elsewhere has yet to be repaired.
+- The zone's nodes aren't repaired until the time is up by the controller's clock, or a node of another zone fails. Repeat the order to set a new time.
+- The other zones take all the writes, so the top rate falls to their share of the nodes. With three zones, that is two thirds.
+  With five replicas it falls by another quarter.
+- With three replicas, the zone's groups have none to spare meanwhile. Restart no other node.
+
+`evbuf status` offers it when a group waits. It is refused while the node reports or answers, or if one of its groups has no majority up without it.
+A new controller listens for 3 s before it decides. An address means the oldest disk that is still looked for there. Once one there is lost, name a later one by its id.

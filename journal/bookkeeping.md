@@ -16,3 +16,22 @@ the next worker's claim.
 
 **Sampling** went to the observer, the one read-only role. A new role would have been narrower, but no existing set of credentials has it. The
 cost is that an observer's password now shows event data.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A mark or a take-back says what it did even if a reply was lost. If over 512 of them have changed events of one group during that call, it is carried out and ends in `UNKNOWN`.
+
+| Command | What it does |
+|---|---|---|
+| `run ledger RUN [--from EVENT] [--to EVENT]` | Counts a span's events, and gives the number up to which all that had begun before the call are finished. A kept event is finished once it is archived. Like `run show` and `run summary`, it lists a [salvage's gaps](../docs/operations.md#salvage). |
+| `run oldest RUN [--count 10]` | Lists the oldest filling events with what they lack, and the oldest claimed ones with their holders. A claimed event's age runs from when it joined its queue. |
+| `take-back RUN EVENT` | Ends the event's claim. It returns to the front of its queue, and nothing counts against it. If the holder finishes it first, the answer is that it is not claimed. |
+| `sample RUN [--count 1]` | Reads the newest complete events that the buffer still holds, without claiming them. They share 16M, and one gets 4M at most; `scan` reads the rest. |
+
+While a group is stopped, `run show` and `run ledger` fail. The message names the groups, and gives the others' counts.
+JSON has both under `partial_ledger`, and Java in `EvbufException.partialLedger()`.
+
+A whole run's count is always exact. A span's is exact while the buffer remembers its events one by one, or if no event number was skipped and no group yielded to its stand-in over 64 times.
+The buffer [keeps only totals](../docs/promises.md#memory) of a long-drained run and of merged spans. `uncertain` then says how many more events may be finished.

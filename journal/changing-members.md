@@ -80,3 +80,22 @@ A silent voter may have the last copy, so the change waits until it returns, is 
 - **A move** is a *swap*: Raft's joint consensus of the voters with the old member and with the new. The voters that stay are a quorum, so the loss of a zone
   that has both stops nothing. `MemberChange` pairs each learner with the leaver of its own zone.
 - **A learner** gets a new owner's entries only once the first has committed. It never stands for election, so its log must not be the only one with the newest term.
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+Every group keeps its full count of copies throughout. Ctrl-C ends the waiting, not the drain. A
+drain is refused if it would leave fewer zones than replicas. The command fails, and the drain stays
+ordered, if the replicas then have nowhere to go for 15 s. In a full buffer they take the room that the farm frees. `--undo` gives that room back.
+
+A drain lasts until it is undone, however long the node is stopped. A node that you start on an empty folder is a new one, and isn't drained.
+At every step of a drain, an add or a repair, the loss of one zone counts as one failure.
+
+While no copy of a fragment can be read, each node that has a damaged one stays in that group, since the error may pass. Its other groups move.
+A member that is down stays too, as its copy may be good: start it before you give anything up. Its vote goes to another node, as does one of two votes in a zone, or one whose move was nearly done.
+`node drain` then fails, and `evbuf status` and `cluster wait` name the first few events. A restart keeps the damaged copies, so `cluster wait` fails only while such a drain is ordered.
+The drain stays ordered, however long that lasts and also if you restart the node.
+It ends by itself once any copy reads right, or those events are gone. To give one up:
+
+A node that is back on damaged or older data waits as long as such a drain before it rejoins empty, unless it had found its own copy unreadable.
+With three replicas or more, you can instead stop the node and [declare it lost](../docs/operations.md#declare-a-node-lost), which gives up only its own copies.

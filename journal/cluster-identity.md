@@ -40,3 +40,25 @@ itself was wrong twice: the order to form went over a broken link, and the check
 mended, it failed on 0.4.0 for the right reason, a former client's read that was answered.
 
 Not covered: a program whose gateway connection breaks and is made again counts as new, and reaches the new cluster.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+Stop the nodes, empty their folders, start them and run `cluster init`. The new cluster has a new id.
+
+| Still running | What it does |
+|---|---|
+| A Java client, a command, a gateway's open connection | Gets `WRONG_CLUSTER` |
+| A gateway | Serves new connections from the new cluster |
+| The status page | Shows the new cluster, and says so for ten minutes |
+| An archiver | Writes what it holds, and exits with 1. Give it a new folder if run numbers repeat |
+
+A running program notices the new cluster once most of its seeds are in it. Until then, it counts those nodes as down.
+It makes no call, except on a claim that it holds, unless it has asked its seeds within the last 3 s, or 20 ms for each node in a cluster of over 150. So the first call after a pause takes one more round trip, and a second if most seeds are silent. Seeds that stay silent, or are drained or lost, cost only 250 ms.
+If the new cluster has other credentials, calls get `DENIED` instead.
+A new program or an empty node follows the cluster that most of its answering seeds are in, and waits while they are evenly split.
+So a machine that missed all this, and starts with its old folder, only counts as down. Empty its folder too.
+
+A node that refuses a client's credentials or version only counts as down. The client ends in `DENIED` once most of its seeds refuse it, and either they are in another cluster or no other node answers.
+For that a refusal names the node's cluster, to anyone and without proof. So whoever holds the addresses of most seeds can stop a client, until its own nodes answer there again or it is restarted with other seeds.

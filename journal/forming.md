@@ -11,3 +11,15 @@ from one disk, and the loss of that disk would have needed a salvage.
 **Fix.** Refusing orders whenever the controller is short of voters would also stop a salvaged one, which may have
 nowhere to grow. Instead the first groups, without which no run opens, wait until the controller's target are all voters.
 `FormingTest` holds that. The same steps in eight JVMs then stuck in none of 54 tries. The test that hung is unchanged.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+Most of the nodes' seeds must answer, and among them the first in alphabetical order, which alone founds the cluster. So several such commands form one cluster, whichever nodes each names or reaches.
+If nodes spell the same seeds so that different ones come first, all seeds must answer. The names in `--seeds` need to resolve only on the nodes.
+`--nodes` is how many to wait for before groups are laid out. `--replicas 5` survives any two losses
+at once, and can't be changed later.
+
+Debian's `/etc/hosts` maps the machine's name to loopback. So that others can still connect, `--listen` and `--bind` take such a name for every
+interface, as long as there are credentials. If the name doesn't resolve yet, the node exits with 1 and systemd tries again.

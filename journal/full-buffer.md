@@ -83,3 +83,29 @@ A larger put waits until every replica has set its room aside (`OrdinaryRoom`).
 None of this is stored. A restarted node gives out nothing until it has asked its groups' owners what they hold.
 An offer that isn't repeated lapses after 10 to 20 s. That time then doubles, so a slow readout gets through too.
 A node that was away can return to more half-built events than leave it a reserve. It is then *overfull*, and hands its groups over. While a majority can do without it, it is neither asked nor sent payloads. Its late copies leave the reserve alone, as a repair does.
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+**A full buffer gives nothing up by itself.** Its last room goes only to an event's last fragment, and to events whose missing fragments have all been refused twice.
+So it drains, with every event whole, if:
+
+- readouts put in one order, across runs too, and send each refused fragment again until it is settled. Only the trigger pauses for the busy signal;
+- a readout of several subdetectors sends all its fragments of an event before it waits for any. One that doesn't gets on as a rule, but only while some other room lasts;
+- filters take every run, and archivers every stream;
+- an event fits the last reserve. That is an 80th of a node, or 8.5M if that is more. Copies may take 13M of it, or half on a small node.
+
+A dead readout's events stay half built, and in the end fill the buffer. Once a node is 85% full and they are half of all events, the status says this. If no readout is silent, as when one has skipped events, it first waits until none has been completed for 3 s.
+
+The command lets those events go to the farm. It is not advised while a group has no owner, since readouts may be waiting for that group.
+
+| It says instead | Meaning |
+|---|---|
+| readout is refused in run N | That run holds the readout up. Clear it first, and nothing need be left out here. |
+| event waits for room | Readouts offer all that it lacks, but it doesn't fit. There is no command while built events wait, since finishing those makes room. Otherwise, unless a silent readout explains it, the command lets one half-built event go, the highest known. Ask again after each. |
+| run waits for resends | All that the event lacks was lately refused, and gets in once it is sent again. A readout that pauses over 10 s between resends may pass for dead meanwhile. |
+| readout seems to hold back | It serves several subdetectors, and waits for each fragment's answer. The leave-out lets them in one by one, and as a rule costs nothing. |
+| `evbuf mark-incomplete` | The controller is down. This closes every half-built event of the span, whatever it lacks. |
+
+No node can tell a dead readout from a slow one, so it gives no event up. But if half-built events took all the room, none could finish and free any.
+A refused put shows what its readout holds. So the owner knows which events can be completed, and [grants the last room](../server/README.md#a-full-node) only to those.

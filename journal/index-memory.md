@@ -72,3 +72,23 @@ and at the end of marking grows it until 40% is free, before it has collected th
 
 `MinHeapFreeRatio` is the setting that drives it. It was left alone, because a node with a large index would then mark more often, and that cost is unmeasured.
 [A later soak](audit.md#memory-levels-off) found both causes at work, and changed both settings.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| Limit | What follows |
+|---|---|
+| Deleted events take memory for their [retry window](../docs/promises.md#the-retry-window) | Beyond their share, those that can't be forgotten yet fill a node as held ones do, and the busy signal rises. A node of 2G has room for at most 400,000 of 40 fragments. |
+| A group keeps 256 KiB of final blocks' ledgers | That is some hundreds of blocks, or more. An older one's gets `TOO_LATE`. Blocks that are not yet final all stay. A list of events is left out if a group's share of it has over 1,024 spans, but its count is exact. |
+| A closed run takes about 700 bytes of each node's index and under 1 KB of its file for good, and up to twice that if it had events | Once they take half of the index or a third of the file, `run open` is refused as `INVALID`. That is after about 200,000 runs without events with a heap of 512M, a million with 2G, and over 45,000 with a file of 128M. Give the nodes a larger heap, or replace them with larger ones. |
+| The map, which lists all runs, holds 3.75M | A run takes a byte or two of it, and an order that leaves subdetectors out about 10, or up to 1 KB if they are many and scattered. From 3.25M on, a run gets only 64 bytes of leave-outs. At the limit, `run open` is refused until the cluster is [formed anew](../docs/operations.md#form-it-anew). |
+
+- The heap is at least 512M, or 352M on the smallest nodes. The buffers can reach 788M, plus 10M for each peer. That is the
+  [sum of their bounds](../server/README.md#memory), and no single limit enforces it.
+- A node with four cores to itself takes about 300M more, and one with six or more about 900M, mostly to keep more of its log in memory.
+- Memory levels off. At 800 events/s, a node of 2G [stayed under 890M](audit.md#memory-levels-off) for 110 minutes.
+- The index takes disk too: 500 bytes for each event, and 40 for each subdetector of its run, whether or not that fragment has come.
+  So a node of 128M holds about 68,000 events of 4 x 100 bytes, and one of 256M 1,200 half-built ones of 4,096 subdetectors.
+- That heap suits fragments of about 2 KB. For smaller ones it may grow to 2G, but not past a quarter of the capacity or of the node's share of memory.
+  If the index still fills before the disk, puts get `FULL` early: raise the heap with, say, `EVBUF_JAVA_OPTS=-Xmx4g`.

@@ -42,3 +42,19 @@ Left as it is:
 
 One run, on one host of 32 AMD EPYC cores with files in memory: `main` for 15 s at 8,000 events/s, on 24 nodes. The controller's server was killed in the burst, and restarted 8 s later.
 Its 65 groups served again after 173 ms in the median and 269 ms at most. No put was refused, the longest took 1.1 s, and every group had its copies after 12.5 s.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| Fixed by the first start, in `server.json` | Default |
+|---|---|
+| `--drive` | The data goes in `--dir`, and `--capacity` is required |
+| `--nodes` | One for four cores, or fewer if memory is short. Each drive gets the same number, and at least one |
+| `--capacity`, of all the nodes together | On each drive, 90% of what the smallest has free, or as much as the [memory](../docs/operations.md#size) allows |
+
+- A node's share of the events, and so of the writes, follows its capacity less its reserves.
+- No zone can fill more than a third of all the room, or a fifth with five replicas. If that costs 5% or more, `cluster init` and the status name the zones to enlarge.
+- A node whose folder is missing isn't started, since its drive may not be mounted. The others run, and the server keeps trying.
+- If `server.json` is lost, the server finds its nodes on the drives.
+- The status and the commands below know a server by its host, as `buf1`. Servers that share a host go by their zones.

@@ -55,3 +55,11 @@ A node that needs relief fetches and is asked only for what callers wait for, wh
 An owner first fetches what reads and claims wait for, and starts a lease only with the payloads at hand.
 Each fetch has a payload for every read that waits, and the rest for those that lack least. So a wide scan holds up no other read.
 An owner with no room to store payloads serves them from memory.
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A late copy is due after 3 s, or after 30 s while the farm drains a backlog. It is due at once if its event is kept, or a replica is silent.
+It then waits until both ends have room to spare, and neither is starved or slow. If a copy is lost, the members are to change, or so many have been down for a second that only one copy may be left, it waits only for room on a starved or slow node.
+All waiting ends after 45 s, so a copy comes within 60 s if its nodes can carry it at all. A damaged copy, a new replica's, and one that a claim or a read needs, never wait.
+An [overfull](../docs/terms.md) node makes its copies only once it has room.

@@ -31,3 +31,14 @@ The 2 s are above a readout's usual lag, and below the 3 s after which late copi
 **Cost.** While a whole subdetector is dead, every event is 2 s late, and the buffer holds 2 s more. A readout that is steadily over 2 s behind still loses the events that are left out.
 
 **Tests.** `LeaveOutScenarioTest`, with three planted bugs.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A subdetector that is left out may have live readouts beside its dead one. So an event that lacks nothing else waits 2 s after its last fragment, or after the order if that is later.
+It is complete if the fragment comes by then. A readout that is further behind gets `EVENT_CLOSED`, so give a leave-out an end.
+
+- A fragment that got `FULL` during the wait is waited for 30 s.
+- In a full buffer the wait runs only while at least half of the group's events are half built, since workers can otherwise make the room. Then the older half of the waiting events goes on, and the wait begins again.
+- A mark, a close or a timeout of the run ends the wait at once.

@@ -29,3 +29,14 @@ granted them. The granting owner counts from when it applies the entry, and only
 **Checked.** With the owner killed every 5 s, a lease of 60 s outlived 25 changes before, and now ends
 (`FailedClaimScenarioTest`). The scenario of a whole-cluster restart passed before too, because a simulated host keeps its clock;
 `ClaimRulesTest` moves the state to another clock. The stamp's cost in throughput was not measured.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+This holds alike for leases, `--incomplete-after`, `--full-after` and a leave-out's wait.
+
+- Time without an owner doesn't count. Nor does the time that calls wait to get into the node, up to 30 s.
+- A new owner gives clients time to reach it, 10 s at most: a timeout's length, 4 s for a leave-out, or twice a lease and at least 3 s.
+- An owner that was frozen, or couldn't commit, gives clients as long as that lasted, up to 10 s.
+- An unrenewed lease still ends, even if owners change every second. That takes at most about 1.5 x (lease + 30 s), plus the time without an owner.

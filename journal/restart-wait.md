@@ -104,3 +104,20 @@ counts as repair, and its group is short of a copy until that is fetched.
 **No stall without a name (4).** The best log belongs to a witness that can be elected, or the status names that witness. A
 witness reports only what it could hand on: synced entries, and no uncommitted ones if one is unreadable. A
 learner's log binds nobody, and no commit counts on a new voter in place of an old one before it holds its own promotion.
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A node whose process restarts takes part at once. Its *marker* in `/dev/shm` shows that its file is the one that it last wrote.
+
+After a reboot, or on a restored folder, nothing shows that. Each of its replicas then waits to [compare logs](../server/rollback.md) with the
+other voters. That is brief if all of them are up, or if the group serves without it. Otherwise the group refuses calls for as long as it takes, and a
+second restart changes nothing. `evbuf status` and the alert `EvbufNodeAwaited` name the node:
+
+| The status says | What to do |
+|---|---|
+| groups wait for node N | Start N on its own folder. If its data is gone for good, run the [`declare-lost`](../docs/operations.md#declare-a-node-lost) that the status gives. A node on an empty folder at N's address doesn't end the wait. |
+| node N holds groups up | It takes two faults: another node has rebooted, and N, which has the newest log, can't be elected. Mend its disk or its links. Failing that, stop it and declare it lost. |
+
+Always run a node as the same user. In a container, mount the host's `/dev/shm`, or every restart counts as a reboot. A node that can keep no marker says so in its log.
+A running node's marker is never deleted. A stopped node's is only if a starting node can't see its folder, and 256 other such markers were in use later.

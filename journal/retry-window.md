@@ -44,3 +44,15 @@ Four rounds of the audit's `CHURN`, with its window of 60 s no longer excused, g
 A buffer full of half-built events marked the oldest only while no event was claimed, so one hung filter kept it full. Ignoring claims
 would mark a further quarter as soon as workers had taken the first. So claims hold it off only until no event has been finished or
 become ready for the run's `--full-after` time.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+It begins when the delete is sent. Deleted events have a share of each node: a quarter of its index memory, or a sixteenth of its capacity if that is less.
+They also borrow free room, until the node is half full. That doesn't show in its fill level.
+
+| `--retry-window` | Always holds for | Once deleted events need more room |
+|---|---|---|
+| Any that you give | all of it | New events wait for room |
+| The default, of 5 minutes | 15 s | The oldest are forgotten early, so that the window doesn't cap the rate |

@@ -85,3 +85,31 @@ Of 600 seeds, 595 passed. Four showed [a run that the controller forgot](bugs/sa
 - While the heir lacks payloads, it adds and promotes nobody. `SurvivorPoll` drops a fragment once every survivor has denied having it, and marks it as lost if only damaged copies are left.
 - A salvaged map can be older than the groups. Nodes report the runs, closes and revisions that it lacks, and `ForgottenRuns` restores them. Meanwhile such a number can't be opened, nor any new one until each group's owner has compared.
 - Survivors stay members until the group has all its voters, since the heir's copies may have rotted unnoticed.
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+- Fragments that were `SAVED` may be missing. A complete event then becomes incomplete, as `SALVAGED`, and a filling one waits for them again.
+- Whole events, and fragments of filling ones, may be gone uncounted. The command, `run show`, `run ledger` and `run summary` list each such *gap*: the group's ranges from its first unbuilt event on, and those for which it may have stood in.
+  A gap has no last event, but nothing that was put after the salvage is gone. `run ledger --from --to` narrows the list to a span.
+- Events that were deleted or kept may be claimed again.
+- The group no longer judges or stands in for others in the runs that are open, so some of their puts may be refused. **Open a new run.**
+- For the controller, the latest leave-outs, changes of settings and orders on nodes may be undone: check `run show`. Runs and closes that a surviving group knows are restored from it.
+
+Only one other command can lose data: `declare-lost`, beside a disk that was rolled back or of a survivor that is awaited.
+
+The heir stays the only voter until it has all that the survivors hold, so new puts are safe on its disk alone. If that takes long, the status says why:
+
+| The status says | What to do |
+|---|---|
+| only one voter until a node has room | Let the buffer drain. The heir serves what it can't store |
+| groups wait for payloads that a node may have | Start that survivor, or mend its links. Claims wait meanwhile. To give the payloads up, [declare it lost](../docs/operations.md#declare-a-node-lost) |
+
+The command looks for nodes at the map's addresses, at those of `--connect`, and wherever those nodes have heard another. Name any survivor that has a new address.
+It refuses to act while other nodes hear one that it can't reach.
+
+`--group N` limits it to some groups. A named group is also salvaged if it has a majority that waits after a reboot, but
+[declaring the absent lost](../docs/operations.md#declare-a-node-lost) gives up less. `--yes` skips the question. If some groups refuse, it salvages the rest, lists both and exits with an error.
+A controller that was salvaged, or gave up on a node after a reboot, opens no new run until every group has had a majority, since a stopped group may know the number.
+
+A node that was away at a salvage may have events that its groups lost. If it returns, it rejoins those groups that still list every fragment and keep that it holds. So does a survivor.

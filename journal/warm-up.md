@@ -69,3 +69,22 @@ It now ends when any figure of the node's report moves that only real work can m
 been simpler, but an idle node writes too. It then skips its three collections, which would mark the whole index beside the load. The price is that one early put leaves a node cold.
 
 Its keys lay in a temporary folder until it ended, and a stopped gateway left them there. A shutdown hook would not cover a kill, so keys and data now have no named file at all.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A new JVM is slow until it has compiled its code. So a node or gateway first runs a synthetic load through a temporary cluster
+in its own process. This lasts 20 to 45 s on two cores, and never longer. It needs loopback ports,
+150M of memory, and up to 384M in the temporary folder. If it fails, the process logs why and carries on.
+
+| | While it warms up | Ready when |
+|---|---|---|
+| A node | Keeps its copies, but is handed no groups to own | `/health` answers 200; `cluster init`, `start` and `wait` return |
+| A gateway | Serves | It prints `the gateway is ready` |
+
+A node ends its warm-up as soon as it has any real work, or a readout has puts for it. A gateway does after 1 MB of real calls. Nodes with a capacity under 1G have
+no warm-up, and nor do those that `cluster start` gives less than a core each.
+
+Before its first warm-up, a node takes 10 s to record its classes, which halves the time of later starts. The record is a 26M file in the package's `lib`, or in
+`$CACHE_DIRECTORY`, which the systemd unit sets. Where it can't be written, nodes start without it.
