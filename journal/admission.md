@@ -69,3 +69,18 @@ nearer the capacity, ended so: 85 and 99% complete, with refusals for 3.8 and 2.
 
 `WorkerQueue` holds claims and range reads. A call that has waited too long is told to ask again, which it may do at another node.
 A node without room wakes no watchers, since turning them away would cost more than the puts do.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+1. A node limits the bytes that may be uncommitted. Further puts wait, the oldest first.
+2. Each answer gives the readout *credit*: how much it may send ahead, as fast as its link takes it. So most of a backlog waits in the clients.
+3. If puts use up too much of their deadline, the node raises the [busy signal](../docs/running-a-fill.md#the-busy-signal).
+   It then begins no event for a readout that is ahead of the others, since a begun event must be finished.
+   If workers lag because their claims commit behind the puts, it also lets fewer bytes be uncommitted. It does not for a farm that is slow or away.
+4. If the trigger goes on regardless, the node *sheds* events that have not begun. Every readout gets `FULL` for those same events.
+5. While it sheds, the queues in the clients shrink from 3 s to 0.5 s. So service is normal soon after the overload ends.
+
+Refusing fragments at random would leave no event complete. Shedding whole events lets the rest finish.
+A full buffer does the same: an event that found no room is refused to its other readouts for 5 s, or until the first one sends again.

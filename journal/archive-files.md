@@ -29,3 +29,29 @@ by subdetector tables beside it. A `state` table tells empty from missing.
 The checksum is CRC-32 rather than the XXH3 that guards a fragment up to the archiver, because
 Python's standard library has it. Fragments that end in their own CRC all share one value, which
 matters when comparing two values but not when looking for damage.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--file-size` | `128M` | Once it holds this much in all streams together, it writes the largest. At most `512M`. |
+| `--file-time` | `5s` | The longest that an event waits for its file to fill. At most `300s`. While the busy signal says that the buffer is full, a second without a new event ends the wait. |
+
+An archiver's heap may grow to half the machine's or container's memory. Files are smaller unless that is four times their size plus 256 MiB.
+An event above 20 MiB is copied a page at a time, into a file of its own, while other files go on. On a slow link, each page of 4 MiB must come within `--timeout`. In Java it is
+`org.evbuf.archive.Archiver`.
+
+With `--move-to`, an archiver also moves every archive file in its folder, whichever archiver wrote it. It copies a file, syncs the copy, compares the two, and only then removes the first.
+A file that can't be moved stays, is logged, and is tried again every 10 s. So does any other `.h5` file, and one that lacks its end, as while it is copied in. With `--move-only` it needs no cluster: it moves what is there and exits, with 1 if any file is left.
+A mover that is killed may leave a file named `*.leaving`, which the next one takes.
+
+| What happens | What follows |
+|---|---|
+| An archiver is killed or frozen | Its leases end within 15 s, and any archiver takes the events. Those that it had stored but not yet deleted are repeated. |
+| Its disk is full or failing | It logs the error, removes the file, gives the events back and tries again every 2 s. Meanwhile other archivers take them, or they stay in the buffer. |
+| Its disk hangs | After 30 s from the file's last read, and a second more for each 4 MiB of it, it logs that and gives all its events back. It claims none until the file has ended, which may then repeat its events. |
+| One stream's folder can't be written or synced | That stream's events stay in the buffer, and the rest go on. Their other streams get them once from each archiver. |
+| The cluster is unreachable | It writes what it holds and keeps trying. Events that it couldn't delete are repeated if another archiver takes them. |
+| An event can't be read | It logs the event, which stays in the buffer. Others go on meanwhile. |

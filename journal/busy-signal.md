@@ -57,3 +57,24 @@ The nodes also share a clock that runs while the signal is up. The controller st
 Each replica vouches for its group while it knows of an owner. The same gossip carries every group's distance from such a replica, and a group
 that is out of reach is stopped. A node that reaches no more than half of the nodes may be the one that is cut off. A client believes it only if no other knows better.
 While the signal says `STOPPED`, the client goes from node to node, and lowers it if together they know enough groups to be served.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| Cause | Rises when, on any node | Falls when, on every node |
+|---|---|---|
+| `FULL` | the buffer is 90% full, or growing so fast that it would be full in a second | it is under 85% |
+| `OVERLOADED` | puts keep taking a fifth of the shortest deadline among the readouts (1 s, or 0.8 s through a gateway) | they take under a twentieth |
+| `STOPPED` | over a tenth of an open run's groups (its `--max-stopped`) have had no owner for 3 s | enough have one again, or the run is told to close |
+
+| Field | Meaning |
+|---|---|
+| started, stopped | When the run was opened and told to close, by the controller's clock |
+| busy: full, overloaded, stopped | How long the signal was up in between. A trigger's pauses for other reasons are not in it. If all nodes were down for over 3 s, or most for over 7 s, that counts as stopped, from the controller's last entry before it. It makes one each second, or each 10 s while no events come. |
+| refused: full, overloaded, no majority, closed | Puts that ended so. "Closed" is `RUN_CLOSED`, `EVENT_CLOSED` and `TOO_LATE`. One that is sent again and refused again counts again, and so does one whose reply was lost. |
+| in doubt | Puts that ended in `UNKNOWN` |
+| event spacing | How far apart the event numbers were, to two digits. It is 0 until some group has had 17 events. |
+| unclosed writers | How many C++ and Python writers ended without a close |
+
+The controller stores it, and reading it needs the controller. Java clients and gateways report their refusals about a second

@@ -19,3 +19,14 @@ owner, and for 2 s those are judged by their replicas' own reports.
 What is lost: a change in the last second of a leader that is killed (the end of a drain, in that
 trial), and why a group changed its owner, which must be read from the leader's lines beside it. The
 page's list lives in `evbuf web`, so it outlasts the cluster but not that process.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+An end is logged once the condition has stayed away for 5 s, so one that flaps is told once. A new
+owner of the controller says so, and repeats the conditions that still hold.
+
+A node, a gateway, an archiver and `evbuf web` never wait for the reader of their output. If it stalls, they keep the newest 2 MiB and drop older lines.
+`Lines dropped here`, with their number, then marks the gap, as it does after the log's disk was full. An exit waits up to 2 s for each stream.
+The Java client calls its program's SLF4J logger in the same way, from the thread `evbuf-log`.

@@ -40,3 +40,57 @@ node already learns of stopped groups for the busy signal, and now exports that 
 
 **Discovery comes from the map**, so that a dead node stays a target and `up` says 0. The map holds no HTTP port. Reports could carry
 one, but a new controller has no report from a dead node. So a node assumes that the others' two ports are as far apart as its own.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| It says | When |
+|---|---|
+| still forming, short of zones | Too few nodes have joined, or they are in fewer zones than there are copies. |
+| groups have two histories | A rolled-back disk was noticed too late. [Choose one](../docs/operations.md#two-histories). |
+| groups have two copies in one zone | A node has [changed its zone](../docs/operations.md#move-a-node-to-another-zone), and its copies have yet to be moved apart. |
+| groups lack a majority | Half or more of the voters that a group's logs name are silent or incomplete. If they are lost, [salvage](../docs/operations.md#salvage). |
+| salvaged groups have only one voter, or wait for payloads | Their heir is full, or a survivor is silent. See [Salvage](../docs/operations.md#salvage). |
+| node has set aside events | It holds some that a salvaged group may lack. [Dump it](../docs/operations.md#replicas-that-are-set-aside). |
+| nodes hold events of a run that the controller has forgotten | It is restored once every group has a majority. If its number was used anew, [dump those nodes](../docs/archiving.md#dumping-a-node) instead. |
+| groups wait for an absent node | A restarted replica that the group needs hasn't heard from all its voters. |
+| ranges hold far too few or many events | An open run's event spacing is off by 16 times. |
+| full, refused | A node refuses new events, for space or in an overload. From 80% it gives the level. |
+| event lacks a subdetector, or waits for room | Half-built events have [stopped a full buffer](../docs/monitoring.md#a-buffer-full-of-half-built-events). |
+| subdetector is silent | Recent events waited over a second for it while others sent, or events are stuck without it and none has been complete since. Its silent readouts are named. It is not said within 5 s of an outage, or while an overload refuses a fragment for each event. |
+| fragments are late or missing | The same, of all subdetectors, or of over half and more than eight. |
+| no worker claims or finishes | An event has been ready for 2 s, or 15 s of input is unfinished (5 s, if claims fail), and none is being finished. A run is named if the farm keeps up with the others, and has left its ready events for 4 s. |
+| the farm is too slow | An event has been ready for 4 s, the backlog is 2 s of input, and the farm isn't 5% faster than the input. |
+| the farm has a backlog | It is catching up, but the buffer is 80% full, mostly with ready events. |
+| an archiver fails | It released an event or lost it twice, and its group has archived none since. |
+| nothing is being archived, archiving is too slow | A kept event has waited 30 s, or the buffer is 40% full, mostly with kept events. |
+| the busy signal is up | [The signal](../docs/running-a-fill.md#the-busy-signal) was up in the last 3 s. |
+| clients report puts | They ended in `NO_MAJORITY` or `UNKNOWN`, with no outage in the last 15 s. A single report counts only while nothing arrives. |
+| node or server is down, zone is out | The controller hasn't heard from it for 3 s. Nodes [taken out](../docs/operations.md#take-a-zone-out) or [declared lost](../docs/operations.md#declare-a-node-lost) aren't down. |
+| groups wait for a node, node holds groups up | A replica [waits after a reboot or a restore](../docs/operations.md#restart-a-node), and its group has no owner. |
+| node is back on damaged or older data | It is listed as `untrusted`, and takes no part. It rejoins empty once its groups have a majority without it. |
+| node won't rejoin | Its damaged or older data may have events that their group lacks, after a salvage or two histories. [Dump it](../docs/operations.md#replicas-that-are-set-aside), and start it on an empty folder. |
+| node is refusing links | It has other credentials or another version, and the finding says which. It is listed as `incompatible`. |
+| node is up, but not heard | It answers the status, but no report of it reaches the controller. It is listed as `cut_off`. |
+| node is back on an empty disk | Another node answers at its address. It is listed as `replaced` until its groups are repaired or [salvaged](../docs/operations.md#salvage). |
+| events timed out | In the last 15 s, they went on incomplete after their run's filling time. |
+| events are stuck | They have been filling for over 4 s, though later ones are complete or nothing arrives. |
+| worker has renewed its claim | For two leases, and at least 20 s. Give a slow filter a longer lease. |
+| worker has held its claim | For 20 s without a renewal, and twice as long as the run's last finished claims took. |
+| events were quarantined | In the last 15 s, or they are still in the buffer. |
+| node is unfit to own groups | It is [far slower than its neighbours, or cut off](../docs/architecture.md#a-slow-node). `--json` has each node's verdict, reason and weight. |
+| node is slow | For 3 s, its fsyncs or reads have taken 150 ms or its puts a second. |
+| readout is late | Its [lag](../docs/monitoring.md#readouts-and-workers) is 0.5 s above the median of the run. |
+| run goes on without a subdetector | An operator left it out of an open run. |
+| the controller is down, groups are electing | It has no owner; or a group has had a majority but no owner for 2 s. |
+| groups are short of a copy, have fragments of which no copy can be read | Those are [read again, and hold drains up](../docs/operations.md#unreadable-fragments). |
+
+| Figure | How it is taken |
+|---|---|
+| Rates | Over 3 to 15 whole seconds: enough for 500 events. They are about two seconds old, and exact if the nodes' clocks agree. A rate is 0 once its silence is over twice its longest recent pause. |
+| Counts of events | From reports up to a second apart. A group without an owner is left out, and the events that lack a subdetector are sampled. |
+| Dead time | The share of the last 15 s in which the busy signal was up, at the node that saw most of it. One that may have been cut off counts only while no other ran and knew better. |
+| Countdown | To the busy signal, or to a full buffer if the trigger goes on. From the events that arrive less those that leave, so repair is no growth. |
+| Refused | Fragments that an owner answered with `FULL`. The sentence adds the stopped groups' share. The history adds the puts that clients say found no majority or ended in doubt. |
+| Last copy | Payload that is on a majority and awaits its other copies, and the oldest's age. This is normal, and changes no state. A replica that has waited a minute counts as short of a copy, and its payload as repair. |

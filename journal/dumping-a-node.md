@@ -26,3 +26,19 @@ Each pair of dumps had every saved fragment of an undeleted event, all 839 keeps
 
 **Left.** That is 18 MiB/s on a busy machine, or half an hour for 35G, with one direct read for each fragment. A damaged head in the log ends the dump's view of the log there.
 Reading back may be served from the page cache, so it finds a wrong or absent file, but not a disk that lies about a sync.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+The account's columns are `run`, `first_event`, `last_event`, `subdetector` and `fate`:
+
+| Fate | Meaning |
+|---|---|
+| `lacking` | The fragment was saved, but this node had yet to fetch it. |
+| `damaged` | Its bytes are wrong. The file has them as they were read, and readers skip them. |
+| `finished` | These events were deleted, archived or discarded. Runs that are closed and long drained are not listed. |
+| `maybe-finished` | Some of them may have been. |
+
+A node's newest events often lack fragments. So dump every node that you have into one folder, and replay each run's folder. The replay fails, after putting the rest, if a saved fragment is in no file.
+A dump also has the events that the cluster has finished since the node stopped.

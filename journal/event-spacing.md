@@ -52,3 +52,10 @@ began with, and the former form is read through a constructor.
 
 A run's record grew from 45 to 62 bytes. A map at format 3's limit then fitted a segment only without the chunk's other items, so it now gets a
 chunk of its own. The limit rose from 3 to 3.75 MiB, which is 63,000 runs where it was 70,000.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A run that is given neither a spacing nor a width takes the spacing seen in the last run with as many subdetectors and 20,000 events.
+`run open` says so. If a run is off by 16 times, the [status](../docs/monitoring.md) names the value for the next one. A wrong spacing costs capacity, never data.

@@ -23,3 +23,10 @@ and 11 elections. All three runs were lossless.
 fault, among 384 groups. A longer fixed timeout would miss the target everywhere else. So `AdaptiveTimeout` makes the timeout twice the longest gap
 between a living owner's heartbeats in the last 20 to 40 s, from 300 to 900 ms. A gap over 1.5 s is an outage and teaches nothing. Runs on the
 same machines then held 22 elections. Their waits did not improve: those were set by the slowest machines, which were out of CPU.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+The timeout grows where living owners have lately been late. Otherwise starved machines would depose each other again and again.
+Groups on an idle node *quiesce*: their heartbeats and timeouts slow down until the next write.

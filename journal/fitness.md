@@ -61,3 +61,23 @@ Of the classes that judge nodes and move groups. A constant is a freely chosen n
 | Lines | 1,793 | 2,444 |
 
 The cap on groups, the evidence sums and the random returns are gone. **The aim of fewer constants was missed:** measuring what a node can get took more than the policy lost.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+Every 50 ms each node compares what it *can get* with its median neighbour, which shows even while it is idle. Its verdict is *fit*, *follow only* or *down*.
+A full or busy node is fit, and so are nodes that are all slow. A starved one may go unnoticed if its neighbours' cores are never idle, as under background jobs.
+
+| It follows only | Noticed in |
+|---|---|
+| It can get under about half as much of a core, counting other programs, stolen time, its affinity and its container's quota | 0.25 s |
+| Its syncs or reads take four times as long, and 150 ms more | 2.5 s, or 1 s for a stall |
+| Its round trips take four times as long, and 50 ms more; or its data queues on an uplink that carries a quarter as much | 4 to 6 s |
+| Its data doesn't reach most neighbours, or most clients (and at least two) can't reach it | 2 to 4 s |
+
+An unfit node at once hands over every group that has a fitter member. Such a *handover* moves no data and keeps the leases.
+If entries take over 1.5 s to commit, it *resigns* instead, provided that the others can elect without it.
+A slow node's groups return 75 s after it has recovered, once the readouts are connected to it.
+
+A node's *weight* is its speed against its neighbours'. A fit node that is slower or saturated lends groups, one by one, to followers with room and fewer groups for their weight.

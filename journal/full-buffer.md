@@ -95,7 +95,7 @@ So it drains, with every event whole, if:
 - filters take every run, and archivers every stream;
 - an event fits the last reserve. That is an 80th of a node, or 8.5M if that is more. Copies may take 13M of it, or half on a small node.
 
-A dead readout's events stay half built, and in the end fill the buffer. Once a node is 85% full and they are half of all events, the status says this. If no readout is silent, as when one has skipped events, it first waits until none has been completed for 3 s.
+A dead readout's events stay half built, and in the end fill the buffer. Once a node is 85% full and they are half of all events, the status names the subdetector and offers a leave-out. If no readout is silent, as when one has skipped events, it first waits until none has been completed for 3 s.
 
 The command lets those events go to the farm. It is not advised while a group has no owner, since readouts may be waiting for that group.
 

@@ -39,3 +39,12 @@ the JDK's figures had been 1.6, 2.6 and 3.2).
 **Not built.** Session resumption: the costly moment is the start, when no client has met the node, and a restarted node
 has lost its ticket keys. A separate authority for gateways would keep a web page's key from passing with `redis-cli`,
 but one gateway's key would still pass for another's.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+TLS runs in BoringSSL, and [costs little](../docs/performance.md#single-parts). Where that can't load (another platform, or a temporary folder mounted `noexec`;
+`-Dio.netty.native.workdir=DIR` names another), the JDK's is used, whose handshakes cost about four times as much. On Java 24 and later,
+`--enable-native-access=ALL-UNNAMED` spares a Java client a warning. On Linux, fragments are hashed by native code too, which is
+unpacked into a private temporary folder. Where that fails, Java computes the same hashes.

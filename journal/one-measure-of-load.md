@@ -74,3 +74,14 @@ It stays for the p99, and for keeping returns out of bursts. It costs claim orde
 The longest puts are still on the slowest machines, at the start of a burst. Such a node has been idle, so its wait is 0, and several owners
 choose it as their follower at once. Its handovers then come in the burst, and
 each sends puts back that it has already read.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+Work that can wait gets the room that puts leave over:
+
+- Late copies wait up to 45 s for room to spare, and each step of the scrub up to 2 s.
+- Claims and range reads wait in a queue, which lets fewer through as the load rises. So a farm that starts on a backlog can't hold up a burst.
+- Workers yield like this for a few seconds only, and less on a quick node. After that they may take more than readouts bring, or the buffer would fill. Once it is full, they don't yield at all.
+- Renewals, verdicts and reads by token skip the queue, since their leases are running.

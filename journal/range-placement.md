@@ -30,3 +30,15 @@ target of 2% for a whole idle node. Taking followers from the next 8 places of a
 follows the golden ratio round the ring instead.
 
 Measured in `main` on six nodes, with one killed: the busiest node served 1.18 times the mean number of claim requests.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+By default a node owns 8 groups and follows 16. The nodes are laid out in a ring, where those with close names are far apart. A node shares groups only with its 16 nearest neighbours.
+That bounds its heartbeats. In a large enough ring two nodes share at most three groups, so a dead node's work is spread thinly.
+
+| Setting of `run open` | Default | Meaning |
+|---|---|---|
+| `--event-spacing N` | inherited, or 1 | [How far apart](../docs/running-a-fill.md#far-apart-event-numbers) the event numbers are, up to 2^48. |
+| `--range-width N` | 0, automatic | Consecutive event numbers that go to one group. Wider makes larger batches, narrower a more even load. Automatic is 64, or 128 from 16 nodes up, [fitted to the size of events](../docs/running-a-fill.md#small-and-large-events), halved until a range has at most 32,768 fragments, times the spacing. |

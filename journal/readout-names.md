@@ -40,3 +40,24 @@ Each advised command was run as printed. The buffer drained each time, and no li
 **Left.** Only groups with a replica at 85% say what they lack. Twice the advised span missed a few events, which a later command must take.
 With a trigger that ignores the signal, the left-out events took 30 to 45 s to go, against 4 s. After a restart of all nodes, nobody knows the dead readout's name.
 The advice for a controller that is down, and for a readout that is refused in another run, was checked only on modelled reports.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+Any text will do. Control characters are spelt out, and a name is cut to 100 characters. Readouts that share a name count as one.
+A worker's name shows in the status, `evbuf run oldest` and `evbuf take-back`. An owner that has restarted since the claim may know only its number.
+
+| | Meaning |
+|---|---|
+| Rates | Of the fragments saved in the last 4 s. |
+| Last event | The highest that it has sent. |
+| Lag | How long after an event's first fragment its own arrives. |
+| Refused | Fragments that an owner refused, counting each resend. Puts that reached no owner are only in `evbuf run summary`. |
+| `silent` | Others that are ahead of it have gone on sending for over a second, and three of its usual turns. |
+| `late` | Its lag is 0.5 s above the median. |
+| `refused` | It had refusals in the last 4 s. |
+| `replaced` | It fell silent, and a new name has since put for its subdetector, as after a restart. |
+
+Each node keeps the 4,096 readouts that it heard last, in memory. So totals lack the share of a node that is down or has restarted, and a readout that never put is not listed.
+The status asks the nodes once a second, or every 5 s for 400 readouts on 500 nodes.

@@ -49,7 +49,7 @@ become ready for the run's `--full-after` time.
 
 These are the details as of 0.12.0. The manual gives their outline.
 
-It begins when the delete is sent. Deleted events have a share of each node: a quarter of its index memory, or a sixteenth of its capacity if that is less.
+The window begins when the delete is sent. Deleted events have a share of each node: a quarter of its index memory, or a sixteenth of its capacity if that is less.
 They also borrow free room, until the node is half full. That doesn't show in its fill level.
 
 | `--retry-window` | Always holds for | Once deleted events need more room |

@@ -18,3 +18,15 @@ These were weighed by their costs, and only the last was built.
 A replay is an ordinary readout, so nodes have nothing new and a repeat is safe. Events keep their numbers, which is why one replay takes one
 run's files. It reads with jHDF, although [we write the files ourselves](archive-files.md): users compress them with `h5repack`, and reading
 those takes chunk indexes and filters.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+- A replay takes files or folders, compressed or not, though SZIP must first be converted with `h5repack`. They must all be of one other run, with as many subdetectors as the new one.
+- An event that several files hold is put once, with the fragments of them all. Two values for one fragment stop the replay. Streams and results are not replayed.
+- An event that lacks fragments is marked incomplete: `REPLAYED`, or `MARKED` if any of the files is a dump's.
+- It puts events roughly in the order of their numbers, and waits while the busy signal is up.
+- It refuses a file whose event numbers or states are damaged, and stops at a fragment whose CRC is wrong.
+- A replay that was cut short can be repeated. If the run has meanwhile marked an event incomplete, or can no longer tell whether it has had one, the replay puts all others and then fails with their count.
+- A run doesn't remember what its finished events lacked. So a replay that meets finished events also fails if the run has incomplete ones from before, unless they are all `REPLAYED` and no file is a dump's.

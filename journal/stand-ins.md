@@ -85,3 +85,20 @@ They were turned on once 2,000 seeds had passed, 578 of them with judges, and a 
 - A mark, ledger or scan of several ranges fails if a stand-in of one of them is stopped, unless the scan finds that range's events at home.
 - While both of a slot's judges are stopped, its home holds each offer for a ruling, and the writer's replies wait behind it.
 - A very slow trigger shows no pace, so a slot's next range is ruled up to a round ahead, and may be stranded long after a failure.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A slot's group is its *home*. So that a stopped, slow or full home doesn't cost its share of new events, a run can make two other groups the slot's *judges*:
+a *stand-in*, which may hold its ranges instead, and a *referee*. No two of the three share a majority of their nodes, where the zones allow it.
+
+Each judge rules once on each range, in its own log, shortly before the range begins. **One HOME gives it to the home. Two AWAYs give it to the stand-in.**
+So any two of the three groups can place a range, without the controller, and a range never has two holders.
+
+A client sends a range where the slot's last one went, and follows a redirect. If that group has no owner, or is silent for a second, it asks the other.
+A *no*, such as an empty read or `RUN_CLOSED`, is final only from the group that knows the range to be its own, or from both.
+
+- What a stopped group holds waits for it. So do the ranges that it had been given ahead, which are *stranded*: about two, or a second's worth. Their puts are refused.
+- A scan, mark or ledger of several ranges may need their stand-ins too.
+- A group begins no range while both its judges are stopped, which as a rule takes three dead nodes.

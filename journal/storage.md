@@ -83,3 +83,14 @@ A node without room to replace them all replaces those of one segment at a time,
 The scrub reads 1.5 MB or 1,500 fragments a second, whichever is less. It reads the disk even where the payload is still in memory.
 
 The last half of the first reserve is for each group's lowest offered event. The third also takes late copies, and up to 256 KB of each full group's results.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| Failure | What clients see | What the cluster does |
+|---|---|---|
+| A disk is slow | Little, as the other replicas are a majority | An owner whose disk stalls, in a sync or a read, steps down. For one dead sector it does so only if another replica would do better |
+| A disk hangs | The same | After 5 s the node counts as down, and is replaced like a dead one |
+| A part of a disk fails its reads for a while | As for a payload that rots | The copy is kept until a peer's replaces it, and serves again once it reads right. A group of one replica waits 60 s for that before it moves |
+| A disk fails every read for a while | The same | Its reads wait, and nothing is taken for damaged. A start fails, and says why |

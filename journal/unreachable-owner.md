@@ -37,3 +37,17 @@ A minority that is cut off stays so, and a worker that only waits for events doe
 
 A client that can't reach a node asks one of its peers to pass calls on (`Detour`, `Forwarder`). The peer dials a link for that client alone, proves that it is a node, and names the client's role.
 The welcome repeats that role under TLS. On both nodes the link counts as a client's, and the peer reads neither end while 1 MiB waits for the other.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+| Failure | What clients see | What the cluster does |
+|---|---|---|
+| A partial or one-way partition | Some calls wait for about a second | A working owner stays. One that hears no majority steps down. A node that is cut from the controller reports through its neighbours, and is replaced only if it has lost most of those too |
+| A link between nodes stays open but delivers nothing, or loses large packets | Some calls wait for up to 5 s | It is dialled again after 3 s. An owner that still gets no entries to a majority steps down, and one that most peers can't get data to hands its groups over. Idle links carry a packet each second, for firewalls |
+| A node is heard but can't be reached | As for one that is cut off | After 3 s it counts as down, and is replaced like a dead one |
+| Host names swap addresses | `NO_MAJORITY` until old look-ups run out, in 30 s | A link that reached the wrong node is dialled again |
+| Most clients can't reach a node that its peers can | Its share of calls waits for 2 to 4 s | Those clients tell its followers, and it hands all its groups over for some minutes |
+| A few clients can't reach a node that its peers can | Their calls to it wait for 3 s, once | A node that shares a group with it passes their calls on. They go back to a direct link once that works and no answer is due |
+| A client's path to a node loses large packets, in either direction | As in the two rows above | After a link has stalled, the next must first carry 10 KB each way, so such a path counts as cut |

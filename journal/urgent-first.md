@@ -70,3 +70,19 @@ median put is normal after 5 s. The tail is the nodes that came up first, which 
 clients can't reach. That verdict now waits while clients are still arriving.
 
 [A later entry](restart-of-all.md) traces what remained.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+One thread makes all of a node's decisions. A single range brings it 10 MB on 400 links, and a vote must not wait behind that.
+Where there are cores to spare, other threads read, check and send the payloads.
+The deciding thread works in *turns* of a few milliseconds. What it has no time for stays in the socket. Each turn reads links by priority:
+
+1. Peers' heartbeats, votes and acknowledgements. These have links of their own. Then peers' handshakes.
+2. Workers' calls, such as renewals and verdicts.
+3. Other owners' entries. Their puts are already under way, so they get up to four times as long as new ones.
+4. New puts.
+5. The handshakes of new clients, readouts first.
+
+Every priority gets at least one read in each turn, so none starves.

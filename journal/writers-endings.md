@@ -56,3 +56,14 @@ A writer used to dial only for a fragment. An idle one would then stay on record
 So `writer` waits up to a second for its first dial, and an idle writer repeats its greeting each second.
 
 The list is bounded for the whole cluster, not for each run: a site that kills its 400 readouts at the end of every run would otherwise grow the controller without end.
+
+## The rules in full
+
+These are the details as of 0.12.0. The manual gives their outline.
+
+A writer that is killed loses the fragments that it had taken but not yet saved. Some 6 s after its connection ends, the summary lists its name,
+and the highest event of which it saved a fragment. Lower events may lack its fragments too, if those had been refused.
+
+- A writer that reconnects within 5 s is never listed. One that was cut off for longer leaves the list when it is back, and stays if it closes first.
+- The cluster lists its latest 2,048, and only counts older ones.
+- Only a running gateway sees an ending. A writer that dies together with its gateway, or never reached it, is missing.
