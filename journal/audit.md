@@ -518,7 +518,7 @@ The native hash also [left its folder behind](bugs/native-hash-leaves-its-folder
 
 ## Its load, bounds and gaps, as of 0.12.0
 
-It starts nodes of 128M (`--capacity`) behind TCP proxies, and a gateway. Half of its clients use Java, and half a stock Redis client. They put 200
+The audit starts nodes of 128M (`--capacity`) behind TCP proxies, and a gateway. Half of its clients use Java, and half a stock Redis client. They put 200
 events a second, with late, repeated and conflicting fragments, and act as good and bad workers, archivers, readers, and operators who take claims back.
 While a minority is killed, wiped, frozen, drained, cut off or lagging, and as it returns, puts may go unanswered for 5 s at a time, or 15 s if a node is half dead.
 `FULL` counts as no answer if every node was under a quarter full. That bound is off in an overload, and doesn't cover claims or reads.

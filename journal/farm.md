@@ -17,7 +17,7 @@ So its code was left as it is. Its heap is now touched beforehand on one machine
 
 ## The steps of a run, shares and modelled machines, as of 0.12.0
 
-`hosts.txt` lists `HOST` or `HOST:PORT`, between spaces, commas or lines, and `#` begins a comment. The port is 7400 by default.
+For [`tools/farm`](../testing/benchmark.md#many-machines), `hosts.txt` lists `HOST` or `HOST:PORT`, between spaces, commas or lines, and `#` begins a comment. The port is 7400 by default.
 A repeated host counts once, and so does a line with an address and its names.
 The first hosts become nodes, and the rest make the load. The first of those also coordinates, on its port, by fixed signals that carry no commands.
 
@@ -51,7 +51,7 @@ last, or at `--start-at EPOCH_S` by the first node's clock. A share that isn't c
 Clocks need agree only within a few seconds. Each share compares its own with the nodes', and the merge widens every comparison of times
 by the most that two shares can have differed, or by `--clock-error-ms` if that is more.
 
-`tools/tunnel-bench` models such machines on one quiet Linux host, as root. Each node gets its own cores and network namespace, and every packet costs
+`tools/tunnel-bench` models small machines on one quiet Linux host, as root. Each node gets its own cores and network namespace, and every packet costs
 those cores 17 µs and 1.6 ns a byte, as a software network does. The load runs on the other cores, and the disks are in memory.
 
     tools/tunnel-bench workloads/steady-16.json                            # One core a node

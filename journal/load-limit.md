@@ -58,7 +58,7 @@ If its clients could need more sockets than `ulimit -Hn` allows, it runs them as
 |---|---|
 | `steady`, `quiet` | The cost of the plain job, and of many clients to nearly idle nodes |
 | `main` | Bursts, a late farm, paused workers and a node killed in a burst: the lossless rate |
-| `faults` | One after another, every fault below |
+| `faults` | One after another, every fault above |
 | `full`, `majority` | Explicit refusals, and recovery unaided |
 | `overload` | 30 s of more than the cluster can do, if scaled to that, and then a third of it |
 | `storm` | 2,000 workers on 50 nodes |

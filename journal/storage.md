@@ -52,7 +52,7 @@ A segment is worth that with 30% of garbage, which includes its unused end if it
 
 A freed segment is reused after a gigabyte of further log, in preference to older ones. So a buffer that keeps up writes to little of its file.
 
-Any claim, mark or copy may change all of the index, so the last of these is always free. Checkpoints have segments of their own, so one of everything
+Any claim, mark or copy may change all of the index, so the last of [the reserves](../server/storage.md#reserves) is always free. Checkpoints have segments of their own, so one of everything
 frees all that the earlier ones took. A node writes such a one when old copies are in the way. So **the index is charged twice its size when it grows,
 and no checkpoint takes room from anyone** (`Space`).
 
