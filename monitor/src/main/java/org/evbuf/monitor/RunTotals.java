@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Ledger;
@@ -145,7 +146,14 @@ final class RunTotals {
             record.settings().stages().claimAfterMs(),
             record.settings().keptSpans().stream().map(Object::toString).toList()),
         record.settings().headStartMs(),
-        record.settings().partialStreams());
+        record.settings().partialStreams(),
+        blocksOf(record.settings().blocks()));
+  }
+
+  private static Summary.@Nullable Blocks blocksOf(Blocks blocks) {
+    return blocks.exist()
+        ? new Summary.Blocks(Long.toString(blocks.size()), Long.toUnsignedString(blocks.closed()))
+        : null;
   }
 
   private static Summary.@Nullable Share shareOf(RunRecord record, List<NodeReport> up) {

@@ -157,7 +157,15 @@ public record Summary(
       @Nullable Share share,
       Holds holds,
       int headStartMs,
-      List<PartialStream> partialStreams) {}
+      List<PartialStream> partialStreams,
+      @Nullable Blocks blocks) {}
+
+  /**
+   * A run's blocks. The numbers are text, as JavaScript would round them.
+   *
+   * @param firstOpen those before it are closed
+   */
+  public record Blocks(String size, String firstOpen) {}
 
   /**
    * What keeps a run's events from its filters.

@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunRecord;
 
 /** A summary for a terminal: the sentence, then a screenful of figures at any cluster size. */
 public final class SummaryText {
@@ -144,6 +145,12 @@ public final class SummaryText {
           share.percent() + "% of the buffer",
           Words.percent(share.fillPermille()) + " used");
     }
+    Summary.Blocks blocks = run.blocks();
+    if (blocks != null) {
+      String closed = run.state() == RunRecord.State.OPEN ? blocks.firstOpen() : "all";
+      row("  blocks", "of " + blocks.size(), closed + " closed");
+    }
+    run.holds().keptSpans().forEach(span -> row("  keeps", span));
     if (!run.readouts().isEmpty()) {
       Map<Readout.State, Long> counts =
           run.readouts().stream().collect(groupingBy(Readout::state, TreeMap::new, counting()));

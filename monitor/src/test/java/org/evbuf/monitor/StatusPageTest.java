@@ -8,12 +8,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Fitness;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.PartialStream;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -90,6 +97,54 @@ class StatusPageTest {
     page.close();
     browser.await("#sentence", "no news from its server");
     assertThat(browser.texts("#state")).containsExactly("unknown");
+  }
+
+  @Test
+  void aRealRunShowsItsStagesHoldsSpansShareStreamsAndBlocks(@TempDir Path folder)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 3);
+        EvbufClient client = EvbufClient.connect(String.join(",", cluster.addresses()))) {
+      RunSettings settings =
+          RunSettings.of(1)
+              .withStages(List.of("hlt1", "hlt2"))
+              .withHold("hlt2", true)
+              .withClaimAfterMs(1_000)
+              .withMaxFillPercent(30)
+              .withHeadStartMs(60_000)
+              .withPartialStreams(List.of(PartialStream.parse("tla=none")))
+              .withBlockSize(100);
+      client.admin().openRun(7, settings).join();
+      assertThat(client.put(7, 1, 0, new byte[1]).join().saved()).isTrue();
+      ClaimOptions patiently = ClaimOptions.of(Queue.READY).withWait(Duration.ofMinutes(1));
+      assertThat(client.claim(patiently).join().get(0).pass("hlt2", new byte[0]).join().ok())
+          .isTrue();
+      client.admin().keep(7, new KeptSpan(500, 599, "supernova")).join();
+      client.admin().closeBlock(7, 2).join();
+
+      Monitor monitor = new Monitor(client);
+      page =
+          new StatusPage(
+              onMove -> monitor::next, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN, null);
+      browser.driver.get(page.url());
+      browser.await(".run .note", "hlt1: 0 ready, 0 claimed · hlt2: 1 ready, 0 claimed");
+      browser.await(".run .note", "blocks of 100: 3 closed");
+      assertThat(browser.texts(".run .note").get(1))
+          .contains(
+              "held at hlt2",
+              "claimed after 1 s",
+              "of its 30% share used",
+              "head start of 60 s",
+              "stream tla needs none")
+          .containsPattern("keeps 500.*599.*supernova");
+      assertThat(SummaryText.of(new Monitor(client).next()))
+          .containsPattern("blocks +of 100, 3 closed")
+          .containsPattern("keeps +500.*599.*supernova");
+      browser.screenshot("page-farm");
+
+      client.admin().closeRun(7).join();
+      browser.await(".run .note", "blocks of 100: all closed");
+      assertThat(browser.errors()).isEmpty();
+    }
   }
 
   @Test

@@ -96,6 +96,7 @@ function runOf(run, counted) {
     run.share && `${Math.floor(run.share.fillPermille / 10)}% of its ${run.share.percent}% share used`,
     run.headStartMs && `head start of ${number(run.headStartMs / 1000)} s`,
     ...run.partialStreams.map((stream) => `stream ${stream.name} needs ${stream.subdetectors}`),
+    run.blocks && `blocks of ${run.blocks.size}: ${run.state === "OPEN" ? run.blocks.firstOpen : "all"} closed`,
   ].filter(Boolean);
   return element(
     "div",
