@@ -14,3 +14,6 @@ target_link_libraries(filter PRIVATE evbuf::evbuf)
 
 add_executable(triggered_readout triggered_readout.cpp)
 target_link_libraries(triggered_readout PRIVATE evbuf::evbuf)
+
+add_executable(first_stage first_stage.cpp)
+target_link_libraries(first_stage PRIVATE evbuf::evbuf)

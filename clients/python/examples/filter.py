@@ -1,13 +1,11 @@
 """A filter that checks the example readout's data, keeps one event in 100 and deletes the rest.
 
 It stops after so many events, or else at SIGTERM.
-
-Usage: filter.py [EVENTS]
 """
 
+import argparse
 import signal
 import struct
-import sys
 import time
 
 import numpy as np
@@ -26,11 +24,13 @@ def decide(claim: evbuf.Claim) -> evbuf.Action:
         return evbuf.Action.keep(claim, "incomplete")
     if claim.event % 100 == 0:
         size = sum(len(data) for data in claim.fragments.values())
-        return evbuf.Action.keep(claim, "physics", result=struct.pack("<QQ", claim.event, size))
+        # Only the last stage's result is stored, so it includes the earlier one.
+        result = bytes(claim.result) + struct.pack("<QQ", claim.event, size)
+        return evbuf.Action.keep(claim, "physics", result)
     return evbuf.Action.delete(claim)
 
 
-def main(events: int | None) -> None:
+def main(events: int | None, stage: str) -> None:
     finished = 0
 
     def count(verdict: evbuf.Action, outcome: evbuf.Outcome) -> None:
@@ -47,7 +47,9 @@ def main(events: int | None) -> None:
     start = time.monotonic()
     with (
         evbuf.Client.from_environment() as client,
-        client.work(decide, 32, lease_ms=3_000, on_outcome=count, on_error=give_up) as worker,
+        client.work(
+            decide, 32, stage=stage, lease_ms=3_000, on_outcome=count, on_error=give_up
+        ) as worker,
     ):
         signal.signal(signal.SIGTERM, lambda *_: worker.stop())
         worker.wait()
@@ -55,6 +57,7 @@ def main(events: int | None) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) > 2:
-        sys.exit(__doc__)
-    main(int(sys.argv[1]) if sys.argv[1:] else None)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("events", type=int, nargs="?")
+    parser.add_argument("--stage", default="", help="by default, each run's first")
+    main(**vars(parser.parse_args()))

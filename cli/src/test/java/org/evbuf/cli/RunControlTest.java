@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,40 @@ class RunControlTest {
     assertThat(output("readouts 1", ""))
         .contains("didn't answer: " + cluster.address(2))
         .endsWith("exit 0");
+  }
+
+  @Test
+  void anEventIsPassedToAHeldStageAndKeptByItsSpan(@TempDir Path folder) throws IOException {
+    evbuf("run open 1 --subdetectors 1 --stages hlt1,hlt2 --held");
+    assertThat(client.put(1, 7, 0, new byte[1]).join().saved()).isTrue();
+    assertThat(output("claim --wait 200ms", "")).endsWith("exit 3");
+    evbuf("run resume 1");
+    evbuf("run hold 1 --stage hlt2");
+    assertThat(output("run hold 1 --stage hlt3", ""))
+        .contains("no stage 'hlt3'")
+        .doesNotEndWith("exit 0");
+
+    String first = tokenIn(evbuf("claim --wait 1m"));
+    evbuf("pass 1 7 " + first + " --result " + Files.writeString(folder.resolve("result"), "ab"));
+    assertThat(output("claim --stage hlt2 --wait 200ms", "")).endsWith("exit 3");
+    assertThat(evbuf("run show 1"))
+        .contains("stage hlt2 is held", "stage hlt2: 1 ready, 0 claimed");
+
+    evbuf("run resume 1 --stage hlt2");
+    String second = evbuf("claim --stage hlt2 --wait 1m");
+    assertThat(second).contains("result 6162");
+    assertThat(output("delete 1 7 " + first, "")).contains("STALE_TOKEN");
+    assertThat(output("pass 1 7 " + tokenIn(second), "")).contains("INVALID");
+
+    assertThat(output("run keep 1 --from 9 --to 0 --stream nova", "")).endsWith("exit 2");
+    evbuf("run keep 1 --from 0 --to 9 --stream nova");
+    evbuf("delete 1 7 " + tokenIn(second));
+    assertThat(evbuf("run show 1")).contains("it keeps events 0").containsPattern("kept +1");
+    assertThat(evbuf("claim --kept --wait 1m")).contains("event 7", "stream nova");
+  }
+
+  private static String tokenIn(String claim) {
+    return claim.replaceFirst("(?s).* token (\\S+) .*", "$1");
   }
 
   @Test

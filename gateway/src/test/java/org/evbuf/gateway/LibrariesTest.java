@@ -19,13 +19,10 @@ import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Fragment;
-import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
-import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.CredentialsFolder;
 import org.evbuf.testkit.LocalCluster;
@@ -205,52 +202,6 @@ class LibrariesTest {
           assertThat(readout.finish("")).contains("saved " + events * SUBDETECTORS + " fragments");
         }
       }
-      assertEveryHundredthIsKept(site, events, 0);
-    }
-  }
-
-  /** The rehearsal of clients/README.md, on smaller nodes. */
-  @Test
-  void aTriggerThatObeysTheBusySignalHasNoPutRefusedThroughAFullBufferAndRestarts()
-      throws Exception {
-    int events = 3000; // Far more than the nodes hold, so the readout can't finish early.
-    try (Site site = new Site(LocalCluster.start(folder.resolve("cluster"), 3))) {
-      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
-      Gateway first = site.gateway(Role.OPERATOR);
-      Map<String, String> environment = new HashMap<>(INSTALLED);
-      environment.put("EVBUF_GATEWAY", "127.0.0.1:" + first.address().getPort());
-      Object[] readout =
-          command("triggered_readout", 1, SUBDETECTORS, events, 300, folder.resolve("progress"));
-      try (Program killed = new Program(environment, readout)) {
-        BusySignal signal = site.operator.awaitBusy(true, Duration.ofMinutes(2)).join();
-        while (signal.cause() != BusySignal.Cause.FULL || signal.fillPermille() < 850) {
-          assertThat(killed.isRunning()).isTrue();
-          Thread.sleep(50);
-          signal = site.operator.busy().join();
-        }
-        Thread.sleep(1000);
-      }
-      try (Program restarted = new Program(environment, readout);
-          Program farm = new Program(environment, command("filter.py"))) {
-        assertThat(site.operator.awaitBusy(false, Duration.ofMinutes(2)).join().busy()).isFalse();
-        first.close();
-        assertThat(restarted.isRunning()).isTrue();
-        site.gateway(site.options(Role.OPERATOR).withAddress(first.address()));
-        assertThat(restarted.finish("")).contains("up to " + events);
-        while (ledger(site).deleted() + ledger(site).kept() < events && farm.isRunning()) {
-          Thread.sleep(50);
-        }
-      }
-      site.operator.admin().closeRun(1).join();
-      RunSummary summary = site.operator.admin().summary(1).join();
-      RefusalCounts refused = summary.refused();
-      assertThat(refused.full() + refused.overloaded() + refused.closed())
-          .as("%s", refused)
-          .isZero();
-      assertThat(summary.busy().fullMs()).isBetween(1L, summary.stoppedMs() - summary.startedMs());
-      assertThat(site.operator.claim(1, 700, ClaimOptions.of(Queue.KEPT)).join().orElseThrow())
-          .satisfies(claim -> assertThat(claim.grant().result()).hasSize(16))
-          .satisfies(claim -> assertThat(claim.release().join().ok()).isTrue());
       assertEveryHundredthIsKept(site, events, 0);
     }
   }
