@@ -42,9 +42,13 @@ public final class Nonsense {
     Long.MIN_VALUE
   };
   private static final List<String> TEXTS =
-      List.of("", "", "a", "a.b,c", "../x", "\0\n%s", "é😀", "x".repeat(300));
+      List.of("", "", "a", "0", "a.b,c", "../x", "\0\n%s", "é😀", "x".repeat(300));
+
+  /** A record with several checked lists all but never gets long ones that it accepts. */
+  private static final int REFUSALS_BEFORE_SHORT_LISTS = 100;
 
   private final RandomGenerator random;
+  private boolean shortLists;
 
   public Nonsense(RandomGenerator random) {
     this.random = random;
@@ -68,7 +72,9 @@ public final class Nonsense {
       if (list.getRawType() == Optional.class) {
         return random.nextInt(3) == 0 ? Optional.of(value(element)) : Optional.empty();
       }
-      return Stream.generate(() -> value(element)).limit(count()).toList();
+      return Stream.generate(() -> value(element))
+          .limit(shortLists ? random.nextInt(2) : count())
+          .toList();
     }
     Class<?> plain = (Class<?>) type;
     if (plain == Fragments.class) {
@@ -106,7 +112,9 @@ public final class Nonsense {
 
   private Object record(Class<?> type) {
     RecordComponent[] parts = type.getRecordComponents();
-    while (true) {
+    boolean wereShort = shortLists;
+    for (int refusals = 0; ; refusals++) {
+      shortLists = wereShort || refusals > REFUSALS_BEFORE_SHORT_LISTS;
       try {
         var constructor =
             type.getDeclaredConstructor(
@@ -118,6 +126,8 @@ public final class Nonsense {
         // The record's own checks refuse these values, so the wire couldn't carry them either.
       } catch (ReflectiveOperationException e) {
         throw new LinkageError("cannot make a " + type, e);
+      } finally {
+        shortLists = wereShort;
       }
     }
   }

@@ -46,7 +46,16 @@ class SecuredClusterTest {
   private static final Map<Role, Set<String>> OWN =
       Map.of(
           Role.READOUT, Set.of("Put", "Compare", "ReportRefusals"),
-          Role.WORKER, Set.of("Watch", "Claim", "ClaimEvent", "Act", "Read", "FindHolder"),
+          Role.WORKER,
+              Set.of(
+                  "Watch",
+                  "Claim",
+                  "ClaimEvent",
+                  "Act",
+                  "Read",
+                  "FindHolder",
+                  "CountBlock",
+                  "CountEvents"),
           Role.OBSERVER,
               Set.of(
                   "Status",
@@ -55,6 +64,7 @@ class SecuredClusterTest {
                   "ListReadouts",
                   "CountEvents",
                   "CountSpan",
+                  "CountBlock",
                   "FindGaps",
                   "ListEvents",
                   "FindClaim",
