@@ -108,14 +108,14 @@ final class BlockTallies extends Item {
     index.snapshot.touch(this);
   }
 
+  /** With all before it, since a block of which no event has gone has no tally to stop at. */
   private boolean isFinal(BlockTally tally) {
     Run run = index.runs.active(tally.run);
     if (run == null) {
       return true;
     }
-    long first = run.blocks().firstEvent(tally.block);
-    return run.config().shutsOut(first)
-        && !run.events.held(first, run.blocks().lastEvent(tally.block)).iterator().hasNext();
+    return run.config().shutsOut(run.blocks().firstEvent(tally.block))
+        && !run.events.held(0, run.blocks().lastEvent(tally.block)).iterator().hasNext();
   }
 
   private void drop(BlockTally tally) {
