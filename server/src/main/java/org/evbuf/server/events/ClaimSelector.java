@@ -60,9 +60,12 @@ public final class ClaimSelector {
     return first(queue, runs, true) == null ? 0 : index.waitingIn(queue).size(runs);
   }
 
-  /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
   private @Nullable Event first(Queue queue, Optional<Runs> runs, boolean suspects) {
-    Event first = index.waitingIn(queue).first(runs, suspects);
+    return ifClaimable(index.waitingIn(queue).first(runs, suspects));
+  }
+
+  /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
+  private @Nullable Event ifClaimable(@Nullable Event first) {
     return first == null || index.payloads.awaitsFetch(first) || awaitsMap(first) ? null : first;
   }
 
@@ -73,7 +76,10 @@ public final class ClaimSelector {
         && event.run.config().leftOutInMap();
   }
 
-  /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
+  /**
+   * The {@link EventQueue#turnMs turn} of the first event by this node's clock, or {@code
+   * Long.MAX_VALUE}.
+   */
   public long oldestSinceMs(Queue queue, Optional<Runs> runs, boolean suspects) {
     Event first = first(queue, runs, suspects);
     return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(EventQueue.turnMs(first));
@@ -83,14 +89,10 @@ public final class ClaimSelector {
     return oldestSinceMs(queue, runs, true);
   }
 
-  /** Likewise, for any run and stage. */
+  /** Likewise for a backlog: of any run and stage, and without head starts. */
   public long oldestSinceMs(Queue queue) {
-    if (queue == Queue.KEPT || index.active.mostFilterStages() == 1) {
-      return oldestSinceMs(queue, Optional.empty());
-    }
-    long oldestMs =
-        index.active.inUse().stream().mapToLong(Run::oldestOfferedMs).min().orElse(Long.MAX_VALUE);
-    return oldestMs == Long.MAX_VALUE ? oldestMs : index.clockMs.toLocalMs(oldestMs);
+    Event oldest = ifClaimable(index.waitingIn(queue).oldest());
+    return oldest == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(oldest.sinceMs);
   }
 
   /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */

@@ -56,6 +56,18 @@ final class EventQueue {
     return oldest;
   }
 
+  /** Of the first events of all stages that give out claims, the one that has waited longest. */
+  @Nullable Event oldest() {
+    Event oldest = null;
+    for (int i = 0; i < runs.size(); i++) {
+      Event first = runs.get(i).oldestOffered(queue);
+      if (first != null && (oldest == null || first.sinceMs < oldest.sinceMs)) {
+        oldest = first;
+      }
+    }
+    return oldest;
+  }
+
   /** When it joined its queue in log time, less its run's head start. */
   static long turnMs(Event event) {
     return event.sinceMs - event.run.config().settings().headStartMs();

@@ -392,12 +392,22 @@ final class Run extends Item {
 
   /** When the oldest event that filters may take joined its stage, or {@code Long.MAX_VALUE}. */
   long oldestOfferedMs() {
-    long oldestMs = Long.MAX_VALUE;
+    Event oldest = oldestOffered(Queue.READY);
+    return oldest == null ? Long.MAX_VALUE : oldest.sinceMs;
+  }
+
+  @Nullable Event oldestOffered(Queue queue) {
+    if (queue == Queue.KEPT) {
+      return offers(Stages.ARCHIVE) ? waitingIn(Stages.ARCHIVE).first : null;
+    }
+    Event oldest = null;
     for (int stage = 0; stage < stages.filters(); stage++) {
       Event first = waitingIn(stage).first;
-      oldestMs = first != null && offers(stage) ? Math.min(oldestMs, first.sinceMs) : oldestMs;
+      if (first != null && offers(stage) && (oldest == null || first.sinceMs < oldest.sinceMs)) {
+        oldest = first;
+      }
     }
-    return oldestMs;
+    return oldest;
   }
 
   private boolean offers(int stage) {

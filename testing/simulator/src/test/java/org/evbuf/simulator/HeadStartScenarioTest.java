@@ -75,6 +75,19 @@ public class HeadStartScenarioTest {
     assertThat(filterOne()).isEqualTo(EXPRESS);
   }
 
+  @Test
+  void aHeadStartIsNoBacklog() {
+    start(3, 600_000);
+    saveExpress(0);
+    scenario.pass(3_000);
+    assertThat(
+            scenario.cluster.reports().stream()
+                .mapToLong(report -> report.gauges().oldestReadyMs())
+                .max()
+                .orElseThrow())
+        .isBetween(1L, 5_000L);
+  }
+
   private void start(int nodes, int headStartMs) {
     scenario = new Scenario(nodes, RunSettings.of(1).withRangeWidth(64));
     RunSettings express = RunSettings.of(1).withRangeWidth(1).withHeadStartMs(headStartMs);
