@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
+import org.evbuf.protocol.wire.Usually;
 
 /**
  * What a run is opened with.
@@ -39,12 +40,12 @@ public record RunSettings(
     long eventSpacing,
     int maxStoppedPercent,
     StandIns standIns,
-    Stages stages,
-    int maxFillPercent,
-    int headStartMs,
-    List<PartialStream> partialStreams,
-    Blocks blocks,
-    List<KeptSpan> keptSpans) {
+    @Usually("ONE_STAGE") Stages stages,
+    @Usually("WHOLE_BUFFER") int maxFillPercent,
+    @Usually("NO_HEAD_START") int headStartMs,
+    @Usually("NO_PARTIAL_STREAMS") List<PartialStream> partialStreams,
+    @Usually("NO_BLOCKS") Blocks blocks,
+    @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -61,7 +62,13 @@ public record RunSettings(
 
   private static final StandIns DEFAULT_STAND_INS = StandIns.IF_ENOUGH_NODES;
 
+  private static final Stages ONE_STAGE = Stages.DEFAULT;
   private static final int WHOLE_BUFFER = 100;
+  private static final int NO_HEAD_START = 0;
+  private static final List<PartialStream> NO_PARTIAL_STREAMS = List.of();
+  private static final Blocks NO_BLOCKS = Blocks.NONE;
+  private static final List<KeptSpan> NO_KEPT_SPANS = List.of();
+
   private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -111,12 +118,12 @@ public record RunSettings(
         eventSpacing,
         maxStoppedPercent,
         standIns,
-        Stages.DEFAULT,
+        ONE_STAGE,
         WHOLE_BUFFER,
-        0,
-        List.of(),
-        Blocks.NONE,
-        List.of());
+        NO_HEAD_START,
+        NO_PARTIAL_STREAMS,
+        NO_BLOCKS,
+        NO_KEPT_SPANS);
   }
 
   /** With the default for the rest. */

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
  * String, ByteBuf, arrays, List     a 4-byte count, then the elements (strings in UTF-8)
  * List that is {@link Packed}       a 4-byte length with its bits inverted, then its own form
  * Optional                          a boolean, then the value if there is one
+ * value that is {@link Usually}     a boolean, then the value if it is not the usual one
  * record                            its components in order
  * record that has changed           1 byte (see {@link FormerComponents}), then its components
  * sealed interface                  the record's {@link Tag} in 1 byte, then the record

@@ -24,7 +24,8 @@ final class RecordLayout implements Layout {
       for (int i = 0; i < components.length; i++) {
         fields[i] = type.getDeclaredField(components[i].getName());
         fields[i].setAccessible(true);
-        layouts[i] = PackedLayout.around(Layouts.of(components[i].getGenericType()), components[i]);
+        Layout plain = Layouts.of(components[i].getGenericType());
+        layouts[i] = UsualLayout.around(PackedLayout.around(plain, components[i]), components[i]);
         types[i] = components[i].getType();
       }
       constructor = type.getDeclaredConstructor(types);
