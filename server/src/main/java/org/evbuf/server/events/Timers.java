@@ -46,7 +46,7 @@ public final class Timers {
   /** When the fullest replica was last seen under 85%. */
   private long roomyMs;
 
-  private LongUnaryOperator shareBusyForMs = run -> 0;
+  private LongUnaryOperator shareFullForMs = run -> 0;
 
   private int nextRun;
 
@@ -77,8 +77,8 @@ public final class Timers {
   }
 
   /** Takes, by run, for how long its share of the buffer has been nearly used up. */
-  public void followShares(LongUnaryOperator busyForMs) {
-    shareBusyForMs = busyForMs;
+  public void followShares(LongUnaryOperator fullForMs) {
+    shareFullForMs = fullForMs;
   }
 
   /** The log entry for a command that is being proposed. */
@@ -257,7 +257,7 @@ public final class Timers {
   private int markForSpace(Run run, long nowMs, int step, List<Command> commands) {
     int afterMs = run.config().settings().fullAfterMs();
     long fullForMs =
-        afterMs == 0 ? 0 : Math.max(nowMs - roomyMs, shareBusyForMs.applyAsLong(run.number));
+        afterMs == 0 ? 0 : Math.max(nowMs - roomyMs, shareFullForMs.applyAsLong(run.number));
     if (fullForMs <= Math.min(afterMs, STALE_FILL_MS) || run.awaitsFilters()) {
       return 0;
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ShareSignal;
 
 /** What this node has heard of the runs' shares on all nodes. It travels with the busy signal. */
@@ -37,7 +38,7 @@ public final class ShareGossip {
   private List<News> news = List.of();
   private List<Alarm> alarms = List.of();
   private List<ShareSignal> signals = List.of();
-  private final Map<Long, Long> busySinceMs = new HashMap<>();
+  private final Map<Long, Long> fullSinceMs = new HashMap<>();
   private long mergedMs;
 
   /** Returns whether the peers should hear of the result at once. */
@@ -59,8 +60,13 @@ public final class ShareGossip {
     signals = news.stream().map(News::signal).toList();
     List<Alarm> before = alarms;
     alarms = news.stream().filter(each -> each.busyHops > 0).map(ShareGossip::alarmOf).toList();
-    busySinceMs.keySet().retainAll(alarms.stream().map(Alarm::run).toList());
-    alarms.forEach(alarm -> busySinceMs.putIfAbsent(alarm.run, nowMs));
+    List<Long> full =
+        signals.stream()
+            .filter(share -> share.fillPermille() >= BusySignal.FALL_PERMILLE)
+            .map(ShareSignal::run)
+            .toList();
+    fullSinceMs.keySet().retainAll(full);
+    full.forEach(run -> fullSinceMs.putIfAbsent(run, nowMs));
     mergedMs = nowMs;
     return !alarms.equals(before);
   }
@@ -91,8 +97,8 @@ public final class ShareGossip {
     return false;
   }
 
-  /** For how long the run's own signal has been up; 0 if it is down. */
-  public long busyForMs(long run) {
-    return mergedMs - busySinceMs.getOrDefault(run, mergedMs);
+  /** For how long the run has taken 85% of its share of some node. Its signal may rise sooner. */
+  public long fullForMs(long run) {
+    return mergedMs - fullSinceMs.getOrDefault(run, mergedMs);
   }
 }

@@ -110,7 +110,7 @@ public final class OwnerState {
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
-    timers.followShares(peers.shares::busyForMs);
+    timers.followShares(peers.shares::fullForMs);
     reservations = new Reservations(node, ledger, replica, this::answeringMembers);
     grants = new RoomGrants(node, replica.events(), reservations, () -> grantable(ledger));
     ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);

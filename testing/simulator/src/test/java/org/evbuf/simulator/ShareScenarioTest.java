@@ -10,6 +10,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
@@ -94,6 +95,36 @@ public class ShareScenarioTest {
     assertThat(claims)
         .extracting(claim -> claim.grant().incomplete())
         .containsExactly(Incomplete.SPACE);
+  }
+
+  @Test
+  public void aShareWithRoomGivesNothingUp() {
+    start(3, RunSettings.of(2).withFullAfterMs(100));
+    while (nextEvent < 45) {
+      scenario.readout.put(Scenario.key(nextEvent++, 0), FRAGMENT);
+      scenario.pass(10);
+    }
+    assertThat(signalOf(RUN).cause()).as("the early warning").isEqualTo(BusySignal.Cause.SHARE);
+    scenario.pass(10_000);
+    assertThat(signalOf(RUN).fillPermille()).isLessThan(BusySignal.FALL_PERMILLE);
+    assertThat(scenario.claim(Scenario.options(Queue.READY))).isEmpty();
+  }
+
+  @Test
+  void aHeldStageFillsOnlyItsRunsShare() {
+    start(3, RunSettings.of(1).withRangeWidth(4).withHold("", true));
+    fillShare();
+    for (int resends = 0; resends < 30; resends++) {
+      scenario.pass(100);
+      assertThat(scenario.put(nextEvent - 1, 0, FRAGMENT)).isEqualTo(Answer.FULL);
+    }
+    assertOthersGoOn();
+
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().changeRun(RUN, RunChange.NONE.withHold("", false)));
+    scenario.drain();
+    scenario.pass(2_000);
+    assertThat(putNext()).isEqualTo(Answer.SAVED);
   }
 
   private void start(int nodes, RunSettings settings) {
