@@ -57,8 +57,7 @@ class PlantedBugTest {
     ACKNOWLEDGING_BEFORE_FSYNC(new Patch("replica.StoredEntry", "sequence", "return 0L;")),
     LETTING_EVENTS_BEGIN_IN_A_CLOSED_BLOCK(
         new Patch("events.Queries", "untracedAnswer", "if (!$1.config().closed()) return null;")),
-    MISCOUNTING_A_BLOCK(
-        new Patch("events.BlockTally", "add", "if ($1.archiveAttempts > 0) return;")),
+    MISCOUNTING_A_BLOCK(new Patch("events.BlockTally", "add", "if ($1.isKept()) return;")),
     CUTTING_OFF_A_DAMAGED_TAIL(
         new Patch(
             "store.LogReader", CONSTRUCTOR, "$4 = org.evbuf.server.store.LogPosition.START;")),
@@ -122,6 +121,28 @@ class PlantedBugTest {
             "events.PartialKeeps",
             "namesOf",
             "if ($1 != null) return java.util.Collections.singletonList($1.stream.split(\",\")[0]);")),
+    FREEING_WHAT_A_KEPT_SPAN_NEEDS(
+        new Catcher(CombinedFeaturesScenarioTest.class, "throughAPowerCut", NO_MAJORITY),
+        new Patch(
+            "events.PartialKeeps",
+            "namesOf",
+            "if ($1 != null) return java.util.Arrays.asList($1.stream.split(\",\"));")),
+    LEAVING_A_SPAN_OUT_OF_ITS_BLOCK(
+        new Catcher(CombinedFeaturesScenarioTest.class, "throughAPowerCut", "a stream's count"),
+        new Patch(
+            "events.BlockTally",
+            "streamsOf",
+            "if ($1.keepToken != 0L) return java.util.Arrays.asList($1.stream.split(\",\"));")),
+    ENDING_A_RUN_BEFORE_ITS_LAST_STAGE(
+        new Catcher(
+            CombinedFeaturesScenarioTest.class,
+            "aRunEndsOnlyAfterItsHeldStage",
+            "after its run had ended"),
+        new Patch("events.StageCounts", "ofFilters", "if ($1 != null) return (long) $1[0];")),
+    GIVING_EVENTS_UP_IN_AN_EMPTY_SHARE(
+        new Catcher(
+            ShareScenarioTest.class, "aShareWithRoomGivesNothingUp", "nothing explains SPACE"),
+        new Patch("peer.ShareGossip", "fullForMs", "if (!news.isEmpty()) return 60000L;")),
     LEAVING_LIVE_READOUTS_OUT(
         new Catcher(
             LeaveOutScenarioTest.class,

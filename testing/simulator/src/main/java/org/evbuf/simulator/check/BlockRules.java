@@ -3,8 +3,10 @@ package org.evbuf.simulator.check;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Blocks;
@@ -83,6 +85,16 @@ final class BlockRules {
             && counts.streams().stream().mapToLong(BlockCounts.StreamCount::events).sum() >= kept,
         "the count of a stream",
         ledger);
+    if (ledger.isFinal()) {
+      Map<String, Long> filed =
+          events.stream()
+              .flatMap(event -> event.archivedIn().stream())
+              .collect(Collectors.groupingBy(name -> name, TreeMap::new, Collectors.counting()));
+      require(
+          filed.equals(ledger.fields().get("streams")),
+          "beside the archive's " + filed + ", a stream's count",
+          ledger);
+    }
     Predicate<KeyHistory> saved = key -> key.storedBefore(sentAt);
     Predicate<EventHistory> began = event -> event.keys.stream().anyMatch(saved);
     require(

@@ -106,6 +106,10 @@ public final class Checker {
     wasFull = true;
   }
 
+  void onShareFull(long run) {
+    run(run).shareWasFull = true;
+  }
+
   public void onSalvage() {
     salvaged = true;
     runs.values().forEach(run -> run.orders.onSalvage());

@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 import org.evbuf.checker.Breach;
 import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.evbuf.simulator.world.Violation;
 import org.jspecify.annotations.Nullable;
 
@@ -228,9 +230,22 @@ final class EventHistory {
     return lease.queue == Queue.READY && orders.keptBefore(event, lease.firstSentAt(DELETE));
   }
 
-  boolean mayBeKeptBy(LongPredicate token) {
+  /** Whether such a token's keep may have won while no span had the event. */
+  boolean mayBeKeptOnlyBy(LongPredicate token) {
     return leases.values().stream()
-        .anyMatch(lease -> lease.mayHave(KEEP) && token.test(lease.token()));
+        .filter(lease -> lease.mayHave(KEEP) && token.test(lease.token()))
+        .anyMatch(lease -> !orders.keptBefore(event, lease.firstSentAt(KEEP)));
+  }
+
+  /** The streams in whose files its last archiver put it. None if no archiver got it. */
+  List<String> archivedIn() {
+    if (leases.isEmpty() || leases.lastEntry().getValue().queue != Queue.KEPT) {
+      return List.of();
+    }
+    Grant grant = leases.lastEntry().getValue().grant;
+    return grant.streams().isEmpty()
+        ? List.of(Runs.nameOfNoStream(grant.quarantined()))
+        : grant.streams();
   }
 
   private boolean knownKept() {

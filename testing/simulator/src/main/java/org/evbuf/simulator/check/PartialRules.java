@@ -9,20 +9,23 @@ import org.evbuf.protocol.RunSettings;
 record PartialRules(RunSettings settings) {
   /** Whether the fragment may have been deleted with its event, or freed by a keep. */
   boolean mayBeGone(EventHistory event, int subdetector) {
-    return event.mayBeDeleted()
-        || (!settings.partialStreams().isEmpty()
-            && event.mayBeKeptBy(token -> !need(Decisions.of(token).streams(), subdetector)));
+    return event.mayBeDeleted() || mayBeFreed(event, subdetector);
+  }
+
+  private boolean mayBeFreed(EventHistory event, int subdetector) {
+    return !settings.partialStreams().isEmpty()
+        && event.mayBeKeptOnlyBy(token -> !need(Decisions.of(token).streams(), subdetector));
   }
 
   /** A salvage may apply a keep that is in doubt, which frees nothing. */
   void check(EventHistory event, Grant grant, boolean salvaged) {
     boolean mustFree =
         !salvaged
-            && event.mayBeKeptBy(token -> Decisions.of(token).stream().equals(grant.stream()));
+            && event.mayBeKeptOnlyBy(token -> Decisions.of(token).stream().equals(grant.stream()));
     for (int subdetector = 0; subdetector < grant.subdetectors(); subdetector++) {
       if (isFreed(grant, subdetector)) {
         event.require(
-            mayBeGone(event, subdetector) && !(mustFree && need(grant.streams(), subdetector)),
+            mayBeFreed(event, subdetector) && !(mustFree && need(grant.streams(), subdetector)),
             "fragment %d was freed, though a stream needs it",
             subdetector);
       } else if (mustFree && !Lease.lacks(grant, subdetector)) {

@@ -79,6 +79,10 @@ public final class ReplicationRules implements Network.Tap {
       for (PeerMessage each : packet.messages()) {
         if (each instanceof PeerMessage.Raft raft) {
           hear(packet.from().id(), packet.to(), raft.group(), raft.message());
+        } else if (each instanceof PeerMessage.Pressure pressure) {
+          pressure.shares().stream()
+              .filter(share -> share.fillWithin()[0] >= NEARLY_FULL_PERMILLE)
+              .forEach(share -> checker.onShareFull(share.run()));
         }
       }
     }

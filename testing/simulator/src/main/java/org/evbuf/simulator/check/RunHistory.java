@@ -22,6 +22,7 @@ final class RunHistory {
   final RunSettings settings;
   final StageOrders orders;
   final BlockRules blocks;
+  boolean shareWasFull;
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
@@ -90,7 +91,7 @@ final class RunHistory {
       case RUN_CLOSED -> lacks && closeSent;
       case BLOCK_CLOSED -> lacks && blocks.mayShutOut(grant.event());
       case TIMED_OUT -> lacks && mayTimeOut;
-      case SPACE -> lacks && (wasFull || settings.hasShare()) && settings.fullAfterMs() > 0;
+      case SPACE -> lacks && (wasFull || shareWasFull) && settings.fullAfterMs() > 0;
       case SALVAGED -> salvaged;
       case REPLAYED -> false;
     };

@@ -117,6 +117,7 @@ final class Operator {
           run.number,
           RunChange.NONE
               .withIncompleteAfterMs(random.oneOf(0, 200, 2_000))
+              .withMaxFillPercent(random.oneOf(100, 100, 30, 5))
               .withQuarantineAfter(random.between(3, 5)));
     }
   }
