@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
@@ -62,6 +63,31 @@ public class HeadStartScenarioTest {
     } while (filterOne() == EXPRESS);
   }
 
+  /** In another group, a worker may get to the other event sooner. */
+  @Test
+  public void inOneGroupTheOtherWaitsJustThatLong() {
+    start(3, 5_000);
+    scenario.save(0);
+    long savedMs = scenario.simulation.timeline().nowMs();
+    PrimitiveIterator.OfLong events = expressEventsBesideEvent0().iterator();
+    long waitMs;
+    do {
+      saveExpress(events.nextLong());
+      waitMs = scenario.simulation.timeline().nowMs() - savedMs;
+    } while (waitMs < 7_000 && filterOne() == EXPRESS);
+    assertThat(waitMs).as("the other's wait").isBetween(4_500L, 5_500L);
+  }
+
+  @Test
+  void aHeadStartBeginsWhenTheClaimAfterTimeEnds() {
+    start(3, RunSettings.of(1).withHeadStartMs(600_000).withClaimAfterMs(2_000));
+    LongStream.range(0, 3).forEach(scenario::save);
+    saveExpress(expressEventsBesideEvent0().findFirst().orElseThrow());
+    assertThat(filterOne()).isEqualTo(RUN);
+    scenario.pass(2_100);
+    assertThat(filterOne()).isEqualTo(EXPRESS);
+  }
+
   @Test
   void theOrderOutlivesEveryNodesPower() {
     start(3, 600_000);
@@ -88,9 +114,18 @@ public class HeadStartScenarioTest {
         .isBetween(1L, 5_000L);
   }
 
+  private LongStream expressEventsBesideEvent0() {
+    return LongStream.range(0, 10_000)
+        .filter(event -> scenario.cluster.groupOf(EXPRESS, event) == scenario.groupOf(0));
+  }
+
   private void start(int nodes, int headStartMs) {
+    start(nodes, RunSettings.of(1).withHeadStartMs(headStartMs));
+  }
+
+  private void start(int nodes, RunSettings settings) {
     scenario = new Scenario(nodes, RunSettings.of(1).withRangeWidth(64));
-    RunSettings express = RunSettings.of(1).withRangeWidth(1).withHeadStartMs(headStartMs);
+    RunSettings express = settings.withRangeWidth(1);
     scenario.simulation.insist(() -> scenario.simulation.operator().openRun(EXPRESS, express));
   }
 

@@ -105,9 +105,7 @@ class PlantedBugTest {
         new Patch("events.EventQueue", "turnMs", "if ($1 != null) return $1.sinceMs;")),
     STARVING_FOR_A_HEAD_START(
         new Catcher(
-            HeadStartScenarioTest.class,
-            "aFloodOfThemDelaysOthersOnlyByTheHeadStart",
-            "the other's wait"),
+            HeadStartScenarioTest.class, "inOneGroupTheOtherWaitsJustThatLong", "the other's wait"),
         new Patch(
             "events.EventQueue",
             "turnMs",

@@ -338,7 +338,7 @@ public final class Checker {
     return grant -> {
       RunHistory run = run(grant.run());
       if (grant.filterAttempts() == 1 && !salvaged) {
-        headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings);
+        headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings, run.orders);
       }
       headStarts.onFreeChoice(grant, run.settings, askedAt);
     };

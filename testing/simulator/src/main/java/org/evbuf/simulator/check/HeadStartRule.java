@@ -18,13 +18,20 @@ final class HeadStartRule {
     given.add(new Given(grant, askedAt, grant.ageMs() + settings.headStartMs()));
   }
 
-  /** For an event's first claim. It has been waiting since it was complete. */
-  void onFirstClaim(EventHistory event, Grant grant, RunSettings settings) {
-    for (Given other : settings.headStartMs() == 0 ? List.<Given>of() : given) {
+  /**
+   * For an event's first claim. It has been on offer since it was complete, unless it was held. A
+   * claim-after time runs by log time, so no client can tell when that ended.
+   */
+  void onFirstClaim(EventHistory event, Grant grant, RunSettings settings, StageOrders orders) {
+    if (settings.headStartMs() == 0 || settings.stages().claimAfterMs() > 0) {
+      return;
+    }
+    for (Given other : given) {
       event.require(
           other.turnMs >= settings.headStartMs()
               || other.grant.token() > grant.token()
               || Tokens.groupOf(other.grant.token(), 0) != Tokens.groupOf(grant.token(), 0)
+              || !orders.firstStageOpenSince(other.askedAt)
               || !event.keys.stream().allMatch(key -> key.storedBefore(other.askedAt)),
           "token %d went ahead of its head start",
           other.grant.token());

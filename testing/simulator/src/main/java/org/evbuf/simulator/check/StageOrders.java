@@ -20,7 +20,11 @@ final class StageOrders {
   /** The spans that were ordered, and when each was acknowledged. */
   private final Map<KeptSpan, Long> keptAt = new LinkedHashMap<>();
 
+  /** Since when the first stage can't be held. */
+  private long resumedAt;
+
   StageOrders(RunSettings settings) {
+    resumedAt = settings.stages().held() == 0 ? 0 : NEVER;
     this.settings = settings.withHold("", false);
     Arrays.setAll(heldAt, stage -> settings.stages().holds(stage) ? 0 : NEVER);
   }
@@ -28,10 +32,18 @@ final class StageOrders {
   void onSent(RunChange change) {
     change.keptSpan().ifPresent(span -> keptAt.putIfAbsent(span, NEVER));
     change.hold().filter(order -> !order.held()).ifPresent(any -> Arrays.fill(heldAt, NEVER));
+    change
+        .hold()
+        .filter(order -> order.held() && settings.withHold(order.stage(), true).stages().holds(0))
+        .ifPresent(any -> resumedAt = NEVER);
   }
 
   void onDone(RunChange change, long moment) {
     change.keptSpan().ifPresent(span -> keptAt.merge(span, moment, Math::min));
+    change
+        .hold()
+        .filter(order -> !order.held())
+        .ifPresent(any -> resumedAt = Math.min(resumedAt, moment));
     Stages held =
         change
             .hold()
@@ -49,6 +61,10 @@ final class StageOrders {
 
   boolean heldBefore(int stage, long moment) {
     return heldAt[stage] < moment;
+  }
+
+  boolean firstStageOpenSince(long moment) {
+    return resumedAt < moment;
   }
 
   boolean mayKeep(long event) {
