@@ -11,3 +11,8 @@ These choices were reasoned, not measured.
 | Where holds and spans live | The run's settings, which reach stand-ins and stopped groups as any change does | An order to each group, which a stopped one misses |
 | A span's waiting events | They go past the filters | Only overruling deletes, which leaves them behind a hold or a dead farm |
 | `--claim-after` | The back-off's timer, with the age counted from its end | Counting from the build, which looks like a backlog |
+
+Seeds that combined them with the other features failed in two ways, and in both the simulator was wrong.
+
+- The checker gave a head start to an event that was still waiting out its `--claim-after`. It now leaves such runs to a scenario, and allows for holds.
+- The operator resumed a run only once its hold was acknowledged, which a group that is lost for good prevents. The hold was in force in the other groups, as `UNKNOWN` allows.

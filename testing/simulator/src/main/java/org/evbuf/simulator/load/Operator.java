@@ -133,10 +133,25 @@ final class Operator {
     } else if (heldRuns.add(run.number)) {
       Stages stages = run.settings.stages();
       String stage = random.pick(List.of("", "archive", stages.nameOf(stages.filters() - 1)));
-      insist(
-          () -> client.changeRun(run.number, RunChange.NONE.withHold(stage, true)),
-          () -> resumeLater(run));
+      callsUnderWay++;
+      hold(run, stage);
     }
+  }
+
+  /** Beside a group that is lost for good, a hold is in force but never acknowledged. */
+  private void hold(Run run, String stage) {
+    client
+        .changeRun(run.number, RunChange.NONE.withHold(stage, true))
+        .onEnd(
+            answer -> {
+              requireNoRefusal(answer);
+              if (answer == Answer.OK || stopped) {
+                callsUnderWay--;
+                resumeLater(run);
+              } else {
+                client.host().program().afterMs(100, () -> hold(run, stage));
+              }
+            });
   }
 
   private void resumeLater(Run run) {
@@ -224,15 +239,20 @@ final class Operator {
     call.get()
         .onEnd(
             answer -> {
+              requireNoRefusal(answer);
               if (answer == Answer.OK) {
                 callsUnderWay--;
                 onDone.run();
-              } else if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY) {
-                client.host().program().afterMs(100, () -> retry(call, onDone));
               } else {
-                throw new Violation(Violation.Rule.INTERNAL, "an order on a run got %s", answer);
+                client.host().program().afterMs(100, () -> retry(call, onDone));
               }
             });
+  }
+
+  private static void requireNoRefusal(Answer answer) {
+    if (answer != Answer.OK && answer != Answer.UNKNOWN && answer != Answer.NO_MAJORITY) {
+      throw new Violation(Violation.Rule.INTERNAL, "an order on a run got %s", answer);
+    }
   }
 
   private void retry(Supplier<Pending<?>> call, Runnable onDone) {
