@@ -7,8 +7,11 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -44,11 +47,11 @@ public final class Nonsense {
   private static final List<String> TEXTS =
       List.of("", "", "a", "0", "a.b,c", "../x", "\0\n%s", "é😀", "x".repeat(300));
 
-  /** A record with several checked lists all but never gets long ones that it accepts. */
-  private static final int REFUSALS_BEFORE_SHORT_LISTS = 100;
+  /** Checked records nest, so that drawing until each accepts its values would take minutes. */
+  private static final int SPARES = 20;
 
   private final RandomGenerator random;
-  private boolean shortLists;
+  private final Map<Class<?>, List<Object>> spares = new HashMap<>();
 
   public Nonsense(RandomGenerator random) {
     this.random = random;
@@ -72,9 +75,7 @@ public final class Nonsense {
       if (list.getRawType() == Optional.class) {
         return random.nextInt(3) == 0 ? Optional.of(value(element)) : Optional.empty();
       }
-      return Stream.generate(() -> value(element))
-          .limit(shortLists ? random.nextInt(2) : count())
-          .toList();
+      return Stream.generate(() -> value(element)).limit(count()).toList();
     }
     Class<?> plain = (Class<?>) type;
     if (plain == Fragments.class) {
@@ -111,24 +112,32 @@ public final class Nonsense {
   }
 
   private Object record(Class<?> type) {
+    return draw(type).orElseGet(() -> spare(type));
+  }
+
+  private Object spare(Class<?> type) {
+    List<Object> accepted = spares.computeIfAbsent(type, unused -> new ArrayList<>());
+    while (accepted.size() < SPARES) {
+      draw(type).ifPresent(accepted::add);
+    }
+    return oneOf(accepted);
+  }
+
+  private Optional<Object> draw(Class<?> type) {
     RecordComponent[] parts = type.getRecordComponents();
-    boolean wereShort = shortLists;
-    for (int refusals = 0; ; refusals++) {
-      shortLists = wereShort || refusals > REFUSALS_BEFORE_SHORT_LISTS;
-      try {
-        var constructor =
-            type.getDeclaredConstructor(
-                Arrays.stream(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
-        constructor.setAccessible(true);
-        return constructor.newInstance(
-            Arrays.stream(parts).map(part -> value(part.getGenericType())).toArray());
-      } catch (InvocationTargetException refused) {
-        // The record's own checks refuse these values, so the wire couldn't carry them either.
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("cannot make a " + type, e);
-      } finally {
-        shortLists = wereShort;
-      }
+    try {
+      var constructor =
+          type.getDeclaredConstructor(
+              Arrays.stream(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
+      constructor.setAccessible(true);
+      return Optional.of(
+          constructor.newInstance(
+              Arrays.stream(parts).map(part -> value(part.getGenericType())).toArray()));
+    } catch (InvocationTargetException refused) {
+      // The record's own checks refuse these values, so the wire couldn't carry them either.
+      return Optional.empty();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot make a " + type, e);
     }
   }
 
