@@ -36,6 +36,10 @@ public final class JvmFlags {
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
+  private static final int LARGE_NODE_CORES = 4;
+  private static final long LARGE_NODE_HEAP_MIB = 1024;
+  private static final long MAX_YOUNG_MIB = 192;
+
   private static final int MIN_CORES_TO_OPTIMISE = 2;
 
   /** Of 256 cards each. A pause takes a few milliseconds over so many. */
@@ -77,22 +81,17 @@ public final class JvmFlags {
     boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
     // With less than a core each, the nodes' warm-ups would add up to minutes.
     boolean warmUp = cores >= 1 && capacityBytes >= MIN_CAPACITY_TO_WARM_UP_BYTES;
+    long heapMib = heapMib(capacityBytes, machineMemoryBytes() / nodes);
     List<String> flags =
         List.of(
-            "-Xms64m",
-            "-Xmx" + heapMib(capacityBytes, machineMemoryBytes() / nodes) + "m",
+            "-Xmx" + heapMib + "m",
             // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
             // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
             "-XX:MaxDirectMemorySize=1t",
             // Named, because on a small machine the default is a collector with long pauses.
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=6",
-            // A pause is spent copying new index entries. Copy few at a time, and each at most
-            // twice.
-            // Without the floor, that of a large heap is above the ceiling, and no pause goal
-            // holds.
-            "-XX:NewSize=8m",
-            "-XX:MaxNewSize=32m",
+            // A pause is spent copying new index entries, so copy each at most twice.
             "-XX:MaxTenuringThreshold=1",
             // The heap follows what is in use, in both directions. G1 would also grow it whenever a
             // few pauses come close together, though with a fixed young generation that saves none.
@@ -105,7 +104,7 @@ public final class JvmFlags {
             // cores.
             "-XX:ParallelGCThreads=" + Math.max(2, Math.min(4, cores / 2)),
             "-XX:ConcGCThreads=1",
-            "-XX:CICompilerCount=2",
+            "-XX:CICompilerCount=" + Math.max(2, Math.min(6, cores - 2)),
             // After a restart under load, the compilers take only what the loop leaves. Any user
             // may
             // lower a priority, but the JVM warns all who aren't root that they can't raise one.
@@ -133,9 +132,25 @@ public final class JvmFlags {
             "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
             "-D" + MachineShare.CORES + "=" + cores,
             "-Dio.netty.leakDetection.level=disabled");
-    return Stream.of(flags.stream(), refinementFlags(), hugePageFlags(warmUp))
+    return Stream.of(
+            flags.stream(),
+            generationFlags(cores, heapMib),
+            refinementFlags(),
+            hugePageFlags(warmUp))
         .flatMap(each -> each)
         .toList();
+  }
+
+  /**
+   * A small young generation has short pauses. Without its floor, that of a large heap is above the
+   * ceiling, and no pause goal holds. But at a large node's rate it would be collected all the
+   * time, and promote what is only in flight (journal/deferred-copies.md).
+   */
+  static Stream<String> generationFlags(int cores, long heapMib) {
+    if (cores < LARGE_NODE_CORES || heapMib < LARGE_NODE_HEAP_MIB) {
+      return Stream.of("-Xms64m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m");
+    }
+    return Stream.of("-Xms256m", "-Xmn" + Math.min(MAX_YOUNG_MIB, heapMib / 10) + "m");
   }
 
   /**
