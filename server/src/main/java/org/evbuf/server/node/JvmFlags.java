@@ -144,7 +144,8 @@ public final class JvmFlags {
   /**
    * A small young generation has short pauses. Without its floor, that of a large heap is above the
    * ceiling, and no pause goal holds. But at a large node's rate it would be collected all the
-   * time, and promote what is only in flight (journal/deferred-copies.md).
+   * time, and promote what is only in flight (journal/deferred-copies.md). G1 shrinks it as the
+   * heap fills, so it takes no room from the index.
    */
   static Stream<String> generationFlags(int cores, long heapMib) {
     if (cores < LARGE_NODE_CORES || heapMib < LARGE_NODE_HEAP_MIB) {

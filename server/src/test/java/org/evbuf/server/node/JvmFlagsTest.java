@@ -15,6 +15,13 @@ class JvmFlagsTest {
   }
 
   @Test
+  void onlyALargeNodeHasALargeYoungGeneration() {
+    assertThat(JvmFlags.generationFlags(10, 2048)).contains("-Xmn192m");
+    assertThat(JvmFlags.generationFlags(2, 2048)).contains("-XX:MaxNewSize=32m");
+    assertThat(JvmFlags.generationFlags(10, 512)).contains("-XX:MaxNewSize=32m");
+  }
+
+  @Test
   void aNodeWithOneCoreKeepsTheOptimisingCompilerOnlyForTls() {
     int nodes = Runtime.getRuntime().availableProcessors();
     assertThat(JvmFlags.of(1 << 30, nodes, false)).contains("-XX:TieredStopAtLevel=1");
