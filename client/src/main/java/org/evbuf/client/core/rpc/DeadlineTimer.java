@@ -11,6 +11,14 @@ import java.util.Set;
 public final class DeadlineTimer {
   public static final int PERIOD_MS = 20;
 
+  /**
+   * After a sweep it rests a millisecond for so many tasks. In a large cluster's overload thousands
+   * of groups wait, and sweeping them would leave the thread no time to send.
+   */
+  private static final int TASKS_PER_MS = 32;
+
+  private static final int MAX_REST_MS = 80;
+
   /** Something with a deadline or a silence to check. */
   public interface Task {
     /** Returns whether it must be swept again. */
@@ -23,6 +31,7 @@ public final class DeadlineTimer {
   private final Loop loop;
   private final CoalescingTimer timer;
   private final Set<Task> tasks = new LinkedHashSet<>();
+  private long restUntilMs = Long.MIN_VALUE;
 
   DeadlineTimer(Loop loop) {
     this.loop = loop;
@@ -44,9 +53,14 @@ public final class DeadlineTimer {
   }
 
   private void sweep() {
+    long nowMs = loop.nowMs();
+    if (nowMs < restUntilMs) {
+      timer.fireBy(restUntilMs);
+      return;
+    }
     List<Task> due = List.copyOf(tasks);
     tasks.clear();
-    long nowMs = loop.nowMs();
+    restUntilMs = nowMs + Math.min(MAX_REST_MS, due.size() / TASKS_PER_MS);
     for (Task task : due) {
       if (task.sweep(nowMs)) {
         add(task);
