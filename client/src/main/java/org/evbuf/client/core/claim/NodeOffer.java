@@ -25,6 +25,10 @@ final class NodeOffer {
   }
 
   final NodeConnection connection;
+
+  /** In {@link NodeOffers#all}, unless it has left the map. */
+  int place;
+
   Asked asked = Asked.NOTHING;
   long watchId;
   long askedMs = LONG_AGO;

@@ -1,6 +1,7 @@
 package org.evbuf.client.core.claim;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,13 @@ final class NodeOffers {
   private final ConnectionPool connections;
   private final MapRefresher maps;
   private final Listener listener;
+
+  /**
+   * The places of the nodes that may have events. A worker hears from a few of hundreds, and looks
+   * for the oldest after each event.
+   */
+  private final BitSet offering = new BitSet();
+
   private List<NodeOffer> all = List.of();
   private MapIndex listed = MapIndex.NONE;
   private long serial;
@@ -82,6 +90,11 @@ final class NodeOffers {
           all.add(known.computeIfAbsent(address, unused -> new NodeOffer(connections.at(address))));
         }
         context.shuffle(all);
+        offering.clear();
+        for (int place = 0; place < all.size(); place++) {
+          all.get(place).place = place;
+          offering.set(place);
+        }
       }
     }
     return all;
@@ -93,8 +106,13 @@ final class NodeOffers {
    */
   @Nullable NodeOffer oldest(long nowMs) {
     NodeOffer best = null;
-    for (NodeOffer node : all()) {
-      if (node.claimable(nowMs) && (best == null || node.oldestReadyAtMs < best.oldestReadyAtMs)) {
+    List<NodeOffer> nodes = all();
+    for (int place = offering.nextSetBit(0); place >= 0; place = offering.nextSetBit(place + 1)) {
+      NodeOffer node = nodes.get(place);
+      if (node.events(nowMs) == 0) {
+        offering.clear(place);
+      } else if (node.claimable(nowMs)
+          && (best == null || node.oldestReadyAtMs < best.oldestReadyAtMs)) {
         best = node;
       }
     }
@@ -107,7 +125,8 @@ final class NodeOffers {
    * than a poll before each.
    */
   long minAgeMs(NodeOffer chosen, long nowMs) {
-    return all.stream()
+    return offering.stream()
+        .mapToObj(all::get)
         .filter(other -> !other.equals(chosen) && other.claimable(nowMs))
         .mapToLong(other -> other.heardMs - other.oldestReadyAtMs - ORDER_SLACK_MS)
         .reduce(0, Math::max);
@@ -171,6 +190,9 @@ final class NodeOffers {
 
   void onOffer(NodeOffer node, Reply.Offer offer, long number, NodeOffer.Asked answering) {
     node.note(offer, number, context.nowMs());
+    if (node.place < all.size()) {
+      offering.set(node.place);
+    }
     maps.heardOfVersion(offer.mapVersion(), node.connection);
     listener.onOffer(node, answering);
     if (!offer.olderNode().isEmpty()) {
