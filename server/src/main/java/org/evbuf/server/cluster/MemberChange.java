@@ -239,10 +239,13 @@ final class MemberChange {
   private boolean replaced(long id) {
     if (cachedMap.isLost(id)) {
       return true;
-    } else if (cachedMap.map().node(id).isEmpty()) {
+    } else if (!cachedMap.hasNode(id)) {
       return !answers(id);
     }
     String address = peers.addressOf(id);
+    if (cachedMap.isNewestAt(id, address)) {
+      return false;
+    }
     return cachedMap.map().nodes().stream()
         .dropWhile(other -> other.id() != id)
         .skip(1)

@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
@@ -56,6 +58,8 @@ public final class MapMachine extends Item implements StateMachine {
   private final LongSet lost = new LongOpenHashSet();
 
   private final LongSet out = new LongOpenHashSet();
+  private final LongSet listed = new LongOpenHashSet();
+  private final Map<String, Long> newestByAddress = new HashMap<>();
 
   /**
    * The map without its runs, as of the last checkpoint, since encoding a large map for each edit
@@ -75,6 +79,16 @@ public final class MapMachine extends Item implements StateMachine {
   /** The map's record of a group, if the map is new enough to have it. */
   public ClusterMap.@Nullable Group group(int id) {
     return id < map.groups().size() ? map.groups().get(id) : null;
+  }
+
+  public boolean hasNode(long node) {
+    return listed.contains(node);
+  }
+
+  /** Whether the node has this address, and no later one in the map does. */
+  public boolean isNewestAt(long node, String address) {
+    Long newest = newestByAddress.get(address);
+    return newest != null && newest == node;
   }
 
   public boolean isLost(long node) {
@@ -221,6 +235,12 @@ public final class MapMachine extends Item implements StateMachine {
     encoded = null;
     lost.clear();
     out.clear();
+    listed.clear();
+    newestByAddress.clear();
+    for (ClusterMap.Node node : map.nodes()) {
+      listed.add(node.id());
+      newestByAddress.put(node.address(), node.id());
+    }
     map.nodes().stream().filter(ClusterMap.Node::lost).forEach(node -> lost.add(node.id()));
     map.nodes().stream().filter(ClusterMap.Node::out).forEach(node -> out.add(node.id()));
   }
