@@ -156,7 +156,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
     }
-    outage.sweep(nowMs, oldestSentMs(nowMs));
+    outage.sweep(nowMs, waitingSinceMs(nowMs));
     if (!allKnowOfHoldup && isHeldUp(nowMs)) {
       allKnowOfHoldup = true;
       calls().toList().forEach(RetryingCall::onHeldUp);
@@ -175,13 +175,18 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     return !idle();
   }
 
-  private long oldestSentMs(long nowMs) {
-    return attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs;
+  /** Since when the oldest call has waited, other than for its turn at the node. */
+  private long waitingSinceMs(long nowMs) {
+    if (attempts.isEmpty()) {
+      return nowMs;
+    }
+    Attempt oldest = attempts.iterator().next();
+    return oldest.connection.progress.unexplainedSinceMs(oldest.sentMs);
   }
 
   private boolean isHeldUp(long nowMs) {
     return outage.outlastsElection()
-        || nowMs - oldestSentMs(nowMs) >= Math.min(STUCK_MS, context.timeoutMs() / 2);
+        || nowMs - waitingSinceMs(nowMs) >= Math.min(STUCK_MS, context.timeoutMs() / 2);
   }
 
   /** Ends the calls whose work another group has taken over. */
@@ -247,7 +252,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   }
 
   private boolean overdue(long nowMs) {
-    long waitedMs = Math.max(locator.owner().quietMs(), nowMs - oldestSentMs(nowMs));
+    long waitedMs = Math.max(locator.owner().quietMs(), nowMs - waitingSinceMs(nowMs));
     return waitedMs >= Math.max(EARLIEST_ELECTION_MS, context.rtt.overdueMs());
   }
 
@@ -384,6 +389,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       } else if (call.onReply(reply)) {
         if (timed) {
           context.rtt.record(context.nowMs() - sentMs);
+          connection.progress.onAnswer(sentMs, context.nowMs());
         }
         finish();
       } else {
