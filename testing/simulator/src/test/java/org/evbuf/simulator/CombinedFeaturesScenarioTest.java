@@ -1,6 +1,7 @@
 package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.List;
@@ -58,6 +59,21 @@ public class CombinedFeaturesScenarioTest {
     scenario.pass(900_000);
     assertThat(scenario.cluster.holdersOf(scenario.groupOf(0))).hasSize(3).doesNotContain(lost);
     archiveTheBlock();
+  }
+
+  @Test
+  void throughASalvage() {
+    filterABlock();
+    simulation.awaitFullCopies();
+    int group = scenario.groupOf(0);
+    SimNode heir = scenario.followersOf(0).get(0);
+    scenario.cluster.holdersOf(group).stream().filter(node -> node != heir).forEach(SimNode::kill);
+    scenario.pass(3_000);
+    assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
+    scenario.pass(20_000);
+
+    archiveTheBlock();
+    assertThat(simulation.await(operator.blockLedger(RUN, 0)).value().salvaged()).isTrue();
   }
 
   @Test
