@@ -36,7 +36,7 @@ Now a call's wait starts anew whenever its node answers an earlier put. Once the
 The price is that a stopped group on a slow node is noticed only after the puts before it are answered.
 
 The model was a variant of `FlowModel`'s `STOLEN`: 20 nodes, ranges of one event, two ranges a second for each node, and two bursts with lulls of 4 s. That is 64,000 puts.
-At a cost of 1 a frame takes 40 µs and a byte 0.047. The frames of its 50 readouts count eightfold, to stand for 400. These costs are estimates. Questions include pings.
+At a cost of 1 a frame takes 40 µs and a byte 0.047. The frames of its 50 readouts count eightfold, to stand for 400. These costs are estimates. Both sides had the [proportional rest](full-size.md), which was later taken back. Questions include pings.
 
 | Cost | Seed | Questions, before | After | Unsaved puts, before | After |
 |--:|--:|--:|--:|--:|--:|
