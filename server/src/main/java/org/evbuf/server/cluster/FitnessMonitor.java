@@ -12,6 +12,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.fitness.Observation;
 import org.evbuf.server.fitness.ProcessorMeter;
+import org.evbuf.server.fitness.Rest;
 import org.evbuf.server.fitness.Supply;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
@@ -32,9 +33,6 @@ public final class FitnessMonitor {
 
   private static final int JUST_HEARD_MS = 2 * Ticks.PER_HEARTBEAT * Ticks.TICK_MS;
 
-  /** What has slowed a machine tends to come back, and each onset holds puts up. */
-  private static final int REST_MS = 75_000;
-
   /** By then a restarted node has its readouts back, and has compiled the path of a put. */
   private static final int COLD_MS = 15_000;
 
@@ -52,6 +50,7 @@ public final class FitnessMonitor {
   private final IntSupplier clients;
   private final ProcessorMeter processor = new ProcessorMeter();
   private final Assessor assessor = new Assessor();
+  private final Rest rest = new Rest();
   private final long coldUntilMs;
   private Set<Long> neighbours = Set.of();
   private List<Long> unreached = List.of();
@@ -61,7 +60,6 @@ public final class FitnessMonitor {
   private int uplinkBytesPerS;
   private int askedProbeBytes;
   private long assessedMs;
-  private long restingUntilMs;
 
   public FitnessMonitor(
       NodeSettings settings,
@@ -94,9 +92,9 @@ public final class FitnessMonitor {
     unreachable = cutOff;
   }
 
-  /** Takes no group back for a while. */
-  void rest() {
-    restingUntilMs = clockMs.getAsLong() + REST_MS;
+  /** This node has been too slow for its groups for so long. */
+  void restAfter(int slowMs) {
+    rest.extend(clockMs.getAsLong(), slowMs);
   }
 
   /**
@@ -114,7 +112,7 @@ public final class FitnessMonitor {
     Fitness before = fitness;
     fitness = assessor.assess(observe(diskBusyMs));
     if (fitness.slow()) {
-      rest();
+      restAfter(Assessor.PERIOD_MS);
     }
     if (fitness.reason() == before.reason()) {
       return false;
@@ -216,7 +214,7 @@ public final class FitnessMonitor {
         replicas.ledGroups(),
         clients.getAsInt(),
         nowMs < coldUntilMs,
-        nowMs < restingUntilMs,
+        rest.lasts(nowMs),
         supply(),
         fitness,
         askedProbeBytes,

@@ -235,7 +235,7 @@ public final class OwnershipPolicy {
       Optional<Member> borrower = best(this::borrows);
       borrower.ifPresent(
           member -> {
-            monitor.rest();
+            monitor.restAfter(MAX_DRAIN_MS);
             lend(member, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
           });
       return borrower.isPresent();

@@ -44,11 +44,27 @@ class SlowNodeScenarioTest {
     assertThat(groupsOwnedBy(slow)).isZero();
     assertThat(scenario.act(claim, Action.Kind.DELETE)).isEqualTo(Answer.OK);
 
+    // Trouble that lasts this long earns the longest rest.
+    scenario.pass(40_000);
     recover.run();
     scenario.drain();
     scenario.pass(50_000);
     assertThat(groupsOwnedBy(slow)).isZero();
     scenario.pass(250_000);
+    assertThat(groupsOwnedBy(slow)).isOne();
+  }
+
+  @Test
+  void aBriefShortageEarnsABriefRest() {
+    putFor(2_000);
+    Runnable recover = Sickness.STARVED.afflict(slow, scenario.simulation.network());
+    putFor(3_000);
+    recover.run();
+    putFor(4_000);
+    assertThat(groupsOwnedBy(slow)).isZero();
+
+    scenario.drain();
+    scenario.pass(15_000);
     assertThat(groupsOwnedBy(slow)).isOne();
   }
 
@@ -89,6 +105,8 @@ class SlowNodeScenarioTest {
     putFor(3_000);
     assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
 
+    // The lenders' rest must outlast the test.
+    scenario.pass(10_000);
     recoveries.forEach(Runnable::run);
     // Puts then take long enough to saturate it, and no member is too distant to take over.
     scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 55));
