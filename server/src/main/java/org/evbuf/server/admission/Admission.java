@@ -181,7 +181,7 @@ public final class Admission {
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
-      queue.shedUnbegun(request);
+      queue.shedUnsent(request);
     }
     RowHolders.seek(owner, request.run(), new FragmentTable(request.table()));
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
@@ -382,10 +382,8 @@ public final class Admission {
     if (!(reply instanceof Reply.Answers answers)) {
       return reply;
     }
-    // Many readouts' standing credits are seconds of a saturated node's work. That would lie in its
-    // sockets, where it can be neither ordered nor shed. See journal/standing-credit.md.
-    int standingBytes = load.putWaitMs() > Load.FULL_MS ? 0 : limits.standingCredit();
-    return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow()));
+    return answers.withCredit(
+        credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

@@ -64,23 +64,15 @@ class AdmissionTest {
   }
 
   private byte[] compare(long event, int events) {
-    return codes(comparison(event, events));
-  }
-
-  private Request.Compare comparison(long event, int events) {
     Request.Put put = node.put(event, events, 1);
-    return new Request.Compare(
-        put.group(),
-        put.run(),
-        put.fragments().table(),
-        new Request.Age(3000, 2000),
-        0,
-        put.senders());
-  }
-
-  private int creditOfANewReadout() {
-    Supplier<Reply> reply = node.ask(node.connect(), comparison(0, 1));
-    return ((Reply.Answers) reply.get()).creditBytes();
+    return codes(
+        new Request.Compare(
+            put.group(),
+            put.run(),
+            put.fragments().table(),
+            new Request.Age(3000, 2000),
+            0,
+            put.senders()));
   }
 
   /** All puts have waited 2.9 s of their 5. */
@@ -200,30 +192,6 @@ class AdmissionTest {
     assertThat(ahead.get()).isNull();
     pass(3000);
     assertThat(ahead).matches(AdmissionTest::saved);
-  }
-
-  @Test
-  void anEventIsShedThoughAReadoutThatIsAheadHasItsPartWaiting() {
-    overload(1500);
-    Supplier<Reply> ahead = node.ask(node.connect(), aged(node.put(0, 1, 1), 0));
-    assertThat(ahead.get()).isNull();
-
-    assertThat(compare(0, 1)).containsExactly(FULL);
-    pass(3000);
-    assertThat(((Reply.Answers) ahead.get()).codes()).containsExactly(FULL);
-  }
-
-  @Test
-  void aSaturatedNodeGivesNoStandingCreditUntilItsPutsArePromptAgain() {
-    assertThat(creditOfANewReadout()).isEqualTo(Limits.STANDING_CREDIT_BYTES);
-
-    for (int i = 0; i < 200; i++) {
-      assertThat(codes(aged(node.put(100_000 + i, 1, 1), 400))).containsExactly(SAVED);
-    }
-    assertThat(creditOfANewReadout()).as("enough for one batch at a time").isEqualTo(1);
-
-    pass(1000);
-    assertThat(creditOfANewReadout()).isEqualTo(Limits.STANDING_CREDIT_BYTES);
   }
 
   @Test
