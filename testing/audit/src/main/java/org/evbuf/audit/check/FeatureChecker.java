@@ -53,7 +53,11 @@ public final class FeatureChecker {
       run.of(act.event()).acts.add(act);
     } else if (entry instanceof Filed file) {
       file.rows()
-          .forEach(row -> run.of(row.event()).copies.add(new StagedEvent.Copy(file.stream(), row)));
+          .forEach(
+              row ->
+                  run.of(row.event())
+                      .copies
+                      .add(new StagedEvent.Copy(file.when(), file.stream(), row)));
     } else if (entry instanceof Raced claim) {
       racesByGroup.computeIfAbsent(claim.group(), first -> new ArrayList<>()).add(claim);
     }

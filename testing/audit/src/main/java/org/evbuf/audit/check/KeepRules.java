@@ -109,10 +109,13 @@ record KeepRules(StagedHistory run, StagedEvent event) {
     Set<String> archived = event.archivedIn();
     run.forbid(
         !archived.containsAll(keptFor()), Promise.KEPT, "a kept event missed a stream", event);
+    // A real archiver's delete is not recorded, but it comes after a file has been shipped.
     List<Interval> endings =
-        Stream.concat(
+        Stream.of(
                 event.mayHaveWon().filter(act -> act.kind() == Kind.DELETE).map(Acted::when),
+                event.copies.stream().map(StagedEvent.Copy::when),
                 run.all(Discarded.class).map(Discarded::when))
+            .flatMap(times -> times)
             .toList();
     Set<String> spans = run.spansOf(event, order -> endings.stream().allMatch(order::precedes));
     run.forbid(

@@ -12,6 +12,7 @@ import org.evbuf.audit.history.FeatureEntry.Acted;
 import org.evbuf.audit.history.FeatureEntry.Claimed;
 import org.evbuf.audit.history.FeatureEntry.Filed;
 import org.evbuf.audit.history.FeatureEntry.Sent;
+import org.evbuf.audit.history.Interval;
 import org.evbuf.audit.history.Value;
 import org.evbuf.protocol.Action.Kind;
 import org.evbuf.protocol.Answer;
@@ -19,7 +20,7 @@ import org.evbuf.protocol.Answer;
 /** All that clients saw of one event of a run with stages. */
 final class StagedEvent {
   /** A row of a stream's file. */
-  record Copy(String stream, Filed.Row row) {}
+  record Copy(Interval when, String stream, Filed.Row row) {}
 
   final Event event;
   final List<Sent> puts = new ArrayList<>();

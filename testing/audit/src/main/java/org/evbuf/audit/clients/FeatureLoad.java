@@ -65,7 +65,7 @@ public final class FeatureLoad implements AutoCloseable {
         run -> {
           new StagedRun(calls, run, shipped).take(() -> takingData);
           calls.await(() -> !storage.awaitsManifests(run));
-          storage.read(run).forEach(calls::add);
+          storage.read(run, history).forEach(calls::add);
           calls.count(run);
         });
     repeat("share", FIRST_RUN_WITH_SHARE, 2, new ShareTrial(calls, roomBytes)::take);

@@ -22,6 +22,8 @@ import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.FeatureEntry;
 import org.evbuf.audit.history.FeatureEntry.Filed;
 import org.evbuf.audit.history.FeatureEntry.Manifest;
+import org.evbuf.audit.history.History;
+import org.evbuf.audit.history.Interval;
 import org.evbuf.audit.history.Value;
 
 /** Reads the files and manifests that archivers have shipped, as the manual describes them. */
@@ -44,13 +46,15 @@ public record RemoteStorage(Path spool, Path folder) {
     return notes != null && Stream.of(notes).anyMatch(name -> name.startsWith(run + "-"));
   }
 
-  List<FeatureEntry> read(long run) {
+  List<FeatureEntry> read(long run, History clock) {
     Path root = folder.resolve("run-" + run);
     List<FeatureEntry> found = new ArrayList<>();
     try (Stream<Path> files = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
       for (Path file : files.toList()) {
         if (file.toString().endsWith(".h5")) {
-          found.add(readFile(run, file));
+          long nowUs = clock.nowUs();
+          long ageMs = System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis();
+          found.add(readFile(clock.since(nowUs - 1000 * ageMs), run, file));
         } else if (file.toString().endsWith(".json")) {
           found.add(readManifest(run, file));
         }
@@ -70,11 +74,13 @@ public record RemoteStorage(Path spool, Path folder) {
         run, json.path("block").asLong(), json.path("complete").asBoolean(), hashes);
   }
 
-  private Filed readFile(long run, Path file) throws IOException, NoSuchAlgorithmException {
+  private Filed readFile(Interval when, long run, Path file)
+      throws IOException, NoSuchAlgorithmException {
     byte[] hash = MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(file));
     Path name = folder.relativize(file);
     try (HdfFile hdf = new HdfFile(file)) {
       return new Filed(
+          when,
           run,
           name.toString(),
           name.getName(1).toString(),

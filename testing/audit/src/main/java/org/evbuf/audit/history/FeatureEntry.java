@@ -110,8 +110,8 @@ public sealed interface FeatureEntry {
     }
   }
 
-  /** A file that reached the remote storage. */
-  record Filed(long run, String path, String stream, String sha256, List<Row> rows)
+  /** A file that reached the remote storage, and when it was copied there. */
+  record Filed(Interval when, long run, String path, String stream, String sha256, List<Row> rows)
       implements FeatureEntry {
     public record Row(Event event, String result, List<Value> values) {}
 

@@ -113,6 +113,9 @@ class FeatureCheckerTest {
   void spans() {
     assertThat(with(span(350))).contains("a claim lacks its span's stream");
     assertThat(with(span(405))).containsExactly("an event missed its span's stream");
+    assertThat(broken(List.of(last, delete), span(405)))
+        .containsExactly("an event missed its span's stream");
+    assertThat(broken(List.of(last, delete), span(420))).isEmpty();
     assertThat(with(span(305))).contains("a needed fragment was freed");
   }
 
@@ -252,7 +255,7 @@ class FeatureCheckerTest {
   }
 
   private static Filed file(String stream, Filed.Row... rows) {
-    return new Filed(RUN, stream + ".h5", stream, "hash", List.of(rows));
+    return new Filed(at(410), RUN, stream + ".h5", stream, "hash", List.of(rows));
   }
 
   private static Filed fileOf(Value... values) {
