@@ -61,6 +61,24 @@ class WorkerTest(unittest.TestCase):
         self.client.act(map(Action.delete, others))
         self.assertEqual((len(others), self.heard.qsize()), (7, 3))
 
+    def test_it_gives_back_what_it_claimed_ahead_once_its_handlers_stall(self) -> None:
+        events, quick, slots = 400, 300, 4
+        handled = itertools.count()
+        go_on = threading.Event()
+
+        def handle(claim: Claim) -> Action:
+            go_on.wait(0.005 if next(handled) < quick else 60)
+            return Action.delete(claim)
+
+        self.put(range(events))
+        with self.assertNoLogs("evbuf"), self.client.work(handle, slots, on_outcome=self.hear):
+            for _ in range(quick):
+                self.heard.get(timeout=20)
+            for _ in range(events - quick - slots):
+                [claim] = self.client.claim(wait_ms=20_000)
+                self.client.delete(claim)
+            go_on.set()
+
     def test_a_final_refusal_ends_it(self) -> None:
         with self.assertRaisesRegex(RefusedError, "INVALID"):
             self.client.work(Action.delete, lease_ms=1).wait()

@@ -213,7 +213,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
             Result.of(each.outcome.answer(), each.outcome.message()).writeTo(out);
           }
           if (recall) {
-            out.status("RECALL");
+            out.text("RECALL");
           }
         };
     if (batches.isEmpty()) {
