@@ -1,6 +1,6 @@
 # Measurements on one machine, before late copies
 
-Each round of the runs that [the manual](../docs/performance.md) sums up, and the targets of the time.
+Each round of the runs that the manual then summed up, and the targets of the time.
 
 ## Method and machines
 

@@ -1,6 +1,6 @@
 # The speed targets that were missed
 
-[Performance](../docs/performance.md) has the figures. Most comparisons here are single runs, and only those made on one
+[The measurements](measurements-before-0.5.md) have the figures. Most comparisons here are single runs, and only those made on one
 machine are set side by side.
 
 ## The profile

@@ -44,7 +44,7 @@ but one gateway's key would still pass for another's.
 
 These are the details as of 0.12.0. The manual gives their outline.
 
-TLS runs in BoringSSL, and [costs little](../docs/performance.md#single-parts). Where that can't load (another platform, or a temporary folder mounted `noexec`;
+TLS runs in BoringSSL, and [costs little](single-parts.md#tls). Where that can't load (another platform, or a temporary folder mounted `noexec`;
 `-Dio.netty.native.workdir=DIR` names another), the JDK's is used, whose handshakes cost about four times as much. On Java 24 and later,
 `--enable-native-access=ALL-UNNAMED` spares a Java client a warning. On Linux, fragments are hashed by native code too, which is
 unpacked into a private temporary folder. Where that fails, Java computes the same hashes.

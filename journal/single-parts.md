@@ -1,6 +1,6 @@
 # Measurements of single parts
 
-The full tables behind [the manual's summary](../docs/performance.md#single-parts).
+The full tables behind [a summary](figures-before-0.12.md#single-parts).
 
 ## Calls and claims
 
