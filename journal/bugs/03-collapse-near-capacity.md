@@ -10,7 +10,8 @@ Status: open
 With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a node save 400 events a second, narrowed or not.
 
 **What is left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and 37 to 59% over 20 s.
+Slow nodes with many readouts [now lose much less](../standing-credit.md), but still miss 90% of their capacity.
 
 **Tests.** `StallScenarioTest.threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow`, marked as expected to fail. With syncs of up to 300 ms, the model saves 600 of 2,000 events a second.
 With quick syncs it saves all, and with up to 150 ms too. The model's disk has slow syncs where the real one lost bandwidth, so the cause may differ.
-`OverloadModelTest` covers quick disks.
+`OverloadModelTest` covers quick disks, and `AdmissionTest` the standing credit and what can be shed.
