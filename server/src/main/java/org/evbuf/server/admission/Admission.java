@@ -113,6 +113,7 @@ public final class Admission {
     PutQueue queue = queueOf(owner);
     ArrivedPut put = arrive(session, request, caller);
     queue.register(put);
+    door(queue, put);
     if (queue.unruled.seek(put) && waitingBytes + put.bytes <= limits.maxWaitingPuts()) {
       CoverageMark.PUT_AWAITED_RULING.reached();
       put.retain(store);
@@ -188,6 +189,7 @@ public final class Admission {
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
+      lastShedMs = clockMs.getAsLong();
       queue.shedUnbegun(request);
     }
     RowHolders.seek(owner, request.run(), new FragmentTable(request.table()));
@@ -208,7 +210,8 @@ public final class Admission {
     load.tick();
     boolean anyGroupFull =
         owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL);
-    workers.tick(anyGroupFull, overload.overloaded());
+    workers.tick(anyGroupFull, org.evbuf.protocol.X.HASTY == 1 ? overload.overloaded() : org.evbuf.protocol.X.HASTY == 2 && overload.busy());
+    trace();
     long nowMs = clockMs.getAsLong();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
@@ -217,6 +220,9 @@ public final class Admission {
         (overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
+      if (org.evbuf.protocol.X.DOOR + org.evbuf.protocol.X.FLUSH > 0) {
+        queue.removeIf(each -> door(queue, each)).forEach(put -> enterAfterWait(queue, put, IfNew.STORE));
+      }
       PutQueue.Bucket next = queue.next();
       if (next != null && !queue.stuck(nowMs)) {
         countWait(queue, next.first());
@@ -227,6 +233,32 @@ public final class Admission {
         boolean late = put.timeSpent(nowMs) > REFUSE_AT;
         enterAfterWait(queue, put, late ? IfNew.REFUSE : IfNew.RETRY);
       }
+    }
+  }
+
+  private long lastShedMs = Long.MIN_VALUE / 2;
+
+  private boolean gate() {
+    return org.evbuf.protocol.X.DOOR > 0 && (clockMs.getAsLong() - lastShedMs < 3000 || (org.evbuf.protocol.X.DOOR == 2 && overload.overloaded()));
+  }
+
+  private boolean door(PutQueue queue, ArrivedPut put) {
+    if (put.buckets.isEmpty() || put.buckets.get(0).begun()) {
+      return false;
+    }
+    long event = put.request.fragments().rows().event(0);
+    if (gate() && load.putWaitMs() > org.evbuf.protocol.X.MS) {
+      lastShedMs = clockMs.getAsLong();
+      queue.refused.shedBucketOf(put.request.run(), event);
+    }
+    return queue.refused.isShed(put.request.run(), event);
+  }
+
+  private int traced;
+
+  private void trace() {
+    if (++traced % 25 == 0 && savedBytes > 1000) {
+      System.err.println("TRACE " + clockMs.getAsLong() / 100 % 1000 + (overload.busy() ? " B" : " -") + (overload.overloaded() ? "O" : "-") + " wait " + load.putWaitMs() + " saved " + (int) (savedBytes / 5e5) + " queue " + (waitingBytes >> 20) + " log " + (queues.stream().mapToLong(PutQueue::bytesInLog).sum() >> 20) + " win " + ((long) window.bytes >> 20) + " groups " + queues.size() + workers.trace());
     }
   }
 
@@ -325,7 +357,7 @@ public final class Admission {
    * finish. The margin lets the wait fall again, though the puts held here count toward it.
    */
   private boolean runsAhead(ArrivedPut put) {
-    return overload.busy()
+    return overload.busy() && (org.evbuf.protocol.X.HOLD == 1 || (org.evbuf.protocol.X.HOLD == 2 && !gate()))
         && !put.buckets.get(0).begun()
         && put.ageMs(clockMs.getAsLong()) < load.putWaitMs() - Load.FULL_MS;
   }
@@ -338,7 +370,9 @@ public final class Admission {
 
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     put.admittedMs = clockMs.getAsLong();
-    countWait(queue, put);
+    if (org.evbuf.protocol.X.DOOR + org.evbuf.protocol.X.FLUSH == 0 || queue.refused.isEmpty() || puts.needsRoom(queue, put.request)) {
+      countWait(queue, put);
+    }
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
@@ -393,8 +427,8 @@ public final class Admission {
     }
     // The full credit is seconds of a slow node's work, and a readout's question about a late batch
     // waits behind the payloads that it has sent. See journal/credit-follows-the-log.md.
-    double part = overload.busy() ? Math.min(1, savedBytes / limits.putWindow()) : 1;
-    int standingBytes = (int) (part * limits.standingCredit());
+    double part = org.evbuf.protocol.X.CREDIT > 0 && overload.busy() ? Math.min(1, savedBytes / org.evbuf.protocol.X.CREDIT / limits.putWindow()) : 1;
+    int standingBytes = (org.evbuf.protocol.X.STANDING == 1 && (waitingBytes > 0 || overload.overloaded())) || (org.evbuf.protocol.X.STANDING == 2 && overload.busy()) ? 0 : (int) (part * limits.standingCredit());
     return answers.withCredit(
         credit.grant(session.account, standingBytes, (long) (part * limits.putWindow())));
   }
@@ -420,7 +454,7 @@ public final class Admission {
     waitingBytes += bytes;
     session.waitingPutBytes += bytes;
     long allowedBytes = session.account.creditBytes + (long) limits.creditOverrun();
-    session.pause(waitingBytes > limits.crowdedPuts() && session.waitingPutBytes > allowedBytes);
+    session.pause(org.evbuf.protocol.X.PAUSE > 0 && waitingBytes > limits.crowdedPuts() && session.waitingPutBytes > allowedBytes);
   }
 
   private PutQueue queueOf(OwnerState owner) {

@@ -51,6 +51,7 @@ public final class OverloadDetector {
   private long notOverloadedMs;
   private long busySinceMs;
   private boolean busy;
+  private long shedMs = Long.MIN_VALUE / 2;
   private boolean overloaded;
 
   void onPut(long timeoutMs) {
@@ -79,9 +80,10 @@ public final class OverloadDetector {
     double took = (waitMs + commitMs) / shortestTimeoutMs;
     notBusyMs = took < BUSY_AT ? nowMs : notBusyMs;
     notOverloadedMs = waited < OVERLOADED_AT ? nowMs : notOverloadedMs;
+    shedMs = overloaded && waited >= CALM_AT ? nowMs : shedMs;
     busySinceMs = busy ? busySinceMs : nowMs;
-    busy = busy ? took >= CALM_AT : nowMs - notBusyMs >= BUSY_AFTER_MS;
-    overloaded = overloaded ? waited >= CALM_AT : nowMs - notOverloadedMs >= OVERLOADED_AFTER_MS;
+    busy = busy ? took >= CALM_AT || nowMs < shedMs + org.evbuf.protocol.X.LATCH : nowMs - notBusyMs >= BUSY_AFTER_MS;
+    overloaded = overloaded ? waited >= CALM_AT || nowMs < shedMs + org.evbuf.protocol.X.LATCH : nowMs - notOverloadedMs >= OVERLOADED_AFTER_MS;
   }
 
   /** Whether the trigger should pause. It is so before, and while, the node is overloaded. */

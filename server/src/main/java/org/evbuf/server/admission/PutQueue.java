@@ -182,7 +182,7 @@ final class PutQueue {
     FragmentTable rows = new FragmentTable(late.table());
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (!refused.isShed(late.run(), event) && !begun(late.run(), event)) {
+      if (!refused.isShed(late.run(), event) && (org.evbuf.protocol.X.SHED > 0 || buckets.get(late.run(), event) == null) && !begun(late.run(), event)) {
         CoverageMark.RANGE_SHED.reached();
         refused.shedBucketOf(late.run(), event);
       }

@@ -12,10 +12,10 @@ final class PutWindow {
   private static final double STEP_PER_TICK = 1.03;
 
   /** With less, a node idles between commits. */
-  private static final double NARROWEST = 1.0 / 8;
+  private static final double NARROWEST = 1.0 / org.evbuf.protocol.X.FLOOR;
 
   private final ByteLimits limits;
-  private double bytes;
+  double bytes;
 
   PutWindow(ByteLimits limits) {
     this.limits = limits;

@@ -136,6 +136,10 @@ public final class WorkerQueue {
     owedBytes += (long) (SHARE_OF_PUTS * bytes);
   }
 
+  String trace() {
+    return (yields ? " Y" : " -") + " owed " + (owedBytes >> 20) + " out " + (deliveryBytes >> 20) + " calls " + waiting.size();
+  }
+
   void admit() {
     while (!waiting.isEmpty() && open()) {
       Waiting next = waiting.remove();

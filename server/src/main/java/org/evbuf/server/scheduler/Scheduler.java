@@ -31,7 +31,7 @@ public final class Scheduler {
    * begins more than its followers finish, and every commit waits behind the excess. See
    * journal/overload-levels-off.md.
    */
-  private static final int ENTRY_SLICES = 4;
+  private static final int ENTRY_SLICES = org.evbuf.protocol.X.SLICES;
 
   /** A longer gap between turns was a pause of this node, and says nothing about its peers. */
   private static final int MAX_TICKS_PER_TURN = 4;

@@ -46,7 +46,7 @@ public record ByteLimits(int unitBytes) {
 
   /** The payload that an idle node may have promised to workers and not yet sent. */
   public int workerWindow() {
-    return 16 * unitBytes;
+    return org.evbuf.protocol.X.WORKERS * unitBytes;
   }
 
   /**

@@ -143,7 +143,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   @Override
   public boolean sweep(long nowMs) {
     for (Attempt attempt : attempts) {
-      if (nowMs - attempt.sentMs < STUCK_MS) {
+      if (nowMs - attempt.sentMs < org.evbuf.protocol.X.STUCK) {
         break;
       }
       attempt.stall();

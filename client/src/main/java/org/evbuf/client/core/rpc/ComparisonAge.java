@@ -33,7 +33,7 @@ public final class ComparisonAge {
    * It falls at half the clock's speed, so that a brief overload loses little more than it must.
    */
   public long ms(long timeoutMs, long nowMs) {
-    long sheddingMs = shedding(nowMs) ? lastShedMs - firstShedMs : 0;
+    long sheddingMs = shedding(nowMs) ? lastShedMs - firstShedMs + org.evbuf.protocol.X.QUICK * 99999 : 0;
     return (long) Math.max(SHORTEST * timeoutMs, LONGEST * timeoutMs - sheddingMs / 2.0);
   }
 }

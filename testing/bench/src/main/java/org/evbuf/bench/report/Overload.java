@@ -20,6 +20,7 @@ public record Overload(double finishedPerS, double savedInCompletePercent, doubl
     Workload.Run spec = run.plan().spec();
     int events = run.plan().events();
     int[] unsaved = IntStream.range(0, events).filter(index -> !run.savedAsSent(index)).toArray();
+    System.err.println("WHOLE " + (events - unsaved.length));
     if (spec.burst().factor() <= 1 || spec.burst().onS() < 1 || unsaved.length == 0) {
       return null;
     }
