@@ -24,6 +24,8 @@ public final class X {
   public static final int SLICES = of("slices", 4);
   public static final int WORKERS = of("workers", 16);
   public static final int LATCH = of("latch", 0);
+  public static final int OVER = of("over", 30);
+  public static final int AFTER = of("after", 1000);
   public static final int DOOR = of("door", 0);
   public static final int MS = of("ms", 1000);
   public static final int HOLD = of("hold", 1);

@@ -239,7 +239,7 @@ public final class Admission {
   private long lastShedMs = Long.MIN_VALUE / 2;
 
   private boolean gate() {
-    return org.evbuf.protocol.X.DOOR > 0 && (clockMs.getAsLong() - lastShedMs < 3000 || (org.evbuf.protocol.X.DOOR == 2 && overload.overloaded()));
+    return org.evbuf.protocol.X.DOOR > 0 && (clockMs.getAsLong() - lastShedMs < 3000 || (org.evbuf.protocol.X.DOOR == 2 && overload.overloaded()) || (org.evbuf.protocol.X.DOOR == 3 && overload.busy()));
   }
 
   private boolean door(PutQueue queue, ArrivedPut put) {

@@ -79,11 +79,11 @@ public final class OverloadDetector {
     }
     double took = (waitMs + commitMs) / shortestTimeoutMs;
     notBusyMs = took < BUSY_AT ? nowMs : notBusyMs;
-    notOverloadedMs = waited < OVERLOADED_AT ? nowMs : notOverloadedMs;
+    notOverloadedMs = waited < org.evbuf.protocol.X.OVER / 100.0 ? nowMs : notOverloadedMs;
     shedMs = overloaded && waited >= CALM_AT ? nowMs : shedMs;
     busySinceMs = busy ? busySinceMs : nowMs;
     busy = busy ? took >= CALM_AT || nowMs < shedMs + org.evbuf.protocol.X.LATCH : nowMs - notBusyMs >= BUSY_AFTER_MS;
-    overloaded = overloaded ? waited >= CALM_AT || nowMs < shedMs + org.evbuf.protocol.X.LATCH : nowMs - notOverloadedMs >= OVERLOADED_AFTER_MS;
+    overloaded = overloaded ? waited >= CALM_AT || nowMs < shedMs + org.evbuf.protocol.X.LATCH : nowMs - notOverloadedMs >= org.evbuf.protocol.X.AFTER;
   }
 
   /** Whether the trigger should pause. It is so before, and while, the node is overloaded. */
