@@ -26,6 +26,9 @@ public final class X {
   public static final int LATCH = of("latch", 0);
   public static final int OVER = of("over", 30);
   public static final int AFTER = of("after", 1000);
+  public static final int EARLY = of("early", 99999);
+  public static final int RTT = of("rtt", 0);
+  public static final int WARM = of("warm", 2500);
   public static final int DOOR = of("door", 0);
   public static final int MS = of("ms", 1000);
   public static final int HOLD = of("hold", 1);

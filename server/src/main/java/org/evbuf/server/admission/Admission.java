@@ -254,6 +254,10 @@ public final class Admission {
     return queue.refused.isShed(put.request.run(), event);
   }
 
+  private boolean tight() {
+    return overload.busy() || load.putWaitMs() > org.evbuf.protocol.X.EARLY;
+  }
+
   private int traced;
 
   private void trace() {
@@ -427,8 +431,8 @@ public final class Admission {
     }
     // The full credit is seconds of a slow node's work, and a readout's question about a late batch
     // waits behind the payloads that it has sent. See journal/credit-follows-the-log.md.
-    double part = org.evbuf.protocol.X.CREDIT > 0 && overload.busy() ? Math.min(1, savedBytes / org.evbuf.protocol.X.CREDIT / limits.putWindow()) : 1;
-    int standingBytes = (org.evbuf.protocol.X.STANDING == 1 && (waitingBytes > 0 || overload.overloaded())) || (org.evbuf.protocol.X.STANDING == 2 && overload.busy()) ? 0 : (int) (part * limits.standingCredit());
+    double part = org.evbuf.protocol.X.CREDIT > 0 && tight() ? Math.min(1, savedBytes / org.evbuf.protocol.X.CREDIT / limits.putWindow()) : 1;
+    int standingBytes = (org.evbuf.protocol.X.STANDING == 1 && (waitingBytes > 0 || overload.overloaded())) || (org.evbuf.protocol.X.STANDING == 2 && tight()) ? 0 : (int) (part * limits.standingCredit());
     return answers.withCredit(
         credit.grant(session.account, standingBytes, (long) (part * limits.putWindow())));
   }

@@ -254,7 +254,7 @@ public record Workload(
             runNumber,
             0,
             warmUpS,
-            0.75 * like.rateHz,
+            Math.min(org.evbuf.protocol.X.WARM, 0.75 * like.rateHz),
             new Burst(warmUpS, warmUpS / 3, 0.4),
             new Numbering(0, 1, 0, 0, 0),
             1,
