@@ -143,7 +143,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   @Override
   public boolean sweep(long nowMs) {
     for (Attempt attempt : attempts) {
-      if (nowMs - attempt.sentMs < Math.max(org.evbuf.protocol.X.STUCK, org.evbuf.protocol.X.RTT * context.rtt.overdueMs())) {
+      if (nowMs - attempt.sentMs < Math.max(org.evbuf.protocol.X.STUCK, org.evbuf.protocol.X.RTT * context.rtt.usualMs())) {
         break;
       }
       attempt.stall();
