@@ -12,7 +12,7 @@ if kind=='burst':
     run.update(rate_hz=rate//2,burst={"period_s":20,"on_s":5,"factor":2}); workers.update(count=24,slots=32,think_ms={"mean":250,"sigma":0.6})
 json.dump({"name":"o","seed":int(E.get('SEED',1)),"seconds":secs,"expect_refusals":True,"cluster":{"nodes":len(nc),"capacity_mb":cap},"runs":[run],"workers":workers,"archivers":0},open(out+'/w.json','w'))
 data=f'/dev/shm/overload/{c}'; t0=time.time()
-p=subprocess.Popen(['timeout','-k','5',E.get('LIMIT','130'),'taskset','-c',every,E.get('EV','./evbuf'),'bench',out+'/w.json','--data',data,'--report',out+'/r.json','--history',out+'/h'],stdout=open(out+'/log','w'),stderr=subprocess.STDOUT,env=dict(E,X=x+(',warm=6000' if kind in('two','quick') else ''),EVBUF_JAVA_OPTS='-Xmx%dg -Devbuf.bench.room.mib=999999'%(n*2.5),EVBUF_BENCH_NODE_FLAGS='-Dx.node=%n'+(' -XX:ActiveProcessorCount=2' if used else '')))
+p=subprocess.Popen(['timeout','-k','5',E.get('LIMIT','130'),'taskset','-c',every,E.get('EV','./evbuf'),'bench',out+'/w.json','--data',data,'--report',out+'/r.json','--history',out+'/h'],stdout=open(out+'/log','w'),stderr=subprocess.STDOUT,env=dict(E,X=x+(',warm=6000' if kind in('two','quick') else ''),EVBUF_JAVA_OPTS='-Xmx%dg -Devbuf.bench.room.mib=999999'%min(18,n*2.5),EVBUF_BENCH_NODE_FLAGS='-Dx.node=%n'+(' -XX:ActiveProcessorCount=2' if used else '')))
 def tree(pid):
     return [pid]+[q for k in subprocess.run(['ps','-o','pid=','--ppid',str(pid)],capture_output=True,text=True).stdout.split() for q in tree(int(k))]
 while p.poll() is None:

@@ -255,7 +255,7 @@ public final class Admission {
   }
 
   private boolean tight() {
-    return overload.busy() || load.putWaitMs() > org.evbuf.protocol.X.EARLY;
+    return (org.evbuf.protocol.X.EARLY == 99999 && overload.busy()) || load.putWaitMs() > org.evbuf.protocol.X.EARLY;
   }
 
   private int traced;
