@@ -181,7 +181,7 @@ public final class Admission {
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
     if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
-      queue.shedUnsent(request);
+      queue.shedUnbegun(request);
     }
     RowHolders.seek(owner, request.run(), new FragmentTable(request.table()));
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
@@ -200,7 +200,7 @@ public final class Admission {
     load.tick();
     boolean anyGroupFull =
         owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL);
-    workers.tick(anyGroupFull);
+    workers.tick(anyGroupFull, overload.overloaded());
     long nowMs = clockMs.getAsLong();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
@@ -383,7 +383,18 @@ public final class Admission {
       return reply;
     }
     return answers.withCredit(
-        credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
+        overload.busy()
+            ? credit.grant(session.account, 0, busyCreditBytes())
+            : credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
+  }
+
+  /**
+   * What is in the log, and as much to follow it. The usual credit is seconds of a slow node's
+   * work, and a readout's question about a late batch waits behind the payloads that it has sent.
+   * See journal/credit-follows-the-log.md.
+   */
+  private long busyCreditBytes() {
+    return Math.min(limits.putWindow(), 2 * queues.stream().mapToLong(PutQueue::bytesInLog).sum());
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

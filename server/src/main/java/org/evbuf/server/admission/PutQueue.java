@@ -175,14 +175,14 @@ final class PutQueue {
     }
   }
 
-  /** Sheds the buckets of which no payload is here, so that none need be sent. */
-  void shedUnsent(Request.Compare late) {
+  /**
+   * Sheds events that have not begun, even if a readout that is ahead has its part waiting here.
+   */
+  void shedUnbegun(Request.Compare late) {
     FragmentTable rows = new FragmentTable(late.table());
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (!refused.isShed(late.run(), event)
-          && buckets.get(late.run(), event) == null
-          && !begun(late.run(), event)) {
+      if (!refused.isShed(late.run(), event) && !begun(late.run(), event)) {
         CoverageMark.RANGE_SHED.reached();
         refused.shedBucketOf(late.run(), event);
       }

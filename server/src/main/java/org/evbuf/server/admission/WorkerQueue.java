@@ -14,9 +14,9 @@ import org.evbuf.server.support.Refusals;
 /**
  * Claims and reads, which get what puts leave over. The payload that may be on its way to workers
  * shrinks with the node's {@link Load#room}, to nothing on a saturated node. That lets a burst
- * pass. If the load lasts longer than a burst, or brings far more, workers get more bytes than
- * readouts bring, whatever the room, or the buffer would fill as well. Once it is full they don't
- * yield at all, since only their deletes can let puts in.
+ * pass. If the load lasts longer than a burst, brings far more, or overloads the node, workers get
+ * more bytes than readouts bring, whatever the room, or the buffer would fill as well. Once it is
+ * full they don't yield at all, since only their deletes can let puts in.
  */
 public final class WorkerQueue {
   /** For how long workers may get less than readouts bring. They make that up within as long. */
@@ -156,7 +156,7 @@ public final class WorkerQueue {
   }
 
   /** {@code anyGroupFull} is whether a group that the node owns refuses new events for space. */
-  void tick(boolean anyGroupFull) {
+  void tick(boolean anyGroupFull, boolean overloaded) {
     full = anyGroupFull;
     long nowMs = clockMs.getAsLong();
     lastWaitedMs = waiting.isEmpty() ? lastWaitedMs : nowMs;
@@ -165,7 +165,10 @@ public final class WorkerQueue {
       owedSinceMs = nowMs;
     }
     int yieldMs = load.waitMs() > Load.FULL_MS ? SATURATED_YIELD_MS : YIELD_MS;
-    yields = nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    yields =
+        !overloaded
+            && nowMs - owedSinceMs < yieldMs
+            && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

@@ -151,7 +151,7 @@ class WorkerQueueTest {
 
   private void tick() {
     nowMs += Ticks.TICK_MS;
-    queue.tick(false);
+    queue.tick(false, false);
     queue.admit();
   }
 }

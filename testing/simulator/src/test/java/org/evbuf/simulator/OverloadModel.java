@@ -34,12 +34,10 @@ final class OverloadModel {
   /** Events a second. At 2,800 the puts' wait keeps growing. */
   static final int CAPACITY = 2_600;
 
-  private static final int READOUTS = 8;
   private static final int EVENT_BYTES = 80_000 / SHRINK;
   private static final int WORKERS = 8;
   private static final int SLOTS = 256;
   private static final int STEP_MS = 2;
-  private static final int CALM_EVENTS_PER_S = 1_500;
   private static final int CALM_MS = 6_000;
 
   /** A put that takes longer is not normal service. */
@@ -51,6 +49,14 @@ final class OverloadModel {
    * @param obedient whether the trigger pauses while the busy signal is up
    */
   record Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient) {}
+
+  /**
+   * @param zipf the exponent by which the readouts' fragments shrink
+   * @param calmEventsPerS the rate before and after the overload
+   */
+  record Detector(int readouts, double zipf, int calmEventsPerS) {
+    static final Detector USUAL = new Detector(8, 2, 1_500);
+  }
 
   static final Map<String, Case> CASES =
       new TreeMap<>(
@@ -104,6 +110,7 @@ final class OverloadModel {
   int lagMs;
 
   private final Case load;
+  private final Detector detector;
   private final List<EvbufClient> readouts = new ArrayList<>();
   private final List<byte[]> fragments;
   private final List<Event> events = new ArrayList<>();
@@ -118,11 +125,15 @@ final class OverloadModel {
   private long busyAfterMs = -1;
   private boolean busy;
 
-  private OverloadModel(long seed, Case load) {
+  private OverloadModel(long seed, Case load, Detector detector) {
+    this.detector = detector;
     this.load = load;
-    simulation = Models.start(seed, 3, 2, RunSettings.of(READOUTS).withRangeWidth(64));
+    simulation = Models.start(seed, 3, 2, RunSettings.of(detector.readouts).withRangeWidth(64));
     timeline = simulation.timeline();
-    double[] weights = IntStream.rangeClosed(1, READOUTS).mapToDouble(i -> 1.0 / i / i).toArray();
+    double[] weights =
+        IntStream.rangeClosed(1, detector.readouts)
+            .mapToDouble(i -> Math.pow(i, -detector.zipf))
+            .toArray();
     double sum = Arrays.stream(weights).sum();
     fragments =
         Arrays.stream(weights)
@@ -146,12 +157,16 @@ final class OverloadModel {
 
   /** {@code trouble} is called as the load begins. */
   static Result run(long seed, Case load, Consumer<OverloadModel> trouble) {
-    return new OverloadModel(seed, load).play(trouble);
+    return new OverloadModel(seed, load, Detector.USUAL).play(trouble);
+  }
+
+  static Result run(long seed, Detector detector, Case load) {
+    return new OverloadModel(seed, load, detector).play(model -> {});
   }
 
   private Result play(Consumer<OverloadModel> trouble) {
     start();
-    trigger(CALM_EVENTS_PER_S, 1_000);
+    trigger(detector.calmEventsPerS, 1_000);
     int firstEvent = events.size();
     startMs = timeline.nowMs();
     finished = 0;
@@ -160,13 +175,13 @@ final class OverloadModel {
     long endMs = timeline.nowMs();
     long finishedPerS = finished * 1000 / load.forMs;
     List<Event> offered = List.copyOf(events.subList(firstEvent, events.size()));
-    trigger(CALM_EVENTS_PER_S, CALM_MS);
-    long whole = offered.stream().filter(event -> event.saved == READOUTS).count();
+    trigger(detector.calmEventsPerS, CALM_MS);
+    long whole = offered.stream().filter(event -> event.saved == detector.readouts).count();
     long saved = offered.stream().mapToLong(event -> event.saved).sum();
     return new Result(
         whole * 1000 / (Math.max(endMs, lastSavedMs) - startMs),
         finishedPerS,
-        Math.round(1000.0 * whole * READOUTS / saved) / 10.0,
+        Math.round(1000.0 * whole * detector.readouts / saved) / 10.0,
         unsavedPuts,
         longestPutMs,
         quickestRefusalMs,
@@ -177,7 +192,7 @@ final class OverloadModel {
   /** The readouts' machines, the heaviest first. */
   List<Host> readoutHosts() {
     // The first client is the operator.
-    return simulation.clientHosts().subList(1, 1 + READOUTS);
+    return simulation.clientHosts().subList(1, 1 + detector.readouts);
   }
 
   private void start() {
@@ -189,7 +204,7 @@ final class OverloadModel {
               node.setCost(new CpuCost(20, load.byteUs));
               node.disk().setSlowestUs(load.slowestSyncMs * 1000);
             });
-    for (int i = 0; i < READOUTS; i++) {
+    for (int i = 0; i < detector.readouts; i++) {
       readouts.add(simulation.newClient(Role.READOUT).unchecked());
     }
     for (int i = 0; i < WORKERS; i++) {
@@ -221,14 +236,15 @@ final class OverloadModel {
       for (; eventsDue >= 1; eventsDue--) {
         Event event = new Event();
         event.madeMs = timeline.nowMs();
-        for (int i = 0; i < READOUTS; i++) {
+        for (int i = 0; i < detector.readouts; i++) {
           int subdetector = i;
           int number = events.size();
           if (lagMs == 0) {
             put(number, event, subdetector);
           } else {
             timeline.afterMs(
-                lagMs * (READOUTS - 1 - i) / (READOUTS - 1), () -> put(number, event, subdetector));
+                lagMs * (detector.readouts - 1 - i) / (detector.readouts - 1),
+                () -> put(number, event, subdetector));
           }
         }
         events.add(event);
@@ -269,7 +285,7 @@ final class OverloadModel {
     if (!result.saved()) {
       unsavedPuts++;
       quickestRefusalMs = Math.min(quickestRefusalMs, tookMs);
-    } else if (++event.saved == READOUTS && event.madeMs < startMs + load.forMs) {
+    } else if (++event.saved == detector.readouts && event.madeMs < startMs + load.forMs) {
       lastSavedMs = nowMs;
     }
     if (!result.saved() || nowMs - event.madeMs > NORMAL_MS) {

@@ -29,6 +29,19 @@ class OverloadModelTest {
                     && result.finishedPerS() > leastPerS);
   }
 
+  /** Their standing credits and the window come to seconds of such a node's work. */
+  @Test
+  void slowNodesWithManyReadoutsStillSaveWholeEvents() {
+    OverloadModel.Result result =
+        OverloadModel.run(
+            1,
+            new OverloadModel.Detector(40, 0.7, 200),
+            new OverloadModel.Case(800, 20_000, 0.25, 2, false));
+    assertThat(result.unsavedPuts()).isPositive();
+    assertThat(result.inWholePercent()).isGreaterThan(85);
+    assertThat(result.finishedPerS()).isGreaterThan(220);
+  }
+
   /** The farm takes 1,000 events a second, once it has let the buffer fill. */
   @Test
   void aFullBufferRefusesTheSameEventsToReadoutsThatLag() {
