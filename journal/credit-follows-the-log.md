@@ -31,3 +31,29 @@ The model has eight readouts and quick nodes, so it showed none of this. With 40
 | Those, and shedding arrived puts | 297 | 92 |
 
 The smaller share was not measured alone. Shedding arrived puts adds nothing, and was left out.
+
+## On real nodes
+
+**The collapse of slow nodes is gone. The aim of 90% is still missed, and quick nodes gained nothing.**
+Clusters of three ran side by side on 32 EPYC cores for 28 s, with files in memory, no TLS, 40 readouts, and 8 workers of 256 slots. Each figure is one run. None had a violation.
+*One window* is the three changes without `PutWindow`: claims under way count against the puts' 24 MB instead. It did no better, and was left out.
+
+| Nodes | Capacity | Offered | Finished a second, before | After | One window |
+|---|---|--:|--:|--:|--:|
+| All on one core of a busy machine, for 32 s | Under 1,400 | 2,400, with a profiler | 85 | 937 | |
+| | | 2,800 | 146 | 798 | 666 |
+| A core each | Held 4,000 and not 5,000 | 5,000 | | 2,217 | |
+| | | 6,000 | | 2,288 | |
+| | | 7,000 | 3,128 | 4,288 | 2,874 |
+| | | 10,000 | 1,949; 2,324 | 3,082; 3,126 | 2,365; 3,243 |
+| 16 cores with their load | Held 11,000 | 18,000 | 4,289 | 3,864 | 3,966 |
+
+In the first two rows the puts left in doubt fell from 1.2 and 0.9 million to 3,500 and 6,000. In the last they rose from none to 5,300,
+with a load generator that was up to 0.4 s late. The small credit may be too little for readouts that are saturated themselves.
+
+## What is left
+
+- **Nodes idle while they shed.** Their loops were 30 to 89% busy. The waits swing between 0.6 and 4 s, and puts nearly stop at the top of each swing.
+  Perhaps all that is old is shed at once, since clients ask by age alone.
+- **A slight overload is worst.** The backlog passed 20,000 events. A node that isn't busy itself never narrows its window, though its workers were owed 1.6 GB.
+- **[Thirty machines at 1.75](thirty-starved-machines.md)** were not reproduced. 0.9.1 withdrew the standing credit whenever puts waited, and 0.11.0 never did, which is a candidate.

@@ -195,6 +195,28 @@ class AdmissionTest {
   }
 
   @Test
+  void anEventIsShedThoughAReadoutThatIsAheadHasItsPartWaiting() {
+    overload(1500);
+    Supplier<Reply> ahead = node.ask(node.connect(), aged(node.put(0, 1, 1), 0));
+    assertThat(ahead.get()).isNull();
+
+    assertThat(compare(0, 1)).containsExactly(FULL);
+    pass(3000);
+    assertThat(((Reply.Answers) ahead.get()).codes()).containsExactly(FULL);
+  }
+
+  @Test
+  void aBusyNodeGivesCreditOnlyForWhatItsLogTakes() {
+    overload(500);
+    node.stallDisk(true);
+    Link readout = node.connect();
+    node.ask(readout, aged(node.put(0, 1, LENGTH), 2900));
+
+    Reply retry = node.ask(readout, aged(node.put(100_000, 1, 1), 2900)).get();
+    assertThat(((Reply.Answers) retry).creditBytes()).isBetween(LENGTH, 3 * LENGTH);
+  }
+
+  @Test
   void aShortRushOfLatePutsShedsNothing() {
     overload(500);
     assertThat(compare(0, 1)).containsExactly(Reply.Answers.AGAIN);

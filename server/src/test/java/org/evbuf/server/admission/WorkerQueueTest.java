@@ -18,6 +18,7 @@ class WorkerQueueTest {
   private static final int EVENT_BYTES = 80_000;
 
   private int askedPerTick = 30;
+  private boolean overloaded;
   private long nowMs;
   private long putsWaitMs;
   private final Load load = new Load(ByteLimits.DEFAULT, () -> 0, () -> putsWaitMs);
@@ -77,6 +78,14 @@ class WorkerQueueTest {
   void workersDoNotYieldToMoreThanABurstBrings() {
     putsWaitMs = Load.FULL_MS;
     queue.onPut((int) ByteLimits.DEFAULT.yieldedPuts());
+
+    assertThat(eventsClaimedOfOneATick(2)).isGreaterThan(2 * Ticks.PER_SECOND);
+  }
+
+  @Test
+  void workersDoNotYieldToAnOverload() {
+    putsWaitMs = Load.FULL_MS;
+    overloaded = true;
 
     assertThat(eventsClaimedOfOneATick(2)).isGreaterThan(2 * Ticks.PER_SECOND);
   }
@@ -151,7 +160,7 @@ class WorkerQueueTest {
 
   private void tick() {
     nowMs += Ticks.TICK_MS;
-    queue.tick(false, false);
+    queue.tick(false, overloaded);
     queue.admit();
   }
 }
