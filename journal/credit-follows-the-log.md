@@ -16,7 +16,7 @@ The model has eight readouts and quick nodes, so it showed none of this. With 40
 
 ## The changes
 
-- A busy node gives no standing credit, and shares out twice what it has uncommitted. That needs no estimate of its speed: with a slow disk the log is full, and the credit stays.
+- A busy node gives less credit. In the next two tables it gave no standing credit, and shared out twice what it had uncommitted. [That was replaced](#as-chosen).
 - An event can be shed until it enters the log.
 - Workers don't yield to an overloaded node's puts.
 
@@ -50,6 +50,19 @@ Clusters of three ran side by side on 32 EPYC cores for 28 s, with files in memo
 
 In the first two rows the puts left in doubt fell from 1.2 and 0.9 million to 3,500 and 6,000. In the last they rose from none to 5,300,
 with a load generator that was up to 0.4 s late. The small credit may be too little for readouts that are saturated themselves.
+
+## As chosen
+
+That credit cost quick nodes in the model too, and `OverloadModelTest` failed. Now a busy node scales its usual credit down to what it saves in half a second, so a quick one keeps all of it.
+**This form has not run on real nodes.** Those with a core each are quick by this measure, and may lose some of their gain.
+
+| Finished a second, in the model | Twice the capacity of 2,600 | 1.3 times | Slow nodes at 800 events/s |
+|---|---|---|--:|
+| Twice what is uncommitted | 2,110 to 2,385 | | 282 |
+| The same, but 3 MB at least | 2,069 to 2,413 | 2,284; 2,302 | 289 |
+| **What it saves in half a second** | 2,246 to 2,340 | 2,504; 2,490 | 295 |
+
+There are two more rules, one condition fewer, and one more constant.
 
 ## What is left
 

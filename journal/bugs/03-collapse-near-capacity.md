@@ -9,7 +9,7 @@ Status: open
 **Cause.** With quick disks: lending among saturated nodes, and claims that commit behind a full window. [Both are mended in the model](../overload-levels-off.md).
 With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a node save 400 events a second, narrowed or not.
 
-**What is left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and [35 to 80% over 28 s](../credit-follows-the-log.md#on-real-nodes) in most runs.
+**What is left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and [35 to 80% over 28 s](../credit-follows-the-log.md#on-real-nodes) in most runs of an earlier form.
 
 **Tests.** `StallScenarioTest.threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow`, marked as expected to fail. With syncs of up to 300 ms, the model saves 600 of 2,000 events a second.
 With quick syncs it saves all, and with up to 150 ms too. The model's disk has slow syncs where the real one lost bandwidth, so the cause may differ.

@@ -27,6 +27,7 @@ import org.evbuf.server.session.PutCredit;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,9 @@ public final class Admission {
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
+  /** A busy node gives credit for no more than it saves in this time. */
+  private static final int CREDIT_TICKS = Ticks.PER_SECOND / 2;
+
   public final WorkerQueue workers;
   public final OverloadDetector overload = new OverloadDetector();
   private final ByteLimits limits;
@@ -69,6 +73,9 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
+
+  /** Of about the last {@link #CREDIT_TICKS}. */
+  private double savedBytes;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -197,6 +204,7 @@ public final class Admission {
   public void tick(List<OwnerState> owners) {
     putDelay.tick();
     credit.tick();
+    savedBytes -= savedBytes / CREDIT_TICKS;
     load.tick();
     boolean anyGroupFull =
         owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL);
@@ -356,6 +364,7 @@ public final class Admission {
         putDelay.onPut(put.heldUpMs(clockMs.getAsLong()), put.queuedInClientMs());
         overload.onCommitted(clockMs.getAsLong() - put.admittedMs);
         workers.onPut(put.appendedBytes);
+        savedBytes += put.bytes;
       }
     }
     put.caller.accept(withCredit(put.session, explained(queue.owner.replica, put, reply)));
@@ -382,19 +391,12 @@ public final class Admission {
     if (!(reply instanceof Reply.Answers answers)) {
       return reply;
     }
+    // The full credit is seconds of a slow node's work, and a readout's question about a late batch
+    // waits behind the payloads that it has sent. See journal/credit-follows-the-log.md.
+    double part = overload.busy() ? Math.min(1, savedBytes / limits.putWindow()) : 1;
+    int standingBytes = (int) (part * limits.standingCredit());
     return answers.withCredit(
-        overload.busy()
-            ? credit.grant(session.account, 0, busyCreditBytes())
-            : credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
-  }
-
-  /**
-   * What is in the log, and as much to follow it. The usual credit is seconds of a slow node's
-   * work, and a readout's question about a late batch waits behind the payloads that it has sent.
-   * See journal/credit-follows-the-log.md.
-   */
-  private long busyCreditBytes() {
-    return Math.min(limits.putWindow(), 2 * queues.stream().mapToLong(PutQueue::bytesInLog).sum());
+        credit.grant(session.account, standingBytes, (long) (part * limits.putWindow())));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

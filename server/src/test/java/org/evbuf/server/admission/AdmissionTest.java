@@ -208,7 +208,6 @@ class AdmissionTest {
   @Test
   void aBusyNodeGivesCreditOnlyForWhatItsLogTakes() {
     overload(500);
-    node.stallDisk(true);
     Link readout = node.connect();
     node.ask(readout, aged(node.put(0, 1, LENGTH), 2900));
 
