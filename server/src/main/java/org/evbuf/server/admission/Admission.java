@@ -51,7 +51,7 @@ public final class Admission {
   private static final double REFUSE_AT = 0.9;
 
   /** A busy node gives credit for no more than it saves in this time. */
-  private static final int CREDIT_TICKS = Ticks.PER_SECOND / 2;
+  private static final int CREDIT_TICKS = Ticks.PER_SECOND / 4;
 
   public final WorkerQueue workers;
   public final OverloadDetector overload = new OverloadDetector();
@@ -393,10 +393,10 @@ public final class Admission {
     }
     // The full credit is seconds of a slow node's work, and a readout's question about a late batch
     // waits behind the payloads that it has sent. See journal/credit-follows-the-log.md.
-    double part = overload.busy() ? Math.min(1, savedBytes / limits.putWindow()) : 1;
-    int standingBytes = (int) (part * limits.standingCredit());
     return answers.withCredit(
-        credit.grant(session.account, standingBytes, (long) (part * limits.putWindow())));
+        overload.busy()
+            ? credit.grant(session.account, 0, Math.min((long) savedBytes, limits.putWindow()))
+            : credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

@@ -212,7 +212,7 @@ class AdmissionTest {
     node.ask(readout, aged(node.put(0, 1, LENGTH), 2900));
 
     Reply retry = node.ask(readout, aged(node.put(100_000, 1, 1), 2900)).get();
-    assertThat(((Reply.Answers) retry).creditBytes()).isBetween(LENGTH, 3 * LENGTH);
+    assertThat(((Reply.Answers) retry).creditBytes()).isBetween(LENGTH / 4, 2 * LENGTH);
   }
 
   @Test
