@@ -368,3 +368,31 @@ Another model, which wrote none of them, checked the first checker's three commi
 With 0.9 or 1.5 it is built. All five give the same results at 531dbbdc. A case with 1.1 that is expected to fail has yet to be added.
 
 **A third check,** by a model, was of f21bd045. `IoThreadsTest` had failed once, as it sent a frame before its stall had begun. With that order forced, the old test fails ten times of ten, and the new one passes. Its assertions are unchanged.
+
+## From 0.11.0 to 0.12.0
+
+A model that wrote none of them read every change to an existing test, checker rule and workload from 3344356d through 01a46213. It ran only `SlowNodeScenarioTest`, and found no bug that a change still hides.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's excuse for `SPACE` | A run's share at 85% counts, as a node at 85% does | The old rule was wrong for shares. **The first replacement, 1522e930, excused any run with a share, and [hid a bug](bugs/share-gives-events-up-early.md).** The present one is as strict as that for nodes. Both believe the node's own figure, never expire, and check no times |
+| `HeadStartRule` | It skips claims during a hold, and runs with `--claim-after` | The old rule was wrong: such events are not on offer. **Looser than it need be:** it skips them after the delay too, which is left to one scenario. It checks only first claims, and not starvation |
+| `Checker.requireMayHaveEnded` | A span may end an archiver's claim that lacks its stream | Looser, as `LEASE` now is |
+| The other rules on deletes, reads and `FULL` | They allow for spans, partial keeps and passes | As strict for a run without those |
+| The audit's `KeepRules` | A span's stream is demanded only if it was ordered before the event's first file was shipped | The old rule was wrong for events that had gone. **Looser than `SPAN`** between that file and the archiver's delete, which the audit doesn't see |
+| `Operator` | In the wind-down it resumes a run whose hold is in doubt | The old one held a run for ever beside a lost group. But no seed now demands that every hold be acknowledged |
+| `Run`, `Workload`, `Trial` | Seeds draw the farm's features | No demand is dropped. But every seed is a new history, and few runs use no feature |
+| `FullBufferDrain` | With shares, readouts leave 50 ms between puts | The old case is unchanged. The pause spares the new one the overshoot that `SHARE` admits |
+| `SlowNodeScenarioTest`, the minute's rest | 40 s more of trouble | The old one fails, as the rule was replaced on purpose. Brief trouble has a new case |
+| `aBorrowerPassesOn...` | 10 s more of trouble | Right: otherwise the rest ends within the test. Both forms pass with lags of 50, 55, 60 and 65 ms. **Both fail at 45, which passed in 0.11.0:** in the new form the borrower keeps all three groups. That is untraced |
+| `LibrariesTest`'s rehearsal | `TutorialIT` replaces it | Stricter, with real processes and a dead node. But no readout is now killed while its trigger is paused |
+| `Nonsense` | A record that is refused is replaced by one of 20 accepted ones | The time limit stays. The fuzzers see fewer different values of such records |
+| `SecuredClusterTest`, `AccessTest` | Workers may count a run's and a block's events | Looser, as the role is |
+| `PlantedBugTest`, `CrowdedLinkScenarioTest`, `AdminDeadlineTest`, `RoomGrantScenarioTest`; names, fields and versions elsewhere | They follow the code, or add cases | As strict |
+| `AfterSalvageScenarioTest`, `LostBesideAHungDiskScenarioTest`, `ServerIT` | Four expected failures must pass | Stricter |
+| The benchmark's `Payloads` | Words rise by a step | Every byte is still checked. The load costs less, so it favours the newer version if each runs its own benchmark |
+
+**The promises.** `LEASE` is weaker, by spans, and `DURABLE` and `READ` by partial keeps. The page says so.
+Its shorter form had lost five clauses, and four promises ignored stages, holds or back-offs. 8a98a82c mends those.
+
+**The twelve scripts** for the bugs of 0.9.1 that were found at sites and under stress all exit 0 on 8384b28d, in one run each.
