@@ -537,3 +537,42 @@ It notes which nodes are silent, and then checks the same rules, except that it 
 The audit doesn't cover roles, a growing cluster, a cluster formed anew,
 leaving a subdetector out, salvage, archive files, the C++ and Python libraries, the order of claims, the quarantine's threshold, a lease's longest life,
 jumping clocks, or a failed sync.
+
+## The farm's features
+
+A model that had written none of them added `--farm-features`. Its runs go beside the audit's own, so they meet every fault and the full buffer.
+Half of its workers use the gateway. `FeatureCheckerTest` gives each rule a false record, and `FeatureAuditTest` runs four faults in 77 s.
+
+| Promise | What the record is held to |
+|---|---|
+| `STAGES` | A claim has the result of the pass that won. No event returns to a stage, and a repeated verdict is never stale |
+| `HELD` | No claim falls inside a hold, or within `--claim-after` |
+| `SPAN` | An event that was not yet deleted reaches the span's stream, also through a discard |
+| `PARTIAL` | Claims and files have just the fragments that their streams need |
+| `SHARE` | A held run takes under twice its share, and another run's put goes in |
+| `HEAD_START` | In each group, a head start of 10 minutes passes a backlog that is a second older. One of 0.2 s doesn't, which is tried only before the faults |
+| `BLOCK` | Nothing gets into a closed block. Its ledger lists what was saved, and counts what each stream got. Manifests list those files, with their hashes |
+| `ENDED` | No claim or verdict follows |
+| `--ship` | Every kept event arrives, though the command fails or is killed for one file in 30, and an archiver is killed after each fault |
+
+Each ran once, on four cores of a busy machine:
+
+| Commit | Seed | Nodes, replicas | Faults | Puts saved | Result |
+|---|--:|---|--:|--:|---|
+| `b4b6b0cb` | 81 | 4, 3 | 10 | 72,000 | Passed |
+| `b4b6b0cb` | 82 | 6, 5 | 5 | | **Failed** `SPAN`, 26 times |
+| `b4b6b0cb` | 83 | 7, 3; stand-ins | 5 | | **Failed** `SPAN`, 15 times |
+| `777df04b` | 82 | 6, 5 | 5 | 28,000 | Passed |
+| `777df04b` | 83 | 7, 3; stand-ins held 585 events | 5 | 60,000 | **Failed:** [puts stalled for 13.8 s](bugs/kill-stalls-seven-starved-nodes.md). No loss or wrong answer |
+
+The `SPAN` rule was wrong. It can't see a real archiver's delete, and so asked for events that may have been archived before their span was ordered. It now goes by the files' times.
+That this explains all 41 is inferred: those records had no such times, but their ledgers agreed with their files.
+
+**Ten throwaway scripts** put events into every state, and compared each answer and file: through a killed `node resize` and the replacement of every disk, a salvage, a dump and replay,
+a full buffer, a full share, servers of two nodes killed two and four at a time, six ways to break shipping, and an upgrade from 0.9.1. All pass now. They found:
+
+- [A span missed the events that an archiver held](bugs/span-misses-events-that-an-archiver-holds.md). The audit's first run, with 13 spans and a weaker rule, had passed with that bug. It wasn't run against it again.
+- [A dump left a span's stream out](bugs/dump-leaves-a-spans-stream-out.md).
+- [A full buffer with large results drains slowly](bugs/large-results-drain-slowly.md). That was first taken for a deadlock. To end in time, the script now gives large results to only 100 events.
+
+The tester made both fixes, so they have had no independent check. Not tried with the features: worker loops, C++ and Python, TLS and power cuts.
