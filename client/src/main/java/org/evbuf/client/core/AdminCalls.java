@@ -114,24 +114,26 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<Boolean> hasEnded(long run, Queue queue) {
     return context.call(
-        () ->
-            maps.fetch(context.deadlineMs())
-                .thenCompose(
-                    known ->
-                        known
-                                .map
-                                .run(run)
-                                .filter(record -> record.state() == RunRecord.State.CLOSED)
-                                .isPresent()
-                            ? bookkeeping
-                                .ledger(run)
-                                .thenApply(
-                                    ledger ->
-                                        ledger.held()
-                                            == (queue == Queue.KEPT
-                                                ? 0
-                                                : ledger.kept() + ledger.quarantined()))
-                            : CompletableFuture.completedFuture(false)));
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return maps.fetch(deadlineMs)
+              .thenCompose(
+                  known ->
+                      known
+                              .map
+                              .run(run)
+                              .filter(record -> record.state() == RunRecord.State.CLOSED)
+                              .isPresent()
+                          ? bookkeeping
+                              .ledger(run, deadlineMs)
+                              .thenApply(
+                                  ledger ->
+                                      ledger.held()
+                                          == (queue == Queue.KEPT
+                                              ? 0
+                                              : ledger.kept() + ledger.quarantined()))
+                          : CompletableFuture.completedFuture(false));
+        });
   }
 
   @Override
@@ -259,7 +261,7 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<Ledger> ledger(long run) {
-    return context.call(() -> bookkeeping.ledger(run));
+    return context.call(() -> bookkeeping.ledger(run, context.deadlineMs()));
   }
 
   @Override

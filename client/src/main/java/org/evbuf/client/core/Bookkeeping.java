@@ -66,8 +66,7 @@ final class Bookkeeping {
     return new Bookkeeping(context, router, runs, other, meter);
   }
 
-  CompletableFuture<Ledger> ledger(long run) {
-    long deadlineMs = context.deadlineMs();
+  CompletableFuture<Ledger> ledger(long run, long deadlineMs) {
     return byGroup(
             run,
             0,
