@@ -108,7 +108,18 @@ final class EventHistory {
 
   /** Not if it was claimed or renewed after every such call had its answer. */
   boolean mayHaveBeenTakenBack(Lease lease) {
-    return unansweredTakeBacks > 0 || lease.runsFromMs <= takeBackAnsweredMs;
+    return unansweredTakeBacks > 0
+        || lease.runsFromMs <= takeBackAnsweredMs
+        || isLastBeforeItsSpan(lease);
+  }
+
+  /** A new span takes an archiver's claim back. */
+  private boolean isLastBeforeItsSpan(Lease lease) {
+    var next = leases.higherEntry(lease.token());
+    return lease.queue == Queue.KEPT
+        && !lease.grant.streams().contains(Decisions.SPAN)
+        && next != null
+        && next.getValue().grant.streams().contains(Decisions.SPAN);
   }
 
   void onGranted(Lease lease) {
