@@ -15,14 +15,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
 | | [Background jobs on its neighbours hide a starved node](background-jobs-hide-a-starved-node.md) | |
-| | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) | Take the claim back |
-| | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) | |
-| | [Stand-ins make a drained run's span ledger uncertain, though no number was skipped](guests-make-a-dense-run-uncertain.md) | |
-| | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) | Declare the other nodes lost |
+| | [A kill stalled the puts of seven starved nodes for 14 s](kill-stalls-seven-starved-nodes.md) | |
+| | [A full buffer with large results drains slowly](large-results-drain-slowly.md) | |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
-| | [A second server on the same drives stops the first one's nodes](second-server-stops-live-nodes.md) | |
 | | [After a salvage, a slot may refuse all its new events with no busy signal](slot-without-judges-loses-events-unsignalled.md) | Open a new run after a salvage |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | |
 | | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
@@ -140,7 +137,9 @@ No program can prevent these. Each file says why.
 | | [A busy node never finds a rotten copy](busy-node-never-scrubs.md) |
 | | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
 | | [A rebooted node waits for a dead founder of a group that is younger than the reboot](census-after-the-layout.md) |
+| | [A checkpoint that points to the wrong entry stops the node, or goes unnoticed](checkpoint-points-to-the-wrong-entry.md) |
 | | [A child that sent itself SIGTERM could hang, and lose its writer's fragments](child-that-terminates-itself.md) |
+| | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) |
 | | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
 | | [A writer that closes while its gateway is frozen is listed as unclosed](close-in-a-freeze-counts-as-unclosed.md) |
 | | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
@@ -150,12 +149,14 @@ No program can prevent these. Each file says why.
 | | [A read gets `DAMAGED` while a peer has the good copy in its log](damaged-beside-an-unapplied-copy.md) |
 | | [A damaged disk gives up the first of two histories](damaged-disk-gives-up-the-first-history.md) |
 | | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
+| | [`declare-lost` times out on a controller that answers reads and can't commit](declare-lost-beside-a-hung-disk.md) |
 | | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
 | | [A delete gets `FULL` just as its group's stop ends](delete-gets-full-as-a-stop-ends.md) |
 | | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [Deleted events used up the disk's reserves, and half-built ones were given up](deleted-events-use-up-the-reserves.md) |
 | | [A deposed owner's last entries hide a salvage's gap](deposed-heir-hides-a-gap.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
+| | [A dump leaves a span's stream out](dump-leaves-a-spans-stream-out.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
@@ -170,6 +171,7 @@ No program can prevent these. Each file says why.
 | | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
 | | [A child survives `terminate` if threads make its first writers at once](first-writers-on-several-threads.md) |
 | | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
+| | [A forgotten block's ledger comes back, and says that all its events are missing](forgotten-block-comes-back-empty.md) |
 | | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
 | | [A freeze times out events whose fragments came in time](freeze-times-events-out.md) |
@@ -188,12 +190,15 @@ No program can prevent these. Each file says why.
 | | [On 500 nodes, 240 different lists of groups fill the map, and then no run opens](group-lists-fill-the-map.md) |
 | | [A node's groups together used up its last reserve, and no event was completed](groups-together-use-up-the-reserve.md) |
 | | [A salvaged stand-in may never list its guests' gap](guest-gap-never-added.md) |
+| | [Stand-ins make a drained run's span ledger uncertain, though no number was skipped](guests-make-a-dense-run-uncertain.md) |
 | | [After a salvage into a full node, events are given up though their readout offers the rest](half-built-events-given-up-after-a-salvage.md) |
 | | [A controller that was cut from some nodes took them for dead](half-cut-controller.md) |
 | | [Out of direct memory, a gateway neither saves nor exits](half-dead-without-direct-memory.md) |
 | | [A node that gets no large packets tells triggers that an empty buffer is full](half-deaf-node-keeps-busy-up.md) |
 | | [Python printed a loss at the exit that the program had handled](handled-loss-printed-again.md) |
 | | [An owner offers its group, for ever, to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
+| | [`hasEnded` could take twice its deadline](has-ended-outlives-its-deadline.md) |
+| | [A head start looks like a backlog](head-start-looks-like-a-backlog.md) |
 | | [Connections that send only a batch's header hold other batches up](headers-hold-batches-up.md) |
 | | [A healthy run kept a clogged one from being given up](healthy-run-stops-the-last-resort.md) |
 | | [An heir with a stale map records no gap](heir-with-a-stale-map-records-no-gap.md) |
@@ -229,6 +234,7 @@ No program can prevent these. Each file says why.
 | | [Events were marked `SPACE` while one waited for a paused farm](lent-event-waits-unseen.md) |
 | | [Loans that were granted at once ran a node out of heap](loans-granted-at-once-overdraw-the-index.md) |
 | | [In a full index, loans in other groups keep the lowest event out](loans-in-other-groups-keep-the-lowest-out.md) |
+| | [The only survivor of a salvage takes puts, but gives no busy signal](lone-survivor-gives-no-busy-signal.md) |
 | | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
 | | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 | | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
@@ -277,6 +283,7 @@ No program can prevent these. Each file says why.
 | | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
 | | [Python saves memory addresses for an array of objects](python-saves-addresses.md) |
 | | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
+| | [A Python worker dropped its connection when claims were recalled](python-worker-misreads-a-recall.md) |
 | | [A readout that had skipped events got no fragment in, and completable events were given up](readout-that-skipped-goes-unseen.md) |
 | | [Two readouts that skipped events wait at different groups, and completable events are given up](readouts-that-skipped-wait-apart.md) |
 | | [A distant client's close got `READY` without end](ready-without-end.md) |
@@ -323,9 +330,11 @@ No program can prevent these. Each file says why.
 | | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
 | | [Nodes answer `SAVED` after their data was deleted under them](saved-into-a-deleted-file.md) |
 | | [A second restart makes a forgotten copy pass for a late one again](second-restart-forgets-a-repair.md) |
+| | [A second server on the same drives stops the first one's nodes](second-server-stops-live-nodes.md) |
 | | [A second start damages a running node's file once `lock` has been removed](second-start-damages-a-running-node.md) |
 | | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
 | | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
+| | [`--full-after` gives events up in a share that has room](share-gives-events-up-early.md) |
 | | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
 | | [Short leases run out while their replies queue on a slow link](short-leases-on-a-slow-link.md) |
 | | [Refused puts of a Java shutdown hook are missing from the summary](shutdown-hooks-refusals-are-not-counted.md) |
@@ -353,6 +362,7 @@ No program can prevent these. Each file says why.
 | | [One small reply lets filters' claims pile up on a slow link](small-reply-opens-the-claim-window.md) |
 | | [A span's ledger fails for a group that has no share of it](span-ledger-needs-other-groups.md) |
 | | [A span whose last numbers were skipped was never finished through its end](span-ledger-stops-short.md) |
+| | [A kept span misses the events that an archiver holds](span-misses-events-that-an-archiver-holds.md) |
 | | [New events get `TOO_LATE` in an empty buffer](span-shuts-out-a-resting-series.md) |
 | | [An action with an old token waits for another claim's keep, and gets `FULL`](stale-delete-waits-for-a-keep.md) |
 | | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
@@ -387,6 +397,7 @@ No program can prevent these. Each file says why.
 | | [Beside an unreadable fragment, a restored disk never rejoins](unreadable-fragment-keeps-a-disk-out.md) |
 | | [A fragment that is found unreadable during a swap stalls its group's repair](unreadable-fragment-stalls-a-swap.md) |
 | | [An event above 20 MiB that can't be read holds an archiver's files up once](unreadable-giant-delays-files.md) |
+| | [Settings that a run doesn't use take room in every replica](unused-settings-take-room.md) |
 | | [`cluster wait` returned before the late copies were on disk](wait-ends-before-copies-are-saved.md) |
 | | [The benchmark, the audit and a test could wait for a stranger's process](wait-for-a-reused-process-id.md) |
 | | [Empty seeds don't rejoin while the controller waits for a dead node](waiting-controller-invites-no-seed.md) |

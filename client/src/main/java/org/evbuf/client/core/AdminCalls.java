@@ -125,7 +125,7 @@ final class AdminCalls implements Admin {
                               .filter(record -> record.state() == RunRecord.State.CLOSED)
                               .isPresent()
                           ? bookkeeping
-                              .ledger(run, deadlineMs)
+                              .ledgerBy(run, deadlineMs)
                               .thenApply(
                                   ledger ->
                                       ledger.held()
@@ -261,7 +261,7 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<Ledger> ledger(long run) {
-    return context.call(() -> bookkeeping.ledger(run, context.deadlineMs()));
+    return context.call(() -> bookkeeping.ledger(run));
   }
 
   @Override

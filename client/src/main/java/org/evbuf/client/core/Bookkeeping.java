@@ -66,7 +66,11 @@ final class Bookkeeping {
     return new Bookkeeping(context, router, runs, other, meter);
   }
 
-  CompletableFuture<Ledger> ledger(long run, long deadlineMs) {
+  CompletableFuture<Ledger> ledger(long run) {
+    return ledgerBy(run, context.deadlineMs());
+  }
+
+  CompletableFuture<Ledger> ledgerBy(long run, long deadlineMs) {
     return byGroup(
             run,
             0,
