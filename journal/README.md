@@ -111,7 +111,15 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches, and lists for finished events.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
 - [The full load on 340 nodes](full-size.md): a collapse, and a shorter rest.
-- [Work that was taken back](unfinished-0.12.md): its commits, and what each lacks.
+- [What grows with a cluster's size](costs-of-size.md): questions, sweeps and offers.
+- [Thirty machines near their limit](near-the-limit.md): three changes, on hosts that steal time.
+- [A saturated node's standing credit](standing-credit.md): withdrawing it helps on one host only.
+- [Log copies off the loop](deferred-copies.md): and the larger young generation that won instead.
+- [Where the clients' time goes](cost-of-the-load.md): four savings within the noise.
+- [Repairs that wait for room](repair-waits-for-room.md): a trial that lost.
+- [Verdicts through each language](verdict-rates.md): passes, partial keeps and blocks.
+- [Figures before 0.12.0](figures-before-0.12.md): on one machine.
+- [How the work for 0.12.0 came together](unfinished-0.12.md): a merge that failed, and what was left out.
 - [Relief and stand-ins on 30 machines](thirty-starved-machines.md): every run.
 - [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
 - [The urgent thing first](urgent-first.md): short turns, and a failover in fewer steps.
@@ -148,6 +156,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Logs come from comparing snapshots](change-log.md): each change once, at any cluster size.
 - [What the control room is told](control-room.md): the loss first, one row for an episode, and four wrong causes.
 - [A dump is an archive](dumping-a-node.md): a stopped node, read one group at a time.
+- What a farm does next: [stages, holds and spans](stages.md), [shares and head starts](shares-and-head-starts.md), [partial keeps](partial-keeps.md), and [blocks](blocks.md).
+- [Resizing a node](resizing-a-node.md): growing its file in place.
 - [The farm](farm.md): agents and a coordinator run a workload on separate machines.
 - [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
 - [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.

@@ -45,4 +45,4 @@ In `5c4ad6e8` a node rests for twice as long as it was slow, up to 75 s, and a l
 | 2 | 195,191 | 7,921 | 3,377 | 1,657 |
 | 3 | 96,942 | 1,086 | 2,968 | 1,617 |
 
-No run was `ok`, and none had a violation. The old build always ran first, and both improved with time, so part of the gain is drift. The change is [not released](unfinished-0.12.md).
+No run was `ok`, and none had a violation. The old build always ran first, and both improved with time, so part of the gain is drift. [Later runs](near-the-limit.md) took this up, and the three guesses too.
