@@ -47,7 +47,6 @@ With the farm 2 s later, 4096M saved 524 events. So 2.5% more room is enough. Sm
 
 The unused ends could be won back without splitting a record. A segment's last record could run on into the next slot if that is free, which would then begin later.
 Replay must then search for a segment's first batch, writers must prefer neighbouring slots, and the reserves must count shortened segments. It has not been built.
-<<<<<<< ours
 
 ## The rules in full
 
@@ -55,5 +54,4 @@ These are the details as of 0.12.0. The manual gives their outline.
 
 A run's range width follows the size of the events in earlier runs with as many subdetectors. A range gets at most 32 MiB, and up to eight times the usual events while it is under 4 MiB.
 The width changes only as far as both the last such run and the mean of all call for, and `run open` says when it does.
-=======
->>>>>>> theirs
+
