@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Relief comes late, and the nodes that could take groups are at their cap. The rules that were tried are in [relief.md](../relief.md); none helped on machines.
 
-**What is left.** The cap is gone, and [a starved node is relieved at once](../fitness.md). One at half speed is still fit, and lends a group each 0.4 s. The test's longest put fell from 1.9 to 1.04 s, and its limit is 0.9.
+**What is left.** The cap is gone, and [a starved node is relieved at once](../fitness.md). One at half speed is still fit, and lends a group each 0.4 s. The test's longest put takes 0.85, 1.22 or 1.34 s, by which nodes are slowed. It was 1.9 s, and its limit is 0.9.
 
 **Tests.** `StallScenarioTest.nodesThatLoseHalfTheirCpuDoNotStallABurst`, marked as expected to fail. Three of nine simulated nodes are slowed, as eight of 30 were.

@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.CpuCost;
@@ -36,9 +37,17 @@ class StallScenarioTest {
       value = "A node at half speed lends its groups only one by one",
       withExceptions = AssertionError.class)
   void nodesThatLoseHalfTheirCpuDoNotStallABurst() {
+    assertThat(
+            Stream.of(List.of(0, 4, 8), List.of(1, 5, 6), List.of(2, 3, 7))
+                .parallel()
+                .map(StallScenarioTest::longestPutMsBeside))
+        .allMatch(longestMs -> longestMs < 900);
+  }
+
+  private static long longestPutMsBeside(List<Integer> slowed) {
     BurstModel model = wideEvents();
-    List.of(0, 4, 8).forEach(node -> model.nodes.get(node).setCost(COST.times(2)));
-    assertThat(longestPutMs(model, 150)).isLessThan(900);
+    slowed.forEach(node -> model.nodes.get(node).setCost(COST.times(2)));
+    return longestPutMs(model, 150);
   }
 
   private static BurstModel wideEvents() {
