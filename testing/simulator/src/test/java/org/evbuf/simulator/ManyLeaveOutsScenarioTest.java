@@ -3,8 +3,10 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -18,6 +20,8 @@ import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.NodeHealth.Intake;
+import org.evbuf.server.peer.Packet;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,12 +36,25 @@ class ManyLeaveOutsScenarioTest {
   private static final RunSettings SETTINGS =
       new RunSettings(SUBDETECTORS, 1, 0, 3_600_000, 1_000, 10);
 
+  /** At worst two refusals make an offer, and the next resend has a grant. */
+  private static final int GRANT_ROUNDS = 3;
+
   /** Scattered, so that they don't pack well. */
   private static final List<Integer> DEAD =
       new Random(1).ints(0, SUBDETECTORS).distinct().limit(400).sorted().boxed().toList();
 
   private static final List<Integer> ALIVE =
       IntStream.range(0, SUBDETECTORS).boxed().filter(each -> !DEAD.contains(each)).toList();
+
+  /**
+   * The events below {@code event} have all that the living subdetectors send, and it has all but
+   * the {@code refused}. The room may end before an event, or within it.
+   */
+  private record Edge(int event, List<Integer> refused) {
+    int begunEvents() {
+      return refused.equals(ALIVE) ? event : event + 1;
+    }
+  }
 
   private final Scenario scenario =
       new Scenario(new Simulation(1, Layout.of(3, 1), null), RunSettings.of(1));
@@ -55,7 +72,7 @@ class ManyLeaveOutsScenarioTest {
 
   @Test
   void aLeaveOutFreesAFullBufferAndHoldsUpNoChange() {
-    int events = fill();
+    int events = fill().event();
 
     order(admin -> admin.expect(RUN, DEAD, 0, false));
 
@@ -101,27 +118,85 @@ class ManyLeaveOutsScenarioTest {
   @Test
   void theClaimsOfAClosedRunTellWhatWasLeftOut() {
     put(1_000, ALIVE.subList(1, ALIVE.size()));
-    int events = fill();
+    Edge edge = fill();
 
     order(admin -> admin.expect(RUN, DEAD, 0, false));
     order(admin -> admin.closeRun(RUN));
 
-    List<Grant> grants = claim(events + 1);
+    List<Grant> grants = claim(edge.begunEvents() + 1);
+    assertThat(grants).hasSize(edge.begunEvents() + 1);
     assertThat(grants).allSatisfy(grant -> assertThat(grant.leftOut()).isEqualTo(toArray(DEAD)));
     assertThat(grants)
         .filteredOn(grant -> grant.event() == 1_000)
         .singleElement()
         .satisfies(grant -> assertLacks(grant, Incomplete.RUN_CLOSED, ALIVE.get(0)));
+    assertThat(grants)
+        .filteredOn(grant -> grant.event() != 1_000)
+        .allSatisfy(
+            grant ->
+                assertThat(grant.missing())
+                    .isEqualTo(
+                        toArray(grant.event() == edge.event() ? edge.refused() : List.of())));
   }
 
-  /** Returns how many events have all that the living subdetectors send. */
-  private int fill() {
-    int events = 0;
-    while (put(events, ALIVE.subList(0, 1)).contains(Answer.SAVED)) {
-      assertThat(put(events++, ALIVE)).containsOnly(Answer.SAVED);
+  @Test
+  void afterALeaveOutTheRefusedFragmentsGetInAndNoEventLacksAny() {
+    put(1_000, ALIVE.subList(1, ALIVE.size()));
+    Edge edge = fill();
+
+    order(admin -> admin.expect(RUN, DEAD, 0, false));
+
+    List<Integer> held = edge.refused();
+    for (int round = 0; !held.isEmpty(); round++) {
+      assertThat(round).as("the rounds of resends").isLessThan(GRANT_ROUNDS);
+      held = refusedOf(edge.event(), held);
+      scenario.pass(FullBuffer.ROUND_MS);
+    }
+    assertThat(put(1_000, ALIVE)).containsOnly(Answer.SAVED);
+    assertThat(claim(edge.event() + 2))
+        .hasSize(edge.event() + 2)
+        .allSatisfy(grant -> assertLacks(grant, Incomplete.LEFT_OUT));
+  }
+
+  /** Puts until the first refusal, for which some node must lack that kind of room. */
+  private Edge fill() {
+    Set<Intake> intakes = EnumSet.noneOf(Intake.class);
+    scenario
+        .simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Packet packet) {
+                intakes.add(packet.health().intake());
+              }
+            });
+    Edge edge = null;
+    for (int event = 0; edge == null; event++) {
+      intakes.clear();
+      if (refusedOf(event, ALIVE.subList(0, 1)).isEmpty()) {
+        List<Integer> refused = refusedOf(event, ALIVE);
+        if (!refused.isEmpty()) {
+          assertThat(refused).as("a saved fragment needs no room").doesNotContain(ALIVE.get(0));
+          assertThat(intakes).containsAnyOf(Intake.COMPLETING, Intake.NONE);
+          edge = new Edge(event, refused);
+        }
+      } else {
+        assertThat(intakes).anyMatch(intake -> intake != Intake.ALL);
+        edge = new Edge(event, ALIVE);
+      }
     }
     scenario.pass(10_000);
-    return events;
+    return edge;
+  }
+
+  /** Puts the fragments, and returns the subdetectors that found no room. */
+  private List<Integer> refusedOf(long event, List<Integer> subdetectors) {
+    List<Answer> answers = put(event, subdetectors);
+    assertThat(answers).isSubsetOf(Answer.SAVED, Answer.FULL);
+    return IntStream.range(0, answers.size())
+        .filter(each -> answers.get(each) == Answer.FULL)
+        .mapToObj(subdetectors::get)
+        .toList();
   }
 
   private List<Answer> put(long event, List<Integer> subdetectors) {
