@@ -2,11 +2,9 @@ package org.evbuf.cli;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
@@ -18,13 +16,16 @@ final class RestartSafety {
   /** Nodes report once a second. */
   private static final long FRESH_MS = 2_500;
 
-  /** A late copy's age counts from when its entry came, which is up to this long after the put. */
-  private static final long BARE_ENTRY_MS = 500;
+  /** A report may have been made this long before it arrived. */
+  private static final long TRANSIT_MS = 1_000;
 
   private record Copy(int group, long node) {}
 
   /** By group, how long its owner's log was when first seen. Under load none ever matches it. */
   private final Map<Integer, Long> indexesToReach = new HashMap<>();
+
+  /** When each copy was first seen to have that much of the log. */
+  private final Map<Copy, Long> reachedMs = new HashMap<>();
 
   private final SavedCopies<Copy> saved = new SavedCopies<>();
 
@@ -41,17 +42,16 @@ final class RestartSafety {
     Map<Copy, NodeReport.Replica> copies = new HashMap<>();
     Map<Integer, NodeReport.Replica> owners = new HashMap<>();
     Map<Long, String> zones = new HashMap<>();
-    Set<Long> behind = new HashSet<>();
+    Map<Long, Long> oldestLateCopyMs = new HashMap<>();
     List<NodeReport> fresh = new ArrayList<>();
     for (Reply.Heard heard : status.nodes()) {
-      if (heard.ageMs() < Math.min(FRESH_MS, waitedMs)) {
+      if (heard.ageMs() < Math.min(FRESH_MS, waitedMs - TRANSIT_MS)) {
         fresh.add(heard.report());
         zones.put(heard.report().id(), heard.report().zone());
-        // Under load some copies are always late. Those from before the wait began must be made.
         NodeReport.Gauges gauges = heard.report().gauges();
-        if (gauges.lateCopyBytes() > 0
-            && gauges.lateCopyAgeMs() + heard.ageMs() + BARE_ENTRY_MS >= waitedMs) {
-          behind.add(heard.report().id());
+        if (gauges.lateCopyBytes() > 0) {
+          oldestLateCopyMs.put(
+              heard.report().id(), waitedMs - heard.ageMs() - gauges.lateCopyAgeMs());
         }
         for (NodeReport.Replica replica : heard.report().replicas()) {
           copies.put(new Copy(replica.group(), heard.report().id()), replica);
@@ -64,7 +64,14 @@ final class RestartSafety {
     owners.forEach((group, owner) -> indexesToReach.putIfAbsent(group, owner.lastIndex()));
     copies.forEach(
         (copy, replica) -> {
-          if (replica.lackingBytes() > 0 && behind.contains(copy.node)) {
+          if (replica.lastIndex() >= indexesToReach.getOrDefault(copy.group, Long.MAX_VALUE)) {
+            reachedMs.putIfAbsent(copy, waitedMs);
+          }
+          // Under load some copies are always late. Those of the entries up to then must be made.
+          Long lateSinceMs = oldestLateCopyMs.get(copy.node);
+          if (replica.lackingBytes() > 0
+              && lateSinceMs != null
+              && lateSinceMs - TRANSIT_MS <= reachedMs.getOrDefault(copy, waitedMs)) {
             saved.onBehind(copy);
           } else if (replica.complete() || replica.lackingBytes() > 0) {
             saved.onSaved(copy);

@@ -8,6 +8,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Tag;
@@ -48,6 +49,37 @@ class RestartSafetyTest {
           assertThat(report.replicas()).allMatch(NodeReport.Replica::complete, "is on its disk");
         }
       }
+    }
+  }
+
+  @Test
+  void aReportThatArrivesAsTheWaitBeginsDoesNotCount(@TempDir Path folder) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 3);
+        EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
+      assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+      ClusterStatus status = client.admin().status().join();
+      long oldestMs = status.nodes().stream().mapToLong(Reply.Heard::ageMs).max().orElseThrow();
+
+      assertThat(new RestartSafety().obstacle(status, oldestMs + 1)).isPresent();
+    }
+  }
+
+  @Test
+  void aLateCopyCountsHoweverLateItsEntryCame(@TempDir Path folder) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 3);
+        EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
+      client.admin().openRun(1, RunSettings.of(1)).join();
+      ClusterStatus status;
+      int event = 0;
+      do {
+        assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+        assertThat(client.put(1, event++, 0, new byte[1000]).join().saved()).isTrue();
+        Thread.sleep(2_000); // Every node reports meanwhile, and the third copy is not yet due.
+        status = client.admin().status().join();
+      } while (status.nodes().stream()
+          .allMatch(heard -> heard.report().gauges().lateCopyBytes() == 0));
+
+      assertThat(new RestartSafety().obstacle(status, 10_000)).isPresent();
     }
   }
 
