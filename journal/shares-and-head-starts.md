@@ -18,6 +18,7 @@ A share is treated as a smaller node. It has the same warning, and refuses only 
 Readouts that go in one order can still fill it with events behind a hole, so [offers and grants](full-buffer.md) let the lowest covered event in.
 A full node stops granting when its reserve is gone. A share has no reserve, so a run whose events were all kept would have grown for ever, one resend at a time.
 A run with a share therefore gets no grant for a new event while its group holds a built one.
+One readout's resends [got past a share of half-built events](bugs/resends-get-past-a-share.md) too.
 
 The limit is soft: puts go on for the few ticks that the news takes. On the simulator's disks of 1 MB that can be the whole disk, so its readouts pause between puts when it judges shares.
 

@@ -539,7 +539,7 @@ public final class OwnerState {
     holders.tick();
     indexCredit.age(replica.log());
     ordinaryRoom.age(replica.log());
-    grants.tick(health.nearlyFull());
+    grants.tick(run -> health.nearlyFull() || hasUsedItsShare(run));
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.Holdup;
@@ -158,8 +159,11 @@ public final class RoomGrants {
     return byRun.isEmpty() ? null : byRun.get(run);
   }
 
-  /** Call it a few times in a tenth of a second. {@code full} is whether a replica nearly is. */
-  void tick(boolean full) {
+  /**
+   * Call it a few times in a tenth of a second. While a run lacks room, its {@link Offers#isFirst
+   * first event} is remembered, or one after another would begin.
+   */
+  void tick(LongPredicate lacksRoom) {
     long nowMs = clockMs.getAsLong();
     for (OfRun state : byRun.values()) {
       if (!state.offers.isEmpty() && nowMs - state.periodStartMs > state.periodMs) {
@@ -179,7 +183,7 @@ public final class RoomGrants {
         .removeIf(
             run ->
                 run.getValue().offers.isEmpty()
-                    && (!full || events.queries().closed(run.getKey())));
+                    && (!lacksRoom.test(run.getKey()) || events.queries().closed(run.getKey())));
   }
 
   /** Call it in every turn. */

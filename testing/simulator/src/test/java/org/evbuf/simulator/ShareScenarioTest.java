@@ -66,6 +66,22 @@ public class ShareScenarioTest {
   }
 
   @Test
+  void resendsDoNotGetPastAShareOfHalfBuiltEvents() {
+    start(3, RunSettings.of(2).withRangeWidth(4));
+    int refusals = 0;
+    for (int put = 0; put < 800 && refusals < 30; put++) {
+      if (scenario.put(nextEvent, 0, FRAGMENT) == Answer.SAVED) {
+        nextEvent++;
+        refusals = 0;
+      } else {
+        refusals++;
+      }
+      scenario.pass(100);
+    }
+    assertOthersGoOn();
+  }
+
+  @Test
   void halfBuiltEventsCompleteBeyondTheShare() {
     start(3, RunSettings.of(2));
     fillShare();
