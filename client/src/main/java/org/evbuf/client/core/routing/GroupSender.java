@@ -156,7 +156,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
     }
-    outage.sweep(nowMs, waitingSinceMs(nowMs));
+    outage.sweep(nowMs, oldestSentMs(nowMs));
     if (!allKnowOfHoldup && isHeldUp(nowMs)) {
       allKnowOfHoldup = true;
       calls().toList().forEach(RetryingCall::onHeldUp);
@@ -175,18 +175,13 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     return !idle();
   }
 
-  /** Since when the oldest call has waited, other than for its turn at the node. */
-  private long waitingSinceMs(long nowMs) {
-    if (attempts.isEmpty()) {
-      return nowMs;
-    }
-    Attempt oldest = attempts.iterator().next();
-    return oldest.connection.progress.unexplainedSinceMs(oldest.sentMs);
+  private long oldestSentMs(long nowMs) {
+    return attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs;
   }
 
   private boolean isHeldUp(long nowMs) {
     return outage.outlastsElection()
-        || nowMs - waitingSinceMs(nowMs) >= Math.min(STUCK_MS, context.timeoutMs() / 2);
+        || nowMs - oldestSentMs(nowMs) >= Math.min(STUCK_MS, context.timeoutMs() / 2);
   }
 
   /** Ends the calls whose work another group has taken over. */
@@ -252,7 +247,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   }
 
   private boolean overdue(long nowMs) {
-    long waitedMs = Math.max(locator.owner().quietMs(), nowMs - waitingSinceMs(nowMs));
+    long waitedMs = Math.max(locator.owner().quietMs(), nowMs - oldestSentMs(nowMs));
     return waitedMs >= Math.max(EARLIEST_ELECTION_MS, context.rtt.overdueMs());
   }
 
@@ -389,7 +384,6 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       } else if (call.onReply(reply)) {
         if (timed) {
           context.rtt.record(context.nowMs() - sentMs);
-          connection.progress.onAnswer(sentMs, context.nowMs());
         }
         finish();
       } else {

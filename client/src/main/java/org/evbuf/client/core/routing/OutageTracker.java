@@ -88,11 +88,11 @@ public final class OutageTracker {
     }
   }
 
-  /** Call regularly while the sender has calls, with since when the oldest has waited. */
-  void sweep(long nowMs, long waitingSinceMs) {
+  /** Call regularly while the sender has calls, with when the oldest in flight was sent. */
+  void sweep(long nowMs, long oldestSentMs) {
     if (!lacksOwner()) {
       long lateMs = Math.min(3 * sender.context.rtt.usualMs(), MAX_ASK_OWNER_MS);
-      if (nowMs - Math.max(waitingSinceMs, askedMs) >= Math.max(ASK_OWNER_MS, lateMs)) {
+      if (nowMs - Math.max(oldestSentMs, askedMs) >= Math.max(ASK_OWNER_MS, lateMs)) {
         askedMs = nowMs;
         locate();
       }

@@ -45,7 +45,6 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   public final String address;
   public final SendWindow window;
-  public final PutProgress progress = new PutProgress();
 
   /** The bytes of unanswered puts that were meant for this node when they were made. */
   public long queuedPutBytes;
