@@ -31,6 +31,8 @@ final class FullBufferDrain {
    */
   private static final int SHARE_GAP_MS = 50;
 
+  private static final int SIGNAL_LINGERS_MS = 5_000;
+
   private final Simulation simulation;
   private final SeededRandom random;
 
@@ -85,6 +87,11 @@ final class FullBufferDrain {
   private void demandRoomForOthers(List<Long> runs) {
     EvbufClient client = simulation.newClient(Role.READOUT).unchecked();
     BusySignal ofCluster = await(client.busy());
+    if (ofCluster.cause() == BusySignal.Cause.FULL) {
+      // It may linger from the load before. Nothing of these runs can drain meanwhile.
+      simulation.timeline().runFor(SIGNAL_LINGERS_MS);
+      ofCluster = await(client.busy());
+    }
     if (ofCluster.cause() == BusySignal.Cause.FULL) {
       throw new Violation(
           EVERY_EVENT_FINISHES, "runs with shares filled the buffer: %s", ofCluster);
