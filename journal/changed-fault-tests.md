@@ -396,3 +396,12 @@ A model that wrote none of them read every change to an existing test, checker r
 Its shorter form had lost five clauses, and four promises ignored stages, holds or back-offs. 8a98a82c mends those.
 
 **The twelve scripts** for the bugs of 0.9.1 that were found at sites and under stress all exit 0 on 8384b28d, in one run each.
+
+**Four later changes** were read by another model that wrote none of them. It ran nothing, and found no bug that they hide.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ManyLeaveOutsScenarioTest`, 6e20d35f | A begun event's fragments may get `FULL` | The old one was wrong: puts that complete nothing never get the last reserve. Looser only while a node reports that shortage, and stricter about claims and resends. The new case doesn't test the last reserve |
+| `EventHistory`, 67f66d6a, seed 41000484 | An archiver's last claim before a span counts as no failure | The old rule was wrong, as a span gives that claim back. As strict, except that this one claim is excused even if it was released or ran out |
+| `StallScenarioTest`, 21218544 | Three choices of slowed nodes, as the first passed with 847 ms | One choice was too few. Stricter, with the same limit and load, and the bug stays open. As an expected failure, it wouldn't notice if the first got slower again |
+| `FullBufferDrain`, 5bf0cfcf, seed 42000646 | A `FULL` signal is read again after 5 s | The old rule was wrong: for 3 s, `FillWarning` takes any growth to be as steep as under its last warning. That fits the seed, but wasn't traced. Shares that fill a node still fail. **Looser:** it also excuses a brief `FULL` that their own growth raises. Waiting before the runs open would not |
