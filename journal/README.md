@@ -118,7 +118,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Where the clients' time goes](cost-of-the-load.md): four savings within the noise.
 - [Repairs that wait for room](repair-waits-for-room.md): a trial that lost.
 - [Verdicts through each language](verdict-rates.md): passes, partial keeps and blocks.
-- [Figures before 0.12.0](figures-before-0.12.md): on one machine.
+- [What a server of 0.12.0 carries](server-speed-0.12.md): beside 0.9.1, Kafka and the first version.
+- Figures before 0.12.0: [on one machine](figures-before-0.12.md), and [on many](scale-results-0.6-to-0.11.md).
 - [How the work for 0.12.0 came together](unfinished-0.12.md): a merge that failed, and what was left out.
 - [Relief and stand-ins on 30 machines](thirty-starved-machines.md): every run.
 - [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.

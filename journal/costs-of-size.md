@@ -3,7 +3,7 @@
 **Problem.** With the same bytes for each node, [340 machines took 1.36 cores in a burst and collapsed](full-size.md), where 60 took 1.07.
 
 **Nothing that was found in evbuf explains those 0.29 cores.** Three small costs grew with the size, and were cut. A fourth, the readouts' questions, deepens a collapse at any size.
-None of the four changes has run on separate machines.
+The change for it, `ed4c4064`, was [taken back after runs on separate machines](near-the-limit.md).
 
 ## Messages don't grow
 
@@ -25,7 +25,7 @@ Wrong guesses:
 - **Loans.** They don't change the map. Each costs one announcement to each readout, so by reckoning 12,521 of them add 3% to a node's replies.
 - **Sweeps, as the cause of the first burst's cost.** Readouts times nodes over the load's machines was 800 in one run and 850 in the other.
 
-The best guess left is the tunnelled network, with 160 machines of load in place of 30. The 1.36 is the whole machine's, and in [earlier runs](../docs/scale.md) the node's own process took only 5% more on 500 nodes than on 60.
+The best guess left is the tunnelled network, with 160 machines of load in place of 30. The 1.36 is the whole machine's, and in [earlier runs](scale-results-0.6-to-0.11.md) the node's own process took only 5% more on 500 nodes than on 60.
 **Question for real machines:** does a node's machine take more when the same load comes from four times as many machines, while its process doesn't?
 
 ## Questions about late puts
@@ -36,7 +36,7 @@ Now a call's wait starts anew whenever its node answers an earlier put. Once the
 The price is that a stopped group on a slow node is noticed only after the puts before it are answered.
 
 The model was a variant of `FlowModel`'s `STOLEN`: 20 nodes, ranges of one event, two ranges a second for each node, and two bursts with lulls of 4 s. That is 64,000 puts.
-At a cost of 1 a frame takes 40 µs and a byte 0.047. The frames of its 50 readouts count eightfold, to stand for 400. These costs are estimates. Both sides had the [proportional rest](full-size.md), which was later taken back. Questions include pings.
+At a cost of 1 a frame takes 40 µs and a byte 0.047. The frames of its 50 readouts count eightfold, to stand for 400. These costs are estimates. Both sides had the [proportional rest](full-size.md). Questions include pings.
 
 | Cost | Seed | Questions, before | After | Unsaved puts, before | After |
 |--:|--:|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Five hundred nodes
 
-`halden` ran to its end for the first time, at `83b067a`, on 500 two-core nodes and 230 machines of load. [Scale](../docs/scale.md#the-full-size) has the figures.
+`halden` ran to its end for the first time, at `83b067a`, on 500 two-core nodes and 230 machines of load. [Scale](scale-results-0.6-to-0.11.md#the-full-size) has the figures.
 It gave no wrong answer, and was not lossless. The same code had just been `ok` four times on 60 nodes, with no put over 1.02 s.
 The procedure took 2 minutes from the start of the programs to the first event, and every machine reached every node.
 

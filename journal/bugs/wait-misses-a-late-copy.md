@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A report is allowed a second on its way. A copy must have every payload up to when it was seen to reach its owner's log.
 
-**Tests.** `RestartSafetyTest` has a case for each.
+**Tests.** `RestartSafetyTest` has a case for each. Without the fix, the second failed in one run of three: in the others something else held the wait up.
+
+**Left.** A report or a status call that takes over a second can still hide such a copy. `WaitCommand` should read its clock after that call.
