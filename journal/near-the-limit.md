@@ -38,7 +38,7 @@ Fewer questions left puts unsaved in three runs of `starved-30` in five, and the
 No build came near the 1.4 s that [0.11.0 had on other machines](thirty-starved-machines.md), not even the first row, which has its rules. These hosts stole more, and the load had 15 machines in place of 22.
 **The release may still be worse than the first row,** with none of three runs `ok` against two of two. It makes about half as many handovers again, probably for its shorter rest. The runs are too few to tell.
 
-In the release's six runs, 42% of the puts over 1 s were in a group with two bad members, 28% waited for the owner, 20% for a change of owner, and 7% for a ruling.
+In the release's six runs, 43% of the puts over 1 s were in a group with two bad members, 29% waited for the owner, 20% for a change of owner, and 8% for a ruling.
 
 ## On 200 nodes
 

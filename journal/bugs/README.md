@@ -18,6 +18,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A kill stalled the puts of seven starved nodes for 14 s](kill-stalls-seven-starved-nodes.md) | |
 | | [A full buffer with large results drains slowly](large-results-drain-slowly.md) | |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
+| | [Two overfull nodes stop a full buffer](overfull-nodes-stop-a-full-buffer.md) | |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
 | | [After a salvage, a slot may refuse all its new events with no busy signal](slot-without-judges-loses-events-unsignalled.md) | Open a new run after a salvage |
@@ -297,6 +298,7 @@ No program can prevent these. Each file says why.
 | | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
 | | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
+| | [One readout's resends get past a share](resends-get-past-a-share.md) |
 | | [A mark that was sent again gave too low a count](resent-mark-counts-too-few.md) |
 | | [An order that was in force got `INVALID`](resent-proceed-is-refused.md) |
 | | [A full buffer stops, as two nodes' last reserves wear away](reserve-wears-away-without-a-restart.md) |
@@ -400,6 +402,7 @@ No program can prevent these. Each file says why.
 | | [Settings that a run doesn't use take room in every replica](unused-settings-take-room.md) |
 | | [`cluster wait` returned before the late copies were on disk](wait-ends-before-copies-are-saved.md) |
 | | [The benchmark, the audit and a test could wait for a stranger's process](wait-for-a-reused-process-id.md) |
+| | [On a busy machine, `cluster wait` missed a late copy](wait-misses-a-late-copy.md) |
 | | [Empty seeds don't rejoin while the controller waits for a dead node](waiting-controller-invites-no-seed.md) |
 | | [New events used up the room that was kept for completing others](whole-events-use-up-the-last-room.md) |
 | | [A worker that knows only nodes that serve nothing never finds the others](worker-keeps-a-stale-map.md) |
