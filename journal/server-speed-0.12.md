@@ -1,7 +1,7 @@
 # What a server of 0.12.0 carries
 
 **Question.** Does 0.12.0 meet the targets that [0.11.0 missed](server-speed-0.11.md), and do the farm's features cost a run that doesn't use them?
-Three nodes now reach their limit near 20,000 events/s, through [a larger young generation](deferred-copies.md). No run had a violation.
+Three nodes now reach their limit near 20,000 events/s, through [a larger young generation](deferred-copies.md). No run that gave a report had a violation.
 
 | | Target | Measured | |
 |---|---|---|---|
@@ -9,6 +9,7 @@ Three nodes now reach their limit near 20,000 events/s, through [a larger young 
 | The same over the median of three Kafka brokers | 2 | 1.1 | Missed |
 | With TLS, events/s | 16,000, three times | `ok` three times; the limit was not sought | Met |
 | `main`: server CPU with the farm's features, over without | Under 1.03 | 1.00, 1.21 and 0.99; the medians give 1.05 | Met in two pairs of three |
+| `main` on three servers, over 0.9.1 with one node each | 2 | 2.25 with two nodes each, in two runs | Met only with more nodes |
 | `small` at scale 1 | `ok` three times | `ok` in its one run | Not repeated |
 | `large` at scale 1 | `ok` three times | 30 puts refused | Missed |
 | `steady-6` over the disk's limit for two copies | 0.85 | 1.07 of this disk by `dd`; 0.8 of an earlier one | Not shown: one run, and [no true limit](#on-a-disk) |
@@ -38,6 +39,15 @@ A rate was lowered after a failure.
 
 On another machine, `8eed1b15` had held 20,000 [three times of three](deferred-copies.md#each-change-under-steady), and on a third 16,000 with TLS twice.
 The two commits never took turns, so we don't know whether the failure is chance, the machine or later code. The host withheld almost nothing in that run.
+
+## `main` on three servers
+
+| Build | Events/s | Result | Put p99 | Longest | CPU |
+|---|---|---|---|---|---|
+| 0.12.0, 3 x 2 | 10,000; 9,000; 9,000 | No report; `ok`; `ok` | -; 57; 279 | -; 297; 997 | -; 0.74; 0.83 |
+| 0.9.1, 3 x 1 | 4,500; 4,000; 4,500 | 7% refused; `ok`; 8% refused | 4,123; 186; 4,530 | 4,592; 803; 5,010 | 0.66; 0.63; 0.69 |
+
+At 10,000 every event had finished and no put was refused, but our time limit of 150 s ended the run before its check. The host withheld 1.9 cores in it, and 1.2 in the third.
 
 ## `main` against the first version, and without the farm's features
 
@@ -80,4 +90,4 @@ Each ran once, unchanged and in memory.
 
 ## Not measured
 
-An overload, two-core nodes, `steady` with several nodes a server, the whole minute of `main`, and `main` on a disk.
+An overload, two-core nodes, `steady` with several nodes a server, `main` with one, its whole minute, and `main` on a disk.
