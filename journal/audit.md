@@ -576,3 +576,5 @@ a full buffer, a full share, servers of two nodes killed two and four at a time,
 - [A full buffer with large results drains slowly](bugs/large-results-drain-slowly.md). That was first taken for a deadlock. To end in time, the script now gives large results to only 100 events.
 
 The tester made both fixes, so they have had no independent check. Not tried with the features: worker loops, C++ and Python, TLS and power cuts.
+
+**Repeated after the last fixes,** at `df5fd00d`, on a machine with nothing else to do: the three audits and all ten scenarios passed. Stand-ins held 917 events.
