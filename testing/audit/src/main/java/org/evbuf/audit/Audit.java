@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.evbuf.audit.check.Growth;
+import org.evbuf.audit.clients.Endpoints;
+import org.evbuf.audit.clients.FeatureLoad;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.audit.clients.Traffic;
 import org.evbuf.audit.cluster.Cluster;
@@ -23,6 +25,7 @@ import org.evbuf.audit.cluster.Testbed;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.History;
 import org.evbuf.protocol.BusySignal.Cause;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One audit: a fresh cluster under load, rounds of faults in a seeded order, and then a drain.
@@ -41,6 +44,8 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
     WORKER_LOOPS,
     /** Every run has stand-ins, whatever the default. */
     STAND_INS,
+    /** Further runs use stages, holds, spans, shares, head starts, blocks and shipping. */
+    FARM_FEATURES,
     /** Spares node 0 all restarts, and judges the nodes' gauges. */
     SOAK
   }
@@ -52,8 +57,9 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
     Consumer<String> notes =
         note -> out.accept("%7.1f s  %s".formatted(history.nowUs() / 1e6, note));
     Random random = new Random(seed);
+    FeatureRound features = null;
     try (Cluster cluster = new Cluster(dir, shape);
-        Load load = new Load(cluster.endpoints(), history, seed)) {
+        Load load = new Load(plainEndpoints(cluster), history, seed)) {
       cluster.form();
       SplittableRandom dice = new SplittableRandom(random.nextLong());
       Testbed bed = new Testbed(cluster, load, history, dice, soak ? 1 : 0, notes);
@@ -67,31 +73,48 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
           load.startWorkerLoops();
         }
         load.set(Traffic.FLOOD, modes.contains(Mode.OVERLOAD));
+        if (modes.contains(Mode.FARM_FEATURES)) {
+          features = new FeatureRound(bed, dir, seed);
+          features.start();
+        }
         Thread.sleep(2000);
         if (shape.external().isEmpty()) {
-          inflictRounds(bed, random, gauges);
+          inflictRounds(bed, random, gauges, features);
         } else {
           new ExternalFaults(bed).watch(seconds);
         }
         notes.accept("draining");
         load.set(Traffic.FLOOD, false);
         bed.await("an empty buffer", load::drain);
+        if (features != null) {
+          features.drain();
+        }
         bed.await("the busy signal to fall", () -> load.signals(Cause.NONE::equals));
         if (modes.contains(Mode.STAND_INS)) {
           notes.accept("stand-ins held " + load.eventsAtStandIns() + " events");
         }
       } catch (Stalled e) {
         history.add(new Entry.Stall(history.since(history.nowUs()), "" + e.getMessage()));
+      } finally {
+        if (features != null) {
+          features.close();
+        }
       }
     }
     List<Growth> growth = new ArrayList<>();
     if (soak) {
       gauges.series().forEach((gauge, samples) -> growth.add(Growth.of(gauge, samples)));
     }
-    return Report.of(history.entries(), growth);
+    return Report.of(history.entries(), features == null ? List.of() : features.entries(), growth);
   }
 
-  private void inflictRounds(Testbed bed, Random random, Gauges gauges)
+  private Endpoints plainEndpoints(Cluster cluster) {
+    Endpoints all = cluster.endpoints();
+    return modes.contains(Mode.FARM_FEATURES) ? all.upToRun(FeatureLoad.FIRST_RUN - 1) : all;
+  }
+
+  private void inflictRounds(
+      Testbed bed, Random random, Gauges gauges, @Nullable FeatureRound features)
       throws IOException, InterruptedException, Stalled {
     FaultScheduler scheduler = new FaultScheduler(bed, modes.contains(Mode.HARSH));
     List<Fault> round = new ArrayList<>(faults);
@@ -101,6 +124,9 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
       }
       scheduler.inflict(round.get(i % round.size()));
       gauges.sample(bed.cluster());
+      if (features != null) {
+        features.afterFault();
+      }
     }
   }
 }

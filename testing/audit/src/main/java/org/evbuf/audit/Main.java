@@ -58,6 +58,12 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--stand-ins", description = "Give every run stand-ins. It takes 7 nodes.")
   boolean standIns;
 
+  @Option(
+      names = "--farm-features",
+      description =
+          "Add runs with stages, holds, kept spans, shares, head starts, partial streams, blocks and shipping.")
+  boolean farmFeatures;
+
   @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
   boolean soak;
 
@@ -89,6 +95,10 @@ public final class Main implements Callable<Integer> {
       shape = shape();
       if (standIns && shape.nodes() < 7) {
         throw new IllegalArgumentException("--stand-ins needs 7 nodes or more");
+      }
+      if (farmFeatures && workerLoops) {
+        throw new IllegalArgumentException(
+            "--worker-loops would take the events of --farm-features");
       }
     } catch (IllegalArgumentException mistake) {
       System.err.println(mistake.getMessage());
@@ -140,6 +150,9 @@ public final class Main implements Callable<Integer> {
     }
     if (standIns) {
       modes.add(Mode.STAND_INS);
+    }
+    if (farmFeatures) {
+      modes.add(Mode.FARM_FEATURES);
     }
     if (soak) {
       modes.add(Mode.SOAK);

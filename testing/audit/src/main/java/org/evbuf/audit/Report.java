@@ -6,9 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evbuf.audit.check.Checker;
+import org.evbuf.audit.check.FeatureChecker;
 import org.evbuf.audit.check.Growth;
 import org.evbuf.audit.check.Violation;
 import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.FeatureEntry;
+import org.evbuf.audit.history.FeatureEntry.Acted;
+import org.evbuf.audit.history.FeatureEntry.Claimed;
+import org.evbuf.audit.history.FeatureEntry.Sent;
 import org.evbuf.protocol.Answer;
 
 /**
@@ -19,7 +24,7 @@ import org.evbuf.protocol.Answer;
 record Report(List<Violation> violations, Map<String, Long> tally, List<Growth> growth) {
   private static final int SHOWN_PER_RULE = 3;
 
-  static Report of(List<Entry> entries, List<Growth> growth) {
+  static Report of(List<Entry> entries, List<FeatureEntry> features, List<Growth> growth) {
     List<Violation> violations = new ArrayList<>(Checker.check(entries));
     growth.forEach(gauge -> violations.addAll(gauge.violations()));
     Map<String, Long> tally = new TreeMap<>();
@@ -29,7 +34,22 @@ record Report(List<Violation> violations, Map<String, Long> tally, List<Growth> 
         tally.merge("bytes saved", (long) put.value().length(), Long::sum);
       }
     }
+    violations.addAll(FeatureChecker.check(features));
+    features.forEach(entry -> tally.merge("farm " + label(entry), 1L, Long::sum));
     return new Report(violations, tally, growth);
+  }
+
+  private static String label(FeatureEntry entry) {
+    if (entry instanceof Sent put) {
+      return "put " + put.answer();
+    } else if (entry instanceof Acted act) {
+      return act.kind() + " " + act.answer();
+    } else if (entry instanceof Claimed claim) {
+      return "claim "
+          + FeatureEntry.STAGES.get(claim.stage())
+          + (claim.freed().isEmpty() ? "" : " partial");
+    }
+    return entry.getClass().getSimpleName();
   }
 
   private static String label(Entry entry) {

@@ -14,7 +14,15 @@ public enum Promise {
   LEASE,
   FINAL,
   KEPT,
+  STAGES,
+  HELD,
+  SPAN,
+  PARTIAL,
   PROGRESS,
+  SHARE,
+  HEAD_START,
   LEDGER,
+  BLOCK,
+  ENDED,
   BOUNDED
 }

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import javax.net.ssl.SSLParameters;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.net.Credentials;
@@ -16,8 +17,13 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.JedisClientConfig;
 
-/** How clients reach the nodes and the gateway. */
-public record Endpoints(ClientOptions nodes, HostAndPort gateway, JedisClientConfig redis) {
+/**
+ * How clients reach the nodes and the gateway.
+ *
+ * @param lastRun workers take no events of later runs
+ */
+public record Endpoints(
+    ClientOptions nodes, HostAndPort gateway, JedisClientConfig redis, OptionalLong lastRun) {
   private static final int TIMEOUT_MS = 60_000;
 
   /** With a folder from {@code evbuf credentials}, every client is an operator. */
@@ -42,7 +48,11 @@ public record Endpoints(ClientOptions nodes, HostAndPort gateway, JedisClientCon
           .password(Files.readString(credentials.resolve("operator.password")).strip());
     }
     HostAndPort address = new HostAndPort(gateway.getHostString(), gateway.getPort());
-    return new Endpoints(nodes, address, redis.build());
+    return new Endpoints(nodes, address, redis.build(), OptionalLong.empty());
+  }
+
+  public Endpoints upToRun(long run) {
+    return new Endpoints(nodes, gateway, redis, OptionalLong.of(run));
   }
 
   public static Path operatorFile(Path credentials) {

@@ -76,15 +76,21 @@ final class GatewayDriver implements ClientDriver {
     if (queue == Queue.KEPT) {
       arguments.add("KEPT");
     }
+    endpoints.lastRun().ifPresent(last -> arguments.addAll(List.of("RUN", "0-" + last)));
     return list(call("EV.CLAIM", arguments.toArray())).stream().map(GatewayDriver::offer).toList();
   }
 
-  private static Offer offer(Object reply) {
+  static Map<String, Object> fields(Object reply) {
     List<?> pairs = (List<?>) reply;
     Map<String, Object> fields = new HashMap<>();
     for (int i = 0; i < pairs.size(); i += 2) {
       fields.put(text(pairs.get(i)), pairs.get(i + 1));
     }
+    return fields;
+  }
+
+  static Offer offer(Object reply) {
+    Map<String, Object> fields = fields(reply);
     Function<String, Object> field = name -> Objects.requireNonNull(fields.get(name), name);
     Event event = new Event(number(field.apply("run")), number(field.apply("event")));
     return new Offer(
@@ -136,7 +142,7 @@ final class GatewayDriver implements ClientDriver {
     }
   }
 
-  private Optional<Object> call(String command, Object... arguments) {
+  Optional<Object> call(String command, Object... arguments) {
     byte[][] encoded = Stream.of(arguments).map(GatewayDriver::encode).toArray(byte[][]::new);
     try {
       if (jedis == null) {
@@ -169,7 +175,7 @@ final class GatewayDriver implements ClientDriver {
     return Answer.valueOf(words.split(" ", 2)[0]);
   }
 
-  private static List<?> list(Optional<Object> reply) {
+  static List<?> list(Optional<Object> reply) {
     return (List<?>) reply.orElseThrow();
   }
 
@@ -177,7 +183,7 @@ final class GatewayDriver implements ClientDriver {
     return new String((byte[]) reply, UTF_8);
   }
 
-  private static long number(Object reply) {
+  static long number(Object reply) {
     return reply instanceof Long number ? number : Long.parseUnsignedLong(text(reply));
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -30,8 +31,10 @@ import org.evbuf.protocol.Selection;
  * The public Java client, which several drivers share.
  *
  * @param longestHold how long the client renews this driver's claims by itself
+ * @param lastRun as in {@link Endpoints}
  */
-record JavaDriver(EvbufClient client, long worker, Duration longestHold) implements ClientDriver {
+record JavaDriver(EvbufClient client, long worker, Duration longestHold, OptionalLong lastRun)
+    implements ClientDriver {
   /** Far past any deadline: every call is promised to end. */
   private static final long HUNG_S = 60;
 
@@ -90,6 +93,9 @@ record JavaDriver(EvbufClient client, long worker, Duration longestHold) impleme
             .withWait(Duration.ofMillis(waitMs))
             .withLongestHold(longestHold)
             .withWorker(worker);
+    if (lastRun.isPresent()) {
+      options = options.withRuns(0, lastRun.getAsLong());
+    }
     return await(client.claim(options)).stream().map(JavaDriver::offer).toList();
   }
 

@@ -64,7 +64,9 @@ public final class Load implements AutoCloseable {
     for (int i = 0; i < 3; i++) {
       clients.add(EvbufClient.connect(endpoints.nodes().withDeadline(DEADLINE)));
     }
-    ownCalls = new Recorder(new JavaDriver(clients.get(2), 0, Duration.ZERO), history);
+    ownCalls =
+        new Recorder(
+            new JavaDriver(clients.get(2), 0, Duration.ZERO, endpoints.lastRun()), history);
     flooder = EvbufClient.connect(endpoints.nodes().withDeadline(FLOOD_DEADLINE));
     clients.add(flooder);
     ownReadout = new Readout(ownCalls, eventSource, random.split());
@@ -192,7 +194,9 @@ public final class Load implements AutoCloseable {
 
   /** Claims with the client that floods, which must renew in time. False if it got nothing. */
   public boolean floodAndHold() {
-    Recorder calls = new Recorder(new JavaDriver(flooder, 0, Duration.ofMinutes(1)), history);
+    Recorder calls =
+        new Recorder(
+            new JavaDriver(flooder, 0, Duration.ofMinutes(1), endpoints.lastRun()), history);
     int validMs = HOLD_MS + (int) FLOOD_DEADLINE.toMillis();
     List<Offer> offers = calls.claim(Queue.READY, 16, HELD_LEASE_MS, validMs);
     if (!offers.isEmpty()) {
@@ -340,7 +344,7 @@ public final class Load implements AutoCloseable {
   private ClientDriver floodDoor(int number) {
     return number % 4 == 0
         ? new GatewayDriver(endpoints)
-        : new JavaDriver(flooder, 0, Duration.ZERO);
+        : new JavaDriver(flooder, 0, Duration.ZERO, endpoints.lastRun());
   }
 
   private Worker worker(Recorder calls, Queue queue) {
@@ -369,7 +373,8 @@ public final class Load implements AutoCloseable {
       return new GatewayDriver(endpoints);
     }
     int client = number / 2 % 2;
-    return new JavaDriver(clients.get(client), number + 1, Duration.ofSeconds(client));
+    return new JavaDriver(
+        clients.get(client), number + 1, Duration.ofSeconds(client), endpoints.lastRun());
   }
 
   private void spawn(

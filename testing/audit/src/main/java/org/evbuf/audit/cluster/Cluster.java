@@ -171,7 +171,18 @@ public final class Cluster implements AutoCloseable {
     return dir.resolve("node" + node);
   }
 
-  void startAll() throws IOException {
+  /** Adds a command that runs beside the nodes, from the next {@link #startAll} on. */
+  Server addClient(String name, List<String> command) {
+    List<String> arguments = new ArrayList<>(command);
+    arguments.addAll(asOperator("--connect " + seeds()));
+    List<String> flags = new ArrayList<>(SMALL_JVM);
+    flags.add("-Xmx512m");
+    Server client = new Server(flags, arguments, dir.resolve(name + ".log"));
+    servers.add(client);
+    return client;
+  }
+
+  public void startAll() throws IOException {
     for (Server server : servers) {
       server.start();
     }

@@ -120,6 +120,12 @@ public record Testbed(
     return reports;
   }
 
+  /** The payload that would fill all disks, if each fragment had only a majority of its copies. */
+  public long roomBytes() throws InterruptedException, Stalled {
+    return reports().stream().mapToLong(report -> report.gauges().capacityBytes()).sum()
+        / (cluster.shape.minority() + 1);
+  }
+
   /** Ends the open runs, and requires the farm to finish every event that they hold. */
   void finishRuns() throws InterruptedException, Stalled {
     long lastRun = load.currentRun();
