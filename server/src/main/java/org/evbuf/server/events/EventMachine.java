@@ -392,6 +392,10 @@ public final class EventMachine implements StateMachine {
         || (run.config().closed() && !config.closed())) {
       return;
     }
+    // An archiver writes only the streams that its claim named, so it must claim these again.
+    for (Event event : run.keptSpans.claimsOutdatedBy(config.settings().keptSpans(), index)) {
+      giveBack(run.number, event.number, event.token, Claims.Rules.CURRENT);
+    }
     run.setConfig(config);
     run.followMap(index.map, index.clockMs.getAsLong());
     index.active.onChange();

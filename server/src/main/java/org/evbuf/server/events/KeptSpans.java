@@ -46,15 +46,39 @@ final class KeptSpans {
 
   /** The streams of a kept event's keep and of its spans. The latter take no room in the index. */
   String streamsOf(Event event) {
-    if (!cover(event.number) || !event.isKept()) {
-      return event.stream;
+    return event.isKept()
+        ? streamsOf(event, event.keepToken != 0 || event.quarantined, event.stream)
+        : event.stream;
+  }
+
+  /**
+   * What they are once it is with the archivers: by a verdict of its own, or by its spans alone.
+   */
+  String streamsOf(Event event, boolean ownVerdict, String ownStreams) {
+    if (!cover(event.number)) {
+      return ownStreams;
     }
     List<String> streams = new ArrayList<>();
-    if (event.keepToken != 0 || event.quarantined) {
-      streams.add(event.stream.isEmpty() ? Runs.nameOfNoStream(event.quarantined) : event.stream);
+    if (ownVerdict) {
+      streams.add(ownStreams.isEmpty() ? Runs.nameOfNoStream(event.quarantined) : ownStreams);
     }
     spans.stream().filter(span -> span.covers(event.number)).forEach(s -> streams.add(s.stream()));
     return String.join(",", streams);
+  }
+
+  /** The events that archivers hold, and to which these spans would add a stream. */
+  List<Event> claimsOutdatedBy(List<KeptSpan> coming, EventIndex index) {
+    if (spans.equals(coming)) {
+      return List.of();
+    }
+    return index.leased.all().stream()
+        .filter(event -> event.run == run && event.isKept())
+        .filter(event -> countOver(event, coming) > countOver(event, spans))
+        .toList();
+  }
+
+  private static long countOver(Event event, List<KeptSpan> some) {
+    return some.stream().filter(span -> span.covers(event.number)).count();
   }
 
   /** For the owner: adds the next step if there is one, and returns the most that it looked at. */

@@ -89,7 +89,12 @@ public final class StoredEvents {
 
     private Held(Event event) {
       this.event = event;
-      decision = Decision.of(event.streams(), event.result);
+      decision =
+          Decision.of(
+              event.isSpared() && event.state != EventState.FILLING
+                  ? event.run.keptSpans.streamsOf(event, false, "")
+                  : event.streams(),
+              event.result);
     }
 
     private void note(Action action, byte[] result) {
@@ -98,7 +103,9 @@ public final class StoredEvents {
       }
       unappliedDelete = action.kind() == Action.Kind.DELETE && !event.isSpared();
       unappliedKeep = action.kind() == Action.Kind.KEEP && event.isWithFilter();
-      decision = unappliedKeep ? Decision.of(action.stream(), result) : decision;
+      if (unappliedKeep) {
+        decision = Decision.of(event.run.keptSpans.streamsOf(event, true, action.stream()), result);
+      }
     }
 
     @Override

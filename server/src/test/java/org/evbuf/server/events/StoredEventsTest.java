@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.StoredEvent;
 import org.evbuf.protocol.StoredEvent.Progress;
@@ -47,6 +48,24 @@ class StoredEventsTest extends GroupFixture {
     stored.listFinished(
         (run, first, last, certain) -> finished.add(first + "-" + last + " " + certain));
     assertThat(finished).containsExactly("1-1 false");
+  }
+
+  @Test
+  void aSpansEventsThatFiltersHoldAreInItsStream() {
+    fill(0, 1, 2, 3);
+    claim(1, 4);
+    var settings = SETTINGS.keeping(new KeptSpan(0, 2, "nova"));
+    propose(new Command.Configure(new RunConfig(RUN, settings, 1, 0, 2, false, List.of())));
+    Command keeps =
+        new Command.Act(
+            List.of(
+                new Action(Action.Kind.KEEP, RUN, 1, event(1).token, "muons"),
+                new Action(Action.Kind.KEEP, RUN, 2, event(2).token, "")));
+    StoredEvents stored = stored();
+    stored.noteUnapplied(Stamped.CODEC.encode(timers.stamp(keeps)));
+    assertThat(stored.held())
+        .extracting(held -> held.grant().stream())
+        .containsExactly("nova", "muons,nova", "_default,nova", "");
   }
 
   @ParameterizedTest

@@ -58,6 +58,23 @@ public class StageScenarioTest {
     assertThat(scenario.act(claim, Kind.DELETE)).isEqualTo(Answer.OK);
   }
 
+  @Test
+  void aNewSpanEndsOnlyThoseArchiversClaimsThatLackItsStream() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    Claim[] archivers = new Claim[2];
+    for (int event = 0; event < 2; event++) {
+      scenario.save(event);
+      assertThat(scenario.act(scenario.claimOne(), Kind.KEEP)).isEqualTo(Answer.OK);
+      change(scenario, RunChange.NONE.keeping(new KeptSpan(0, 0, Decisions.SPAN)));
+      archivers[event] = scenario.claim(Scenario.options(Queue.KEPT)).get(0);
+    }
+    change(scenario, RunChange.NONE.keeping(new KeptSpan(0, 1, Decisions.SPAN)));
+    assertThat(scenario.act(archivers[0], Kind.DELETE)).isEqualTo(Answer.OK);
+    assertThat(scenario.act(archivers[1], Kind.DELETE)).isEqualTo(Answer.STALE_TOKEN);
+    Claim again = scenario.claim(Scenario.options(Queue.KEPT)).get(0);
+    assertThat(again.grant().streams()).contains(Decisions.SPAN);
+  }
+
   private static void change(Scenario scenario, RunChange change) {
     scenario.simulation.insist(
         () -> scenario.simulation.operator().changeRun(Scenario.RUN, change));

@@ -455,6 +455,9 @@ public final class Checker {
         salvaged
             || event.mayHaveBeenTakenBack(lease)
             || (lease.queue == Queue.READY && run(event.run).discardSent)
+            || (lease.queue == Queue.KEPT
+                && run(event.run).orders.mayKeep(event.event)
+                && !lease.grant.streams().contains(Decisions.SPAN))
             || rules.mayHaveEnded(lease, timeline.nowMs());
     event.require(mayHaveEnded, "token %d was withdrawn before its lease ran out", lease.token());
   }
