@@ -16,3 +16,6 @@ Seeds that combined them with the other features failed in two ways, and in both
 
 - The checker gave a head start to an event that was still waiting out its `--claim-after`. It now leaves such runs to a scenario, and allows for holds.
 - The operator resumed a run only once its hold was acknowledged, which a group that is lost for good prevents. The hold was in force in the other groups, as `UNKNOWN` allows.
+
+**What the farm's features cost a run that uses none.** In four alternating runs of `main.json`, the servers took 2.92, 3.22, 2.66 and 2.99 ms an event at `8874d6d2`, and 3.08, 2.88, 2.85 and 3.13 at `d6fb079f`.
+The medians differ by 0.8%, far less than the runs do. [An earlier trial](server-speed-0.12.md) at twice the rate gave 5%.
