@@ -42,7 +42,7 @@ Together they made 763,080 puts and 165,521 reads, and stand-ins held 7,091 rang
 |---|---|---|
 | [An invalid subdetector stops a node](bugs/invalid-subdetector-without-a-ruling.md) | Reading | Fixed |
 | [A stand-in's gap may never be listed](bugs/guest-gap-never-added.md) | Reading | Fixed |
-| [A slot without judges raises no busy signal](bugs/slot-without-judges-loses-events-unsignalled.md) | Salvage trials | Open |
+| [A slot without judges raises no busy signal](bugs/slot-without-judges-loses-events-unsignalled.md) | Salvage trials | Fixed |
 | [Guests make a dense run uncertain](bugs/guests-make-a-dense-run-uncertain.md) | Reading | Open |
 
 One wrong guess: a run that opens right after a salvage could record a stale generation, and so silence its judges. In the simulator and in every trial, it skipped a salvaged group or had its new generation.

@@ -171,7 +171,7 @@ final class SalvageCommand extends ClientCommand {
           - fragments that were acknowledged as SAVED may be missing;
           - events that were deleted or kept may be claimed again;
           - for the controller, the latest leave-outs, settings and orders on nodes may be undone.
-        Afterwards, open a new run: one that has stand-ins may refuse some of its new events for good.
+        Afterwards, close the open runs and open new ones: with stand-ins they may refuse events for good.
         Start none that is gone if it can't reach the others, or carried on from an earlier salvage.
         If one of their disks turns up, `evbuf dump` writes its events to archive files."""
         .formatted(table);

@@ -237,7 +237,7 @@ final class ClusterFindings {
       addBusy(cause, 1000 + permille, nearlyFull ? level : "a node is filling fast", makeRoom());
     } else if (cause == BusySignal.Cause.OVERLOADED) {
       addBusy(cause, 1, "puts take too long", LOWER_LOAD);
-    } else if (cause == BusySignal.Cause.STOPPED) {
+    } else if (cause == BusySignal.Cause.STOPPED && map.runsLackingJudges().isEmpty()) {
       addBusy(
           cause,
           1,

@@ -5,7 +5,9 @@ import static org.evbuf.monitor.Words.number;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -121,12 +123,14 @@ final class Diagnosis {
     }
     // Any two of a slot's three groups are enough.
     Judges.Table judges = run.judges().unpack(stopped.length);
+    BitSet silenced = map.silencedSlots(run);
+    IntUnaryOperator mute = slot -> silenced.get(slot) ? 1 : stopped[slot];
     return IntStream.range(0, stopped.length)
         .map(
             slot ->
                 (stopped[slot]
-                        + stopped[judges.standIns()[slot]]
-                        + stopped[judges.referees()[slot]])
+                        + mute.applyAsInt(judges.standIns()[slot])
+                        + mute.applyAsInt(judges.referees()[slot]))
                     / 2);
   }
 

@@ -20,6 +20,7 @@ final class Findings {
     cluster.histories();
     cluster.majorities();
     salvage.silentSurvivors();
+    salvage.runsLackingJudges();
     salvage.forgottenRuns();
     salvage.fullHeirs();
     if (groupsStopped) {

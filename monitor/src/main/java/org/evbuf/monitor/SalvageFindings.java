@@ -9,6 +9,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 
@@ -75,6 +76,21 @@ final class SalvageFindings {
                       + Words.plain(String.join(" ", nodes))
                       + ".")
               .about(nodes));
+    }
+  }
+
+  void runsLackingJudges() {
+    List<Long> runs = map.runsLackingJudges().stream().map(RunRecord::run).toList();
+    if (!runs.isEmpty()) {
+      found.add(
+          Finding.acute(
+                  "judges",
+                  runs.size(),
+                  named("run", runs)
+                      + verb(runs.size(), " refuses", " refuse")
+                      + " some new events for good, as both of their judges were salvaged",
+                  "Close " + named("run", runs) + ", and open a new run.")
+              .about(runs));
     }
   }
 

@@ -62,6 +62,10 @@ final class ModelCluster {
   List<RunRecord.LeftOut> leftOut = List.of();
   RunRecord.State runState = RunRecord.State.OPEN;
   Judges judges = Judges.NONE;
+
+  /** By group, unless it is 0. */
+  final Map<Integer, Long> generations = new HashMap<>();
+
   List<Long> otherRuns = List.of();
   boolean controllerUp = true;
   int arriving = 200;
@@ -268,7 +272,8 @@ final class ModelCluster {
         IntStream.range(0, replicas)
             .mapToObj(i -> Math.floorMod(group - 1 + i, nodes) + 1L)
             .toList();
-    return new Membership(1, voters, List.of());
+    long index = 1 + (generations.getOrDefault(group, 0L) << Membership.GENERATION_SHIFT);
+    return new Membership(index, voters, List.of());
   }
 
   private NodeReport.Replica replica(int node, int group) {

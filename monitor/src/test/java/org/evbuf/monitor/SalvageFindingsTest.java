@@ -3,7 +3,10 @@ package org.evbuf.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.RunSettings;
@@ -64,6 +67,36 @@ class SalvageFindingsTest {
   void soAreThoseWhoseRunsNumberWasUsedAnew() {
     long run = new ModelCluster(5).map().runs().get(0).run();
     assertFinding(findingsOfRun(run), "the number was used anew", "evbuf dump DIR --out FOLDER");
+  }
+
+  @Test
+  void aRunThatHasLostBothJudgesOfASlotIsToBeClosed() {
+    ModelCluster cluster = judged(Map.of());
+    cluster.generations.put(3, 65L);
+    assertThat(cluster.diagnose().findings()).isEmpty();
+
+    cluster.generations.put(4, 65L);
+    cluster.busy = BusySignal.Cause.STOPPED;
+    assertFinding(cluster.diagnose().findings(), "run 7 refuses some new events", "Close run 7");
+    assertThat(cluster.diagnose().sentence()).contains("20% of puts");
+  }
+
+  @Test
+  void salvagesBeforeARunOpenedCostItNoJudge() {
+    Map<Integer, Long> salvaged = Map.of(3, 65L, 4, 65L);
+    ModelCluster cluster = judged(salvaged);
+    cluster.generations.putAll(salvaged);
+    assertThat(cluster.diagnose().findings()).isEmpty();
+  }
+
+  /** Groups 3 and 4 are the judges of the first slot. */
+  private static ModelCluster judged(Map<Integer, Long> generationsAtOpening) {
+    ModelCluster cluster = new ModelCluster(5);
+    int[] standIns = {2, 3, 4, 0, 1};
+    int[] referees = {3, 4, 0, 1, 2};
+    cluster.judges =
+        new Judges.Table(standIns, referees, new TreeMap<>(generationsAtOpening)).pack();
+    return cluster;
   }
 
   private static List<Finding> findingsOfRun(long run) {

@@ -22,7 +22,10 @@ public record BusySignal(Cause cause, int fillPermille) {
     FULL,
     /** Some node saves puts more slowly than they come. */
     OVERLOADED,
-    /** More of an open run's groups than its settings allow have had no owner for three seconds. */
+    /**
+     * More of an open run's groups than its settings allow have had no owner for three seconds, or
+     * a salvage has left one of its slots without judges.
+     */
     STOPPED,
     /** The run is about to use up its share of some node. Only a run's signal has this cause. */
     SHARE

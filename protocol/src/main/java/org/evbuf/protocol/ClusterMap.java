@@ -3,7 +3,9 @@ package org.evbuf.protocol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -214,8 +216,57 @@ public record ClusterMap(
         : list;
   }
 
-  /** Whether, with only these groups served, some open run has more stopped than it allows. */
+  /** The slots whose groups judge no more in this run, having been salvaged since it opened. */
+  public BitSet silencedSlots(RunRecord run) {
+    BitSet silenced = new BitSet();
+    if (run.judges().exist()) {
+      int[] list = groupListOf(run);
+      Map<Integer, Long> atOpening = run.judges().unpack(list.length).generations();
+      for (int slot = 0; slot < list.length; slot++) {
+        int group = list[slot];
+        silenced.set(
+            slot,
+            group < groups.size()
+                && groups.get(group).members.generation() > atOpening.getOrDefault(group, 0L));
+      }
+    }
+    return silenced;
+  }
+
+  /**
+   * The open runs in which both judges of some slot have been salvaged. That slot refuses its new
+   * ranges for the rest of the run, though every group may be served.
+   */
+  public List<RunRecord> runsLackingJudges() {
+    return groups.stream().allMatch(group -> group.members.generation() == 0)
+        ? List.of()
+        : runTable().unclosed().stream()
+            .filter(run -> run.state() == RunRecord.State.OPEN && lacksJudges(run))
+            .toList();
+  }
+
+  private boolean lacksJudges(RunRecord run) {
+    BitSet silenced = silencedSlots(run);
+    if (silenced.isEmpty()) {
+      return false;
+    }
+    int slots = groupListOf(run).length;
+    Judges.Table judges = run.judges().unpack(slots);
+    return IntStream.range(0, slots)
+        .anyMatch(
+            slot -> silenced.get(judges.standIns()[slot]) && silenced.get(judges.referees()[slot]));
+  }
+
+  /**
+   * Whether, with only these groups served, some open run has more stopped than it allows. A slot
+   * without judges never recovers, so one is too many, unless the run allows all.
+   */
   public boolean tooManyStopped(BitSet served) {
+    return runsLackingJudges().stream().anyMatch(run -> run.settings().maxStoppedPercent() < 100)
+        || (served.nextClearBit(0) < groups.size() && tooManyUnserved(served));
+  }
+
+  private boolean tooManyUnserved(BitSet served) {
     for (RunRecord run : runTable().unclosed()) {
       int[] list = groupListOf(run);
       if (run.state() == RunRecord.State.OPEN

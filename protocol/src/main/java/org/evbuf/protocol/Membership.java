@@ -23,9 +23,17 @@ public record Membership(
     long index, List<Long> voters, List<Long> learners, long leaving, long joining) {
   public static final Membership NONE = new Membership(0, List.of(), List.of());
 
+  /** The bits of a log index above these hold the group's generation. */
+  public static final int GENERATION_SHIFT = 48;
+
   @FormerComponents(before = 5)
   public Membership(long index, List<Long> voters, List<Long> learners) {
     this(index, voters, learners, 0, 0);
+  }
+
+  /** Rises whenever the group is salvaged or founded anew. */
+  public long generation() {
+    return index >>> GENERATION_SHIFT;
   }
 
   public boolean includes(long node) {

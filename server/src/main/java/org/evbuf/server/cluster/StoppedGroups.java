@@ -97,7 +97,7 @@ final class StoppedGroups {
             merge(map.nodes().size(), List.of(place), Distances::nodes, maxHops));
     served = unreachable(distances.groups());
     served.flip(0, distances.groups().length);
-    tooMany = served.cardinality() < distances.groups().length && map.tooManyStopped(served);
+    tooMany = map.tooManyStopped(served);
     long missed =
         unreachable(distances.nodes()).stream().filter(i -> !map.nodes().get(i).retired()).count();
     reachesMost = 2 * missed < map.nodes().stream().filter(node -> !node.retired()).count();

@@ -8,7 +8,6 @@ import java.util.Random;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.raft.Generation;
 
 /**
  * Chooses a run's {@link Judges}, so that the nodes whose loss stops one of a slot's three groups
@@ -40,7 +39,7 @@ final class JudgeChoice {
     members = Arrays.stream(groups).mapToObj(group -> map.groups().get(group).target()).toList();
     table = Judges.shuffled(groups.length);
     for (int group : groups) {
-      long generation = Generation.ofIndex(map.groups().get(group).members().index());
+      long generation = map.groups().get(group).members().generation();
       if (generation != 0) {
         table.generations().put(group, generation);
       }

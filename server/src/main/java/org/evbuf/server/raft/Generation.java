@@ -1,6 +1,7 @@
 package org.evbuf.server.raft;
 
 import java.util.List;
+import org.evbuf.protocol.Membership;
 
 /**
  * Rises whenever a group is salvaged or founded anew. It sits in the high bits of both terms and
@@ -12,7 +13,7 @@ import java.util.List;
  */
 public final class Generation {
   private static final int TERM_SHIFT = 32;
-  private static final int INDEX_SHIFT = 48;
+  private static final int INDEX_SHIFT = Membership.GENERATION_SHIFT;
 
   private static final int PLACES = 64;
   private static final int MEMBERS_PLACES = 8;

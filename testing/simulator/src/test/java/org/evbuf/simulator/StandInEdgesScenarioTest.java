@@ -17,25 +17,37 @@ import org.opentest4j.AssertionFailedError;
 @Tag("slow")
 class StandInEdgesScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slot-without-judges-loses-events-unsignalled.md",
-      withExceptions = AssertionFailedError.class)
   void aSlotWhoseJudgesWereBothSalvagedTakesPutsOrStopsTheTrigger() {
     JudgedSlot slot = new JudgedSlot();
     Scenario scenario = slot.scenario;
-    for (int judge : List.of(slot.standIn, slot.referee)) {
-      SimNode heir = scenario.cluster.holdersOf(judge).get(0);
-      Runnable restart = slot.killMajorityOf(judge);
-      scenario.pass(5_000);
-      assumeTrue(SalvageScenarioTest.salvage(scenario, judge, heir) == Answer.OK);
-      restart.run();
-      scenario.pass(15_000);
-    }
+    Simulation simulation = scenario.simulation;
+    salvage(slot, slot.standIn);
+    assertThat(isBusy(scenario)).as("busy, though one judge is left").isFalse();
+    salvage(slot, slot.referee);
 
     Answer answer = slot.put(slot.event(30));
-    boolean busy = scenario.await(scenario.readout.unchecked().busy()).busy();
+    assertThat(answer == Answer.SAVED || isBusy(scenario))
+        .as("%s, and no busy signal", answer)
+        .isTrue();
 
-    assertThat(answer == Answer.SAVED || busy).as("%s, and no busy signal", answer).isTrue();
+    simulation.insist(() -> simulation.operator().openRun(RUN + 1, JudgedSlot.SETTINGS));
+    simulation.insist(() -> simulation.operator().closeRun(RUN));
+    scenario.pass(3_000);
+    assertThat(isBusy(scenario)).as("busy in a new run").isFalse();
+  }
+
+  private static void salvage(JudgedSlot slot, int group) {
+    Scenario scenario = slot.scenario;
+    SimNode heir = scenario.cluster.holdersOf(group).get(0);
+    Runnable restart = slot.killMajorityOf(group);
+    scenario.pass(5_000);
+    assertThat(SalvageScenarioTest.salvage(scenario, group, heir)).isEqualTo(Answer.OK);
+    restart.run();
+    scenario.pass(15_000);
+  }
+
+  private static boolean isBusy(Scenario scenario) {
+    return scenario.await(scenario.readout.unchecked().busy()).busy();
   }
 
   @Test
