@@ -29,13 +29,19 @@ public sealed interface Reply {
   @Tag(4)
   record Owner(long term, long node, String address) implements Reply {}
 
+  /** Sent to readouts as {@link Response#UNASKED}, so that their puts go the right way at once. */
+  interface Announcement {}
+
   /**
-   * Sent unasked, as {@link Response#UNASKED}: the node has become the group's owner. A link hears
-   * of all the node's groups before the answer to its first put or greeting, and of each further
-   * one at once.
+   * The node has become the group's owner. A link hears of all the node's groups before the answer
+   * to its first put or greeting, and of each further one at once.
    */
   @Tag(60)
-  record Owns(int group, long term, long node) implements Reply {}
+  record Owns(int group, long term, long node) implements Reply, Announcement {}
+
+  /** The group holds this range, and the slot's other group held the one before. */
+  @Tag(126)
+  record Holds(int group, long run, int slot, long range) implements Reply, Announcement {}
 
   @Tag(102)
   record Probed(byte[] padding) implements Reply {

@@ -158,6 +158,7 @@ final class ActiveNode implements NodeState {
             stats,
             state);
     announcer = new OwnerAnnouncer(peers, replicas);
+    replicas.rulingRouter.announceTo(announcer::announceHolder);
     fitness =
         new FitnessMonitor(
             settings,

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Duties;
 import org.evbuf.server.events.RunConfig;
@@ -119,6 +120,11 @@ final class OwnersRulingHost implements RulingHost {
   @Override
   public void send(long to, int group, RulingMessage message) {
     router.send(to, new PeerMessage.OfRulings(group, message));
+  }
+
+  @Override
+  public void announce(Reply.Holds news) {
+    router.announce(news);
   }
 
   @Override

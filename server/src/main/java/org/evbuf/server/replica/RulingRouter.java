@@ -2,6 +2,8 @@ package org.evbuf.server.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Reply;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.rulings.RunPaces;
@@ -13,10 +15,19 @@ public final class RulingRouter {
   private final PeerTable peers;
   private final Replicas replicas;
   private final Deque<PeerMessage.OfRulings> toSelf = new ArrayDeque<>();
+  private Consumer<Reply.Holds> readouts = news -> {};
 
   RulingRouter(PeerTable peers, Replicas replicas) {
     this.peers = peers;
     this.replicas = replicas;
+  }
+
+  public void announceTo(Consumer<Reply.Holds> listener) {
+    readouts = listener;
+  }
+
+  void announce(Reply.Holds news) {
+    readouts.accept(news);
   }
 
   void send(long node, PeerMessage.OfRulings message) {

@@ -68,6 +68,13 @@ public final class OwnerAnnouncer {
     }
   }
 
+  /** Without this, every readout would first send its part of the range to the wrong group. */
+  public void announceHolder(Reply.Holds news) {
+    listeners.stream()
+        .filter(session -> session.account.hasPut())
+        .forEach(each -> each.announce(news));
+  }
+
   private Reply.Owns announcementOf(Replica replica) {
     return new Reply.Owns(replica.group, replica.term(), peers.selfId());
   }

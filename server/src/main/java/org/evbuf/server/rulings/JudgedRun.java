@@ -20,9 +20,7 @@ final class JudgedRun {
     long run = seat.placement().run();
     judge = new Judge(host, seat.generation(), onRuled);
     home = new Home(host, contacts, new Rulings.Slot(run, seat.own().slot()), seat.own());
-    standIn =
-        new StandIn(
-            host, contacts, new Rulings.Slot(run, seat.guest().slot()), seat.guest(), judge);
+    standIn = new StandIn(host, contacts, seat.placement(), seat.guest(), judge);
     Rulings.Slot refereed = new Rulings.Slot(run, seat.refereedSlot());
     refereeToHome = new Referee(host, contacts, refereed, judge, Part.HOME);
     refereeToStandIn = new Referee(host, contacts, refereed, judge, Part.STAND_IN);

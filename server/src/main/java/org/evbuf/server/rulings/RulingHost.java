@@ -2,6 +2,7 @@ package org.evbuf.server.rulings;
 
 import java.util.List;
 import java.util.Optional;
+import org.evbuf.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** What rulings need of a group's owner. */
@@ -39,6 +40,9 @@ public interface RulingHost {
   List<Long> candidatesOf(int group);
 
   void send(long node, int group, RulingMessage message);
+
+  /** Tells this node's readouts. */
+  void announce(Reply.Holds news);
 
   /** The node has long left this owner unanswered, so the link to it may be dead. */
   void onUnanswered(long node);

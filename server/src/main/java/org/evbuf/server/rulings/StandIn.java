@@ -1,6 +1,8 @@
 package org.evbuf.server.rulings;
 
 import java.util.List;
+import org.evbuf.protocol.Placement;
+import org.evbuf.protocol.Reply;
 import org.evbuf.server.support.CoverageMark;
 
 /** A slot's stand-in. It takes the next ranges while it is in better condition than their home. */
@@ -12,24 +14,35 @@ final class StandIn extends Candidate {
   private static final int MAX_AWAY_ROUNDS = 256;
 
   private final Judge judge;
+  private final Placement placement;
   private final int home;
+  private final int own;
   private final int referee;
   private long pingAtMs = Long.MIN_VALUE;
 
-  StandIn(RulingHost host, Contacts contacts, Rulings.Slot slot, Seat.Panel panel, Judge judge) {
-    super(host, contacts, slot, Part.STAND_IN, MAX_AWAY_ROUNDS / 2);
+  StandIn(RulingHost host, Contacts contacts, Placement placement, Seat.Panel panel, Judge judge) {
+    super(
+        host,
+        contacts,
+        new Rulings.Slot(placement.run(), panel.slot()),
+        Part.STAND_IN,
+        MAX_AWAY_ROUNDS / 2);
     this.judge = judge;
+    this.placement = placement;
     home = panel.home();
+    own = panel.standIn();
     referee = panel.referee();
   }
 
   @Override
   Holder holderOf(long round) {
-    Ruling own = judge.stored(slot).at(round);
-    if (own == Ruling.AWAY) {
+    Ruling stored = judge.stored(slot).at(round);
+    if (stored == Ruling.AWAY) {
       return Holder.HERE;
     }
-    return own == Ruling.HOME || heard.at(round) == Ruling.HOME ? Holder.ELSEWHERE : Holder.UNKNOWN;
+    return stored == Ruling.HOME || heard.at(round) == Ruling.HOME
+        ? Holder.ELSEWHERE
+        : Holder.UNKNOWN;
   }
 
   @Override
@@ -37,6 +50,7 @@ final class StandIn extends Candidate {
     RuledSpans stored = judge.stored(slot);
     if (stored.gaps(want.rounds).isEmpty()) {
       tell(Part.HOME, home, stored, want.rounds);
+      announceMoves(stored, want.rounds);
       return true;
     }
     noteStall(want, home);
@@ -48,6 +62,17 @@ final class StandIn extends Candidate {
       send(Part.HOME, home, new RulingMessage.Ping());
     }
     return false;
+  }
+
+  private void announceMoves(RuledSpans stored, Rounds rounds) {
+    for (RuledSpan span : stored.overlapping(rounds)) {
+      long first = span.rounds().first();
+      boolean away = span.ruling() == Ruling.AWAY;
+      if (rounds.contains(first) && (away || stored.at(first - 1) == Ruling.AWAY)) {
+        long range = placement.rangeOfSlot(slot.slot(), first);
+        host.announce(new Reply.Holds(away ? own : home, slot.run(), slot.slot(), range));
+      }
+    }
   }
 
   private void choose(Want want) {

@@ -40,8 +40,8 @@ public final class ClientSession {
     };
   }
 
-  public void announce(Reply.Owns group) {
-    replies.send(link, Response.UNASKED, group);
+  public void announce(Reply news) {
+    replies.send(link, Response.UNASKED, news);
   }
 
   public void showLife() {

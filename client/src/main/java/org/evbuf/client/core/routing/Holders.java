@@ -4,11 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.evbuf.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client has heard of which group holds which range. Only redirects and inquiries add to it,
- * so it stays empty while all is well.
+ * What a client has heard of which group holds which range. It stays empty while all ranges stay at
+ * home.
  */
 public final class Holders {
   private static final int MAX_SLOTS = 8192;
@@ -33,7 +34,8 @@ public final class Holders {
   /** The event's group if that is known, and otherwise the one that got its slot's last range. */
   public int likelyGroup(RunPlacement run, int slot, long event) {
     Map.Entry<Long, Integer> last = lastKnown(run, slot, event);
-    return last == null ? run.groups()[slot] : last.getValue();
+    int standIn = run.standIns()[slot];
+    return last != null && last.getValue() == standIn ? standIn : run.groups()[slot];
   }
 
   public boolean isKnownToHold(int group, RunPlacement run, long event) {
@@ -44,8 +46,14 @@ public final class Holders {
   }
 
   public void learn(int group, RunPlacement run, long event) {
-    Slot slot = slotOf(run, event);
-    long range = run.placement().rangeOf(event);
+    learn(group, slotOf(run, event), run.placement().rangeOf(event));
+  }
+
+  void learn(Reply.Holds news) {
+    learn(news.group(), slotOf(new Key(news.run(), news.slot())), news.range());
+  }
+
+  private static void learn(int group, Slot slot, long range) {
     if (slot.groupByRange.put(range, group) == null) {
       slot.unruledSeenMs = NEVER_SEEN;
     }
@@ -69,10 +77,13 @@ public final class Holders {
   }
 
   private Slot slotOf(RunPlacement run, long event) {
+    return slotOf(new Key(run.run().run(), run.placement().slotOf(event)));
+  }
+
+  private Slot slotOf(Key key) {
     if (slots.size() > MAX_SLOTS) {
       slots.remove(slots.keySet().iterator().next());
     }
-    return slots.computeIfAbsent(
-        new Key(run.run().run(), run.placement().slotOf(event)), first -> new Slot());
+    return slots.computeIfAbsent(key, first -> new Slot());
   }
 }

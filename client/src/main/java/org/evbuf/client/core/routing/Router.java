@@ -32,7 +32,7 @@ public final class Router {
     pacer = new DialPacer(context, connections, maps);
     // A sweep reaches only the senders that have calls waiting, which are few of the thousands.
     connections.onChange(context.deadlines::sweepSoon);
-    connections.onOwns(this::onOwns);
+    connections.onAnnouncement(this::onAnnouncement);
   }
 
   /** The sender for a group. A new one starts with the owner that the map prefers. */
@@ -62,8 +62,12 @@ public final class Router {
     sender.locator.servedBy(owner);
   }
 
-  private void onOwns(NodeConnection node, Reply.Owns owns) {
-    to(owns.group()).locator.onAnnouncement(node, owns, context.nowMs());
+  private void onAnnouncement(NodeConnection node, Reply.Announcement news) {
+    if (news instanceof Reply.Owns owns) {
+      to(owns.group()).locator.onAnnouncement(node, owns, context.nowMs());
+    } else if (news instanceof Reply.Holds holds) {
+      holders.learn(holds);
+    }
   }
 
   public <T> CompletableFuture<T> ask(int group, SingleCall<T> call) {

@@ -18,7 +18,7 @@ public final class ConnectionPool {
   private final Map<String, NodeConnection> byAddress = new LinkedHashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final CoalescingTimer changed;
-  private BiConsumer<NodeConnection, Reply.Owns> onOwns = (from, owns) -> {};
+  private BiConsumer<NodeConnection, Reply.Announcement> onAnnouncement = (from, news) -> {};
   private Function<String, List<String>> peersOf = address -> List.of();
   private final Standing standing = new Standing(this);
   private final SeedCheck seedCheck;
@@ -40,7 +40,7 @@ public final class ConnectionPool {
                 context,
                 dialer,
                 changed::fireSoon,
-                (from, owns) -> onOwns.accept(from, owns),
+                (from, news) -> onAnnouncement.accept(from, news),
                 standing,
                 seedCheck,
                 this));
@@ -108,9 +108,9 @@ public final class ConnectionPool {
     listeners.add(listener);
   }
 
-  /** The listener hears each node announce its groups. */
-  public void onOwns(BiConsumer<NodeConnection, Reply.Owns> listener) {
-    onOwns = listener;
+  /** The listener hears each node announce its groups and ranges. */
+  public void onAnnouncement(BiConsumer<NodeConnection, Reply.Announcement> listener) {
+    onAnnouncement = listener;
   }
 
   public boolean hasQueuedPuts() {

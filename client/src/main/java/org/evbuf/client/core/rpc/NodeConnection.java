@@ -52,7 +52,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final ClientContext context;
   private final Link.Dialer dialer;
   private final Runnable onChange;
-  private final BiConsumer<NodeConnection, Reply.Owns> onOwns;
+  private final BiConsumer<NodeConnection, Reply.Announcement> onAnnouncement;
   private final Standing standing;
   private final SeedCheck seedCheck;
   private final Detour detour;
@@ -96,7 +96,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       ClientContext context,
       Link.Dialer dialer,
       Runnable onChange,
-      BiConsumer<NodeConnection, Reply.Owns> onOwns,
+      BiConsumer<NodeConnection, Reply.Announcement> onAnnouncement,
       Standing standing,
       SeedCheck seedCheck,
       ConnectionPool connections) {
@@ -106,7 +106,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
-    this.onOwns = onOwns;
+    this.onAnnouncement = onAnnouncement;
     this.standing = standing;
     this.seedCheck = seedCheck;
     this.detour = new Detour(this, context, connections, dialer);
@@ -333,8 +333,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (response.reply() instanceof Reply.Answers answers) {
       window.onCredit(answers.creditBytes());
       announcing |= answers.creditBytes() > 0;
-    } else if (response.reply() instanceof Reply.Owns owns) {
-      onOwns.accept(this, owns);
+    } else if (response.reply() instanceof Reply.Announcement news) {
+      onAnnouncement.accept(this, news);
     } else if (response.id() == greetingId && greetingId != Response.UNASKED) {
       announcing |= response.reply() instanceof Reply.Done;
     }
