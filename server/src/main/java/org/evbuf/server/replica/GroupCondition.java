@@ -13,11 +13,6 @@ final class GroupCondition {
 
   private static final int RECOVERY_MS = 10_000;
 
-  private static final int BUSY_MS =
-      Integer.parseInt(System.getenv().getOrDefault("BUSY_MS", "180"));
-  private static final int BUSY_REST_MS =
-      Integer.parseInt(System.getenv().getOrDefault("BUSY_REST_MS", "10000"));
-
   private final PeerTable peers;
   private long fitFromMs = Long.MIN_VALUE;
 
@@ -28,21 +23,14 @@ final class GroupCondition {
   Condition of(Membership members, NodeHealth worst, long nowMs) {
     Condition present = of(members, worst);
     if (present != Condition.FIT) {
-      fitFromMs =
-          Math.max(fitFromMs, nowMs + (present == Condition.BUSY ? BUSY_REST_MS : RECOVERY_MS));
+      fitFromMs = nowMs + RECOVERY_MS;
       return present;
     }
     return nowMs < fitFromMs ? Condition.DEGRADED : Condition.FIT;
   }
 
-  private int waitMs(long node) {
-    return peers.healthOf(node).load().waitMs();
-  }
-
   private Condition of(Membership members, NodeHealth worst) {
-    LongPredicate quick =
-        node -> !peers.fitnessOf(node).needsRelief() && waitMs(node) < 3 * BUSY_MS;
-    LongPredicate idle = node -> waitMs(node) < BUSY_MS;
+    LongPredicate quick = node -> !peers.fitnessOf(node).needsRelief();
     LongPredicate up = node -> !peers.fitnessOf(node).down();
     if (worst.intake() != NodeHealth.Intake.ALL || !members.isQuorum(up)) {
       return Condition.STOPPED;
@@ -50,8 +38,6 @@ final class GroupCondition {
       return Condition.SLOW;
     } else if (worst.fillPermille() > NEARLY_FULL_PERMILLE) {
       return Condition.NEARLY_FULL;
-    } else if (!idle.test(peers.selfId()) || !members.isQuorum(idle.and(quick))) {
-      return Condition.BUSY;
     }
     return members.voters().stream().allMatch(up::test) ? Condition.FIT : Condition.DEGRADED;
   }

@@ -8,9 +8,10 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Duties;
 import org.evbuf.server.events.RunConfig;
+import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Generation;
-import org.evbuf.server.rulings.Condition;
+import org.evbuf.server.rulings.Prospect;
 import org.evbuf.server.rulings.RuledSpan;
 import org.evbuf.server.rulings.RulingHost;
 import org.evbuf.server.rulings.RulingMessage;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Joins an owner's rulings to its group's log, the map and the peers. */
 final class OwnersRulingHost implements RulingHost {
   private static final int MAX_SPANS = 32_768;
+
+  /** A put takes about half as long as its whole range does. */
+  private static final int PUT_TIMES_PER_RANGE = 2;
 
   private final ReplicaEnvironment node;
   private final RulingRouter router;
@@ -79,8 +83,17 @@ final class OwnersRulingHost implements RulingHost {
   }
 
   @Override
-  public Condition condition() {
-    return condition.of(owner.replica.members(), owner.health(), nowMs());
+  public Prospect prospect() {
+    NodeLoad load = node.peers().healthOf(node.peers().selfId()).load();
+    int puts = 1 + PUT_TIMES_PER_RANGE * router.guests.count(nowMs());
+    return new Prospect(
+        condition.of(owner.replica.members(), owner.health(), nowMs()),
+        load.waitMs() + puts * load.putMs());
+  }
+
+  @Override
+  public void awaitGuest() {
+    router.guests.add(nowMs());
   }
 
   @Override

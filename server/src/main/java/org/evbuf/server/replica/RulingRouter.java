@@ -6,11 +6,13 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.rulings.AwaitedGuests;
 import org.evbuf.server.rulings.RunPaces;
 
 /** Carries messages about rulings between groups' owners, which may be on one node. */
 public final class RulingRouter {
   final RunPaces paces = new RunPaces();
+  final AwaitedGuests guests = new AwaitedGuests();
 
   private final PeerTable peers;
   private final Replicas replicas;

@@ -6,8 +6,6 @@ public enum Condition {
   FIT,
   /** A member is down, or the group has lately been worse than fit. */
   DEGRADED,
-  /** Payloads queue at its owner, or at too many followers. */
-  BUSY,
   NEARLY_FULL,
   /** Every commit waits for a slow member. */
   SLOW,

@@ -16,7 +16,7 @@ final class Contacts {
 
   private static final class Contact {
     long owner;
-    Condition condition = Condition.STOPPED;
+    Prospect prospect = Prospect.SILENT;
     long heardMs = Long.MIN_VALUE;
     long unansweredSinceMs = Long.MAX_VALUE;
   }
@@ -33,7 +33,7 @@ final class Contacts {
   }
 
   RulingMessage.Sender self(Part part) {
-    return new RulingMessage.Sender(part, ownGroup, ownNode, host.condition());
+    return new RulingMessage.Sender(part, ownGroup, ownNode, host.prospect());
   }
 
   void send(int group, RulingMessage message) {
@@ -59,7 +59,7 @@ final class Contacts {
   void hear(RulingMessage.Sender sender) {
     Contact contact = contactOf(sender.group());
     contact.owner = sender.node();
-    contact.condition = sender.condition();
+    contact.prospect = sender.prospect();
     contact.heardMs = host.nowMs();
     contact.unansweredSinceMs = Long.MAX_VALUE;
   }
@@ -72,8 +72,8 @@ final class Contacts {
     return contactOf(group).heardMs >= timeMs;
   }
 
-  Condition conditionOf(int group) {
-    return isSilent(group) ? Condition.STOPPED : contactOf(group).condition;
+  Prospect prospectOf(int group) {
+    return isSilent(group) ? Prospect.SILENT : contactOf(group).prospect;
   }
 
   private boolean isUnansweredFor(int group, int ms) {

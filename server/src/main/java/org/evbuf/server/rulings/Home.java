@@ -37,7 +37,7 @@ final class Home extends Candidate {
    * the stand-in no choice.
    */
   private int patienceMs(Want want) {
-    if (host.condition() != Condition.FIT) {
+    if (host.prospect().condition() != Condition.FIT) {
       return Contacts.SILENT_MS;
     }
     return want.urgent() ? 0 : Contacts.RESEND_MS;

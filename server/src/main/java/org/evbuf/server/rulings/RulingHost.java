@@ -21,7 +21,10 @@ public interface RulingHost {
   /** The group's present one, which each salvage raises. */
   long generation();
 
-  Condition condition();
+  Prospect prospect();
+
+  /** The group has agreed to take a span as a stand-in. */
+  void awaitGuest();
 
   /** Those that the group has applied. */
   Rulings rulings();

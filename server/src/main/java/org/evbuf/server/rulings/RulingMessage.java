@@ -9,7 +9,7 @@ import org.evbuf.protocol.wire.Tag;
  */
 public record RulingMessage(Rulings.Slot slot, Sender from, Part to, Body body) {
   /** A group, with the node that owns it. */
-  public record Sender(Part part, int group, long node, Condition condition) {}
+  public record Sender(Part part, int group, long node, Prospect prospect) {}
 
   /** What it says. */
   public sealed interface Body {}

@@ -76,10 +76,7 @@ final class StandIn extends Candidate {
   }
 
   private void choose(Want want) {
-    boolean takes =
-        want.rounds.count() <= MAX_AWAY_ROUNDS
-            && host.condition().betterThan(contacts.conditionOf(home))
-            && host.takesEventsOf(slot.run());
+    boolean takes = agrees(want) && host.takesEventsOf(slot.run());
     if (takes && heard.gaps(want.rounds).isEmpty()) {
       followReferee(want);
       return;
@@ -92,6 +89,17 @@ final class StandIn extends Candidate {
     if (!awaitsReferee && !contacts.isSilent(home)) {
       judge.rule(slot, new RuledSpan(want.rounds, Ruling.HOME), want.urgent());
     }
+  }
+
+  /** It stays with a yes, which itself makes its prospect worse. */
+  private boolean agrees(Want want) {
+    if (!want.agreed
+        && want.rounds.count() <= MAX_AWAY_ROUNDS
+        && host.prospect().betterThan(contacts.prospectOf(home))) {
+      want.agreed = true;
+      host.awaitGuest();
+    }
+    return want.agreed;
   }
 
   /** The only way to an AWAY here. So it shows that both judges have ruled so. */

@@ -5,6 +5,9 @@ final class Want {
   /** Whoever still needs the ruling by then asks anew. */
   private static final int LAPSE_MS = 2000;
 
+  /** Whether the stand-in has agreed to take these ranges. */
+  boolean agreed;
+
   final Rounds rounds;
   final long sinceMs;
 

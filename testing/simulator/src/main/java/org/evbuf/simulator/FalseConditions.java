@@ -5,6 +5,7 @@ import java.util.function.UnaryOperator;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.rulings.Condition;
+import org.evbuf.server.rulings.Prospect;
 import org.evbuf.server.rulings.RulingMessage;
 import org.evbuf.simulator.world.SeededRandom;
 
@@ -28,7 +29,11 @@ record FalseConditions(SeededRandom random) implements UnaryOperator<Packet> {
     RulingMessage.Sender from = truth.from();
     Condition condition = random.pick(List.of(Condition.FIT, Condition.STOPPED));
     RulingMessage.Sender liar =
-        new RulingMessage.Sender(from.part(), from.group(), from.node(), condition);
+        new RulingMessage.Sender(
+            from.part(),
+            from.group(),
+            from.node(),
+            new Prospect(condition, from.prospect().putMs()));
     return new PeerMessage.OfRulings(
         sent.group(), new RulingMessage(truth.slot(), liar, truth.to(), truth.body()));
   }
