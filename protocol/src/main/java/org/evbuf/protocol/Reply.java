@@ -39,9 +39,9 @@ public sealed interface Reply {
   @Tag(60)
   record Owns(int group, long term, long node) implements Reply, Announcement {}
 
-  /** The group holds this range, and the slot's other group held the one before. */
+  /** This group will probably hold the slot's ranges from this one on. It is no ruling. */
   @Tag(126)
-  record Holds(int group, long run, int slot, long range) implements Reply, Announcement {}
+  record Forecast(int group, long run, int slot, long range) implements Reply, Announcement {}
 
   @Tag(102)
   record Probed(byte[] padding) implements Reply {

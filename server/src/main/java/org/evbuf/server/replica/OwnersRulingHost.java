@@ -136,7 +136,7 @@ final class OwnersRulingHost implements RulingHost {
   }
 
   @Override
-  public void announce(Reply.Holds news) {
+  public void announce(Reply.Forecast news) {
     router.announce(news);
   }
 

@@ -17,18 +17,18 @@ public final class RulingRouter {
   private final PeerTable peers;
   private final Replicas replicas;
   private final Deque<PeerMessage.OfRulings> toSelf = new ArrayDeque<>();
-  private Consumer<Reply.Holds> readouts = news -> {};
+  private Consumer<Reply.Forecast> readouts = news -> {};
 
   RulingRouter(PeerTable peers, Replicas replicas) {
     this.peers = peers;
     this.replicas = replicas;
   }
 
-  public void announceTo(Consumer<Reply.Holds> listener) {
+  public void announceTo(Consumer<Reply.Forecast> listener) {
     readouts = listener;
   }
 
-  void announce(Reply.Holds news) {
+  void announce(Reply.Forecast news) {
     readouts.accept(news);
   }
 

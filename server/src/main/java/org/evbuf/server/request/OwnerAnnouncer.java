@@ -69,7 +69,7 @@ public final class OwnerAnnouncer {
   }
 
   /** Without this, every readout would first send its part of the range to the wrong group. */
-  public void announceHolder(Reply.Holds news) {
+  public void announceHolder(Reply.Forecast news) {
     listeners.stream()
         .filter(session -> session.account.hasPut())
         .forEach(each -> each.announce(news));

@@ -71,7 +71,7 @@ abstract class Candidate extends Party {
     return holderOf(round) == Holder.UNKNOWN && wantOf(round).isEmpty();
   }
 
-  private Optional<Want> wantOf(long round) {
+  final Optional<Want> wantOf(long round) {
     return wants.stream().filter(want -> want.rounds.contains(round)).findFirst();
   }
 

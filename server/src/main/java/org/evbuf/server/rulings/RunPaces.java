@@ -10,8 +10,7 @@ import java.util.function.BiConsumer;
  */
 public final class RunPaces {
   /** Time for two judges' commits, even if the rate doubles. An earlier ruling would be stale. */
-  static final int LEAD_MS =
-      Integer.parseInt(System.getenv().getOrDefault("LEAD_MS", "600"));
+  static final int LEAD_MS = Integer.parseInt(System.getenv().getOrDefault("LEAD_MS", "600"));
 
   /**
    * Groups ask at multiples of this. So a node syncs the rulings of all its groups together, and

@@ -50,7 +50,7 @@ final class StandIn extends Candidate {
     RuledSpans stored = judge.stored(slot);
     if (stored.gaps(want.rounds).isEmpty()) {
       tell(Part.HOME, home, stored, want.rounds);
-      announceMoves(stored, want.rounds);
+      forecast(want, stored.at(want.rounds.first()) == Ruling.AWAY);
       return true;
     }
     noteStall(want, home);
@@ -64,19 +64,24 @@ final class StandIn extends Candidate {
     return false;
   }
 
-  private void announceMoves(RuledSpans stored, Rounds rounds) {
-    for (RuledSpan span : stored.overlapping(rounds)) {
-      long first = span.rounds().first();
-      boolean away = span.ruling() == Ruling.AWAY;
-      if (rounds.contains(first) && (away || stored.at(first - 1) == Ruling.AWAY)) {
-        long range = placement.rangeOfSlot(slot.slot(), first);
-        host.announce(new Reply.Holds(away ? own : home, slot.run(), slot.slot(), range));
-      }
+  /** Readouts send a range where the one before went, unless they hear otherwise in time. */
+  private void forecast(Want want, boolean away) {
+    long first = want.rounds.first();
+    boolean presumedAway =
+        want.forecast == null
+            ? holderOf(first - 1) == Holder.HERE
+                || wantOf(first - 1).filter(earlier -> earlier.agreed).isPresent()
+            : want.forecast == Ruling.AWAY;
+    want.forecast = away ? Ruling.AWAY : Ruling.HOME;
+    if (away != presumedAway) {
+      long range = placement.rangeOfSlot(slot.slot(), first);
+      host.announce(new Reply.Forecast(away ? own : home, slot.run(), slot.slot(), range));
     }
   }
 
   private void choose(Want want) {
     boolean takes = agrees(want) && host.takesEventsOf(slot.run());
+    forecast(want, takes);
     if (takes && heard.gaps(want.rounds).isEmpty()) {
       followReferee(want);
       return;

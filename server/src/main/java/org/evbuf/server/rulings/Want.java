@@ -1,15 +1,20 @@
 package org.evbuf.server.rulings;
 
+import org.jspecify.annotations.Nullable;
+
 /** A span on which a ruling is sought. */
 final class Want {
   /** Whoever still needs the ruling by then asks anew. */
   private static final int LAPSE_MS = 2000;
 
+  final Rounds rounds;
+  final long sinceMs;
+
   /** Whether the stand-in has agreed to take these ranges. */
   boolean agreed;
 
-  final Rounds rounds;
-  final long sinceMs;
+  /** What the stand-in has led its readouts to expect. */
+  @Nullable Ruling forecast;
 
   /** Whether a put waits for it. */
   private boolean urgent;

@@ -22,8 +22,10 @@ public final class Holders {
 
   private record Key(long run, int slot) {}
 
+  private record Heard(int group, boolean ruled) {}
+
   private static final class Slot {
-    final NavigableMap<Long, Integer> groupByRange = new TreeMap<>(Long::compareUnsigned);
+    final NavigableMap<Long, Heard> groupByRange = new TreeMap<>(Long::compareUnsigned);
     long unruledSinceMs;
     long unruledSeenMs = NEVER_SEEN;
   }
@@ -33,30 +35,37 @@ public final class Holders {
 
   /** The event's group if that is known, and otherwise the one that got its slot's last range. */
   public int likelyGroup(RunPlacement run, int slot, long event) {
-    Map.Entry<Long, Integer> last = lastKnown(run, slot, event);
+    Map.Entry<Long, Heard> last = lastHeard(run, slot, event);
     int standIn = run.standIns()[slot];
-    return last != null && last.getValue() == standIn ? standIn : run.groups()[slot];
+    return last != null && last.getValue().group == standIn ? standIn : run.groups()[slot];
   }
 
   public boolean isKnownToHold(int group, RunPlacement run, long event) {
-    Map.Entry<Long, Integer> last = lastKnown(run, run.placement().slotOf(event), event);
+    Map.Entry<Long, Heard> last = lastHeard(run, run.placement().slotOf(event), event);
     return last != null
-        && last.getValue() == group
+        && last.getValue().equals(new Heard(group, true))
         && last.getKey() == run.placement().rangeOf(event);
   }
 
   public void learn(int group, RunPlacement run, long event) {
-    learn(group, slotOf(run, event), run.placement().rangeOf(event));
-  }
-
-  void learn(Reply.Holds news) {
-    learn(news.group(), slotOf(new Key(news.run(), news.slot())), news.range());
-  }
-
-  private static void learn(int group, Slot slot, long range) {
-    if (slot.groupByRange.put(range, group) == null) {
+    Slot slot = slotOf(run, event);
+    long range = run.placement().rangeOf(event);
+    Heard before = slot.groupByRange.put(range, new Heard(group, true));
+    if (before == null || !before.ruled) {
       slot.unruledSeenMs = NEVER_SEEN;
     }
+    trim(slot, range);
+  }
+
+  /** A forecast decides only which group is tried first. */
+  void expect(Reply.Forecast news) {
+    Slot slot = slotOf(new Key(news.run(), news.slot()));
+    slot.groupByRange.merge(
+        news.range(), new Heard(news.group(), false), (old, newer) -> old.ruled ? old : newer);
+    trim(slot, news.range());
+  }
+
+  private static void trim(Slot slot, long range) {
     if (slot.groupByRange.size() > MAX_RANGES_PER_SLOT) {
       long lowest = slot.groupByRange.firstKey();
       slot.groupByRange.remove(lowest == range ? slot.groupByRange.lastKey() : lowest);
@@ -71,7 +80,7 @@ public final class Holders {
     return nowMs - slot.unruledSinceMs;
   }
 
-  private Map.@Nullable Entry<Long, Integer> lastKnown(RunPlacement run, int slot, long event) {
+  private Map.@Nullable Entry<Long, Heard> lastHeard(RunPlacement run, int slot, long event) {
     Slot known = slots.isEmpty() ? null : slots.get(new Key(run.run().run(), slot));
     return known == null ? null : known.groupByRange.floorEntry(run.placement().rangeOf(event));
   }

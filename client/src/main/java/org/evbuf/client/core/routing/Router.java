@@ -65,8 +65,8 @@ public final class Router {
   private void onAnnouncement(NodeConnection node, Reply.Announcement news) {
     if (news instanceof Reply.Owns owns) {
       to(owns.group()).locator.onAnnouncement(node, owns, context.nowMs());
-    } else if (news instanceof Reply.Holds holds) {
-      holders.learn(holds);
+    } else if (news instanceof Reply.Forecast forecast) {
+      holders.expect(forecast);
     }
   }
 
