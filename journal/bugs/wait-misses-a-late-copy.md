@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Two guesses about time, and it is not known which failed. A report counted as made when it arrived. And a follower was taken to get a put's entry within 0.5 s, so a later entry passed for one of a put after the wait began.
 
-**Fix.** A report is allowed a second on its way. A copy must have every payload up to when it was seen to reach its owner's log.
+**Fix.** The command asks each node itself, so a report is known to have been made between the question and the answer. A copy must have every payload up to when it was seen to reach its owner's log.
 
-**Tests.** `RestartSafetyTest` has a case for each. Without the fix, the second failed in one run of three: in the others something else held the wait up.
+**What did not do.** 0.12.0 allowed a report a second on its way to the controller, which left slower ones. Reading the clock after the status call would not have ended that: a slow answer then makes an old report look new.
 
-**Left.** A report or a status call that takes over a second can still hide such a copy. `WaitCommand` should read its clock after that call.
+**Tests.** `RestartSafetyTest` has a case for each guess. Without the fix, that of the late entry failed in one run of three: in the others something else held the wait up.

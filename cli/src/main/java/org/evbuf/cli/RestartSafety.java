@@ -1,23 +1,27 @@
 package org.evbuf.cli;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
-import org.evbuf.protocol.Reply;
 
-/** Judges, from one status after another, whether every group could do without any one node. */
+/**
+ * Judges, poll after poll, whether every group could do without any one node. It asks the nodes
+ * themselves, since nothing tells how long a report was on its way to the controller.
+ */
 final class RestartSafety {
   /** Nodes report once a second. */
   private static final long FRESH_MS = 2_500;
 
-  /** A report may have been made this long before it arrived. */
-  private static final long TRANSIT_MS = 1_000;
+  /** A late copy's age comes from its node's clock, which is rounded and may drift. */
+  private static final long AGE_ERROR_MS = 1_000;
 
   private record Copy(int group, long node) {}
 
@@ -29,12 +33,15 @@ final class RestartSafety {
 
   private final SavedCopies<Copy> saved = new SavedCopies<>();
 
-  /**
-   * What stands in the way, if anything.
-   *
-   * @param waitedMs reports older than this may be from before the last restart, and don't count
-   */
-  Optional<String> obstacle(ClusterStatus status, long waitedMs) {
+  private final Admin admin;
+  private final long startNs = System.nanoTime();
+
+  RestartSafety(Admin admin) {
+    this.admin = admin;
+  }
+
+  /** What stands in the way, if anything. */
+  Optional<String> obstacle(ClusterStatus status) {
     ClusterMap map = status.map();
     if (status.controller() == 0) {
       return Optional.of("the controller has no majority");
@@ -43,21 +50,19 @@ final class RestartSafety {
     Map<Integer, NodeReport.Replica> owners = new HashMap<>();
     Map<Long, String> zones = new HashMap<>();
     Map<Long, Long> oldestLateCopyMs = new HashMap<>();
-    List<NodeReport> fresh = new ArrayList<>();
-    for (Reply.Heard heard : status.nodes()) {
-      if (heard.ageMs() < Math.min(FRESH_MS, waitedMs - TRANSIT_MS)) {
-        fresh.add(heard.report());
-        zones.put(heard.report().id(), heard.report().zone());
-        NodeReport.Gauges gauges = heard.report().gauges();
-        if (gauges.lateCopyBytes() > 0) {
-          oldestLateCopyMs.put(
-              heard.report().id(), waitedMs - heard.ageMs() - gauges.lateCopyAgeMs());
-        }
-        for (NodeReport.Replica replica : heard.report().replicas()) {
-          copies.put(new Copy(replica.group(), heard.report().id()), replica);
-          if (replica.owner()) {
-            owners.merge(replica.group(), replica, (a, b) -> a.term() > b.term() ? a : b);
-          }
+    // Each report was made between these two times. Every use takes the one that is less hopeful.
+    long askedMs = elapsedMs();
+    List<NodeReport> fresh = askNodes(status);
+    long answeredMs = elapsedMs();
+    for (NodeReport report : fresh) {
+      zones.put(report.id(), report.zone());
+      if (report.gauges().lateCopyBytes() > 0) {
+        oldestLateCopyMs.put(report.id(), askedMs - report.gauges().lateCopyAgeMs());
+      }
+      for (NodeReport.Replica replica : report.replicas()) {
+        copies.put(new Copy(replica.group(), report.id()), replica);
+        if (replica.owner()) {
+          owners.merge(replica.group(), replica, (a, b) -> a.term() > b.term() ? a : b);
         }
       }
     }
@@ -65,18 +70,18 @@ final class RestartSafety {
     copies.forEach(
         (copy, replica) -> {
           if (replica.lastIndex() >= indexesToReach.getOrDefault(copy.group, Long.MAX_VALUE)) {
-            reachedMs.putIfAbsent(copy, waitedMs);
+            reachedMs.putIfAbsent(copy, answeredMs);
           }
           // Under load some copies are always late. Those of the entries up to then must be made.
           Long lateSinceMs = oldestLateCopyMs.get(copy.node);
           if (replica.lackingBytes() > 0
               && lateSinceMs != null
-              && lateSinceMs - TRANSIT_MS <= reachedMs.getOrDefault(copy, waitedMs)) {
+              && lateSinceMs <= reachedMs.getOrDefault(copy, answeredMs) + AGE_ERROR_MS) {
             saved.onBehind(copy);
           } else if (replica.complete() || replica.lackingBytes() > 0) {
             saved.onSaved(copy);
           } else {
-            saved.onFetched(copy, waitedMs);
+            saved.onFetched(copy, answeredMs);
           }
         });
     List<Unreadable> unreadable =
@@ -102,7 +107,7 @@ final class RestartSafety {
             || copy.trust() != NodeReport.Trust.FULL
             || copy.lastIndex() < index) {
           return Optional.of(name + " has not caught up with group " + group.id());
-        } else if (!saved.has(new Copy(group.id(), voter), waitedMs)) {
+        } else if (!saved.has(new Copy(group.id(), voter), askedMs)) {
           return Optional.of(name + " is still fetching late copies of group " + group.id());
         }
       }
@@ -116,8 +121,23 @@ final class RestartSafety {
       }
     }
     // It would have to take over some of the next node's groups.
-    return Formation.warming(
-        status.nodes().stream().filter(heard -> heard.ageMs() < FRESH_MS).map(Reply.Heard::report));
+    return Formation.warming(fresh.stream());
+  }
+
+  /** New reports from those nodes that the controller hears, and that answer. */
+  private List<NodeReport> askNodes(ClusterStatus status) {
+    List<CompletableFuture<Optional<NodeReport>>> answers =
+        status.nodes().stream()
+            .filter(heard -> heard.ageMs() < FRESH_MS)
+            .map(heard -> admin.describe(heard.report().address()))
+            .map(
+                answer -> answer.thenApply(Optional::of).exceptionally(silence -> Optional.empty()))
+            .toList();
+    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+
+  private long elapsedMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
   }
 
   /** A restart keeps a damaged copy, but a node that is drained is about to go for good. */

@@ -40,7 +40,7 @@ final class WaitCommand extends ClientCommand {
   @Override
   int run(EvbufClient client) throws InterruptedException {
     long startNs = System.nanoTime();
-    RestartSafety safety = new RestartSafety();
+    RestartSafety safety = new RestartSafety(client.admin());
     new Formation(client.admin(), List.of(), wait, () -> {})
         .await(
             "no node may be restarted yet",
@@ -50,7 +50,7 @@ final class WaitCommand extends ClientCommand {
               if (status.map().shape().replicas() == 1) {
                 throw new Failure("with one replica, any restart stops the node's groups");
               }
-              return notJoined(status, waitedMs).or(() -> safety.obstacle(status, waitedMs));
+              return notJoined(status, waitedMs).or(() -> safety.obstacle(status));
             });
     ClusterStatus ready = client.admin().status().join();
     List<Unreadable> unreadable =

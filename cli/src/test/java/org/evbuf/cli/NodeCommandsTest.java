@@ -153,12 +153,12 @@ class NodeCommandsTest {
     form(3);
     restart(2, "zone1");
     try (EvbufClient client = EvbufClient.connect(address(0))) {
-      RestartSafety safety = new RestartSafety();
+      RestartSafety safety = new RestartSafety(client.admin());
       await()
           .atMost(PATIENCE)
           .untilAsserted(
               () ->
-                  assertThat(safety.obstacle(client.admin().status().join(), Long.MAX_VALUE))
+                  assertThat(safety.obstacle(client.admin().status().join()))
                       .contains("group 0 has two copies in zone zone1"));
     }
 
@@ -225,7 +225,7 @@ class NodeCommandsTest {
       drain.words = List.of(address(holder));
       assertThatThrownBy(() -> drain.run(client))
           .hasMessageContainingAll("don't stop " + address(holder), "run 7 event 42");
-      assertThat(new RestartSafety().obstacle(client.admin().status().join(), Long.MAX_VALUE))
+      assertThat(new RestartSafety(client.admin()).obstacle(client.admin().status().join()))
           .hasValueSatisfying(why -> assertThat(why).contains("run 7 event 42"));
 
       Claim claim = client.claim(7, 42, ClaimOptions.of(Queue.READY)).join().orElseThrow();

@@ -3,12 +3,13 @@ package org.evbuf.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.NodeReport;
-import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Tag;
@@ -23,9 +24,9 @@ class RestartSafetyTest {
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
       assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
       ClusterStatus before = client.admin().status().join();
-      assertThat(new RestartSafety().obstacle(before, 0)).isNotEqualTo(Optional.empty());
 
       cluster.stop(2);
+      assertThat(new RestartSafety(client.admin()).obstacle(before)).isPresent();
       assertThat(await(cluster, "3s")).isEqualTo(Exit.FAILED);
       cluster.restart(2);
       assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
@@ -53,14 +54,21 @@ class RestartSafetyTest {
   }
 
   @Test
-  void aReportThatArrivesAsTheWaitBeginsDoesNotCount(@TempDir Path folder) throws Exception {
+  void reportsThatWereLongOnTheirWayHideNoLateCopy(@TempDir Path folder) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(folder, 3);
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
+      client.admin().openRun(1, RunSettings.of(1)).join();
       assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
-      ClusterStatus status = client.admin().status().join();
-      long oldestMs = status.nodes().stream().mapToLong(Reply.Heard::ageMs).max().orElseThrow();
+      ClusterStatus delayed = client.admin().status().join();
+      assertThat(client.put(1, 0, 0, new byte[1000]).join().saved()).isTrue();
 
-      assertThat(new RestartSafety().obstacle(status, oldestMs + 1)).isPresent();
+      RestartSafety safety = new RestartSafety(client.admin());
+      new Formation(client.admin(), List.of(), Duration.ofMinutes(2), () -> {})
+          .await("it never ends", () -> safety.obstacle(delayed));
+
+      for (String address : cluster.addresses()) {
+        assertThat(client.admin().describe(address).join().gauges().storedBytes()).isEqualTo(1000);
+      }
     }
   }
 
@@ -69,17 +77,17 @@ class RestartSafetyTest {
     try (LocalCluster cluster = LocalCluster.start(folder, 3);
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
       client.admin().openRun(1, RunSettings.of(1)).join();
-      ClusterStatus status;
+      Optional<String> obstacle;
       int event = 0;
       do {
         assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
         assertThat(client.put(1, event++, 0, new byte[1000]).join().saved()).isTrue();
-        Thread.sleep(2_000); // Every node reports meanwhile, and the third copy is not yet due.
-        status = client.admin().status().join();
-      } while (status.nodes().stream()
-          .allMatch(heard -> heard.report().gauges().lateCopyBytes() == 0));
+        Thread.sleep(2_000); // The third copy is not yet due.
+        obstacle = new RestartSafety(client.admin()).obstacle(client.admin().status().join());
+      } while (cluster.addresses().stream()
+          .allMatch(node -> client.admin().describe(node).join().gauges().lateCopyBytes() == 0));
 
-      assertThat(new RestartSafety().obstacle(status, 10_000)).isPresent();
+      assertThat(obstacle).isPresent();
     }
   }
 
