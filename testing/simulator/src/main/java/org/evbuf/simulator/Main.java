@@ -1,13 +1,17 @@
 package org.evbuf.simulator;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.support.CoverageMark;
 import picocli.CommandLine;
@@ -20,6 +24,8 @@ import picocli.CommandLine.Parameters;
     name = "tools/simulate",
     description = "Runs seeded simulations, and exits with 1 if any fails.")
 public final class Main implements Callable<Integer> {
+  private static final int PROGRESS_SECONDS = 60;
+
   @Parameters(index = "0", paramLabel = "FIRST", description = "The first seed.")
   private long first;
 
@@ -45,6 +51,7 @@ public final class Main implements Callable<Integer> {
   private int groupsPerNode = ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE;
 
   private final Map<CoverageMark, Integer> seedsByPath = new ConcurrentHashMap<>();
+  private final LongAdder passes = new LongAdder();
   private final LongAdder failures = new LongAdder();
   private final LongAdder steps = new LongAdder();
   private final LongAdder simulatedMs = new LongAdder();
@@ -66,22 +73,32 @@ public final class Main implements Callable<Integer> {
     }
     long startNs = System.nanoTime();
     AtomicLong next = new AtomicLong(first);
-    new ForkJoinPool(threads)
-        .submit(() -> IntStream.range(0, threads).parallel().forEach(thread -> runSeeds(next)))
-        .get();
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    List<Future<?>> runners = new ArrayList<>();
+    for (int thread = 0; thread < threads; thread++) {
+      runners.add(pool.submit(() -> runSeeds(next)));
+    }
+    pool.shutdown();
+    while (!pool.awaitTermination(PROGRESS_SECONDS, TimeUnit.SECONDS)) {
+      System.out.println("So far: " + tally(startNs));
+    }
+    for (Future<?> runner : runners) {
+      runner.get();
+    }
     System.out.println("Seeds that reached each rare path:");
     for (CoverageMark path : CoverageMark.values()) {
       System.out.printf("%-28s %,15d%n", path, seedsByPath.getOrDefault(path, 0));
     }
     System.out.printf(
-        "%,d seeds, %,d failed, in %,d s: %,d steps, %,d simulated seconds, %,d saved events%n",
-        count,
-        failures.sum(),
-        (System.nanoTime() - startNs) / 1_000_000_000,
-        steps.sum(),
-        simulatedMs.sum() / 1000,
-        savedEvents.sum());
+        "%s: %,d steps, %,d simulated seconds, %,d saved events%n",
+        tally(startNs), steps.sum(), simulatedMs.sum() / 1000, savedEvents.sum());
     return failures.sum() == 0 ? 0 : 1;
+  }
+
+  private String tally(long startNs) {
+    long failed = failures.sum();
+    return "%,d seeds, %,d failed, in %,d s"
+        .formatted(passes.sum() + failed, failed, (System.nanoTime() - startNs) / 1_000_000_000);
   }
 
   private void runSeeds(AtomicLong next) {
@@ -92,9 +109,14 @@ public final class Main implements Callable<Integer> {
         steps.add(result.steps());
         simulatedMs.add(result.simulatedMs());
         savedEvents.add(result.savedEvents());
+        passes.increment();
       } catch (Trial.Failure failure) {
         failures.increment();
         System.out.println(failure.getMessage());
+      } catch (RuntimeException | Error e) {
+        failures.increment();
+        System.out.println("seed " + seed + " failed, and ended its thread: " + e);
+        throw e;
       }
     }
   }
