@@ -27,6 +27,10 @@ public record KeptSpan(long first, long last, String stream) {
     return Long.compareUnsigned(first, event) <= 0 && Long.compareUnsigned(event, last) <= 0;
   }
 
+  public boolean contains(KeptSpan other) {
+    return stream.equals(other.stream) && covers(other.first) && covers(other.last);
+  }
+
   /** The fewest spans that keep the same events in the same streams, in order. */
   static List<KeptSpan> joined(List<KeptSpan> spans) {
     List<KeptSpan> joined = new ArrayList<>();

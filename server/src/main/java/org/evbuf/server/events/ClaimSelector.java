@@ -64,9 +64,17 @@ public final class ClaimSelector {
     return ifClaimable(index.waitingIn(queue).first(runs, suspects));
   }
 
-  /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
+  /**
+   * A lease starts only when its payloads are at hand, so a new owner may have to fetch first. A
+   * queue also waits while {@link KeptSpans} has yet to take its first event away.
+   */
   private @Nullable Event ifClaimable(@Nullable Event first) {
-    return first == null || index.payloads.awaitsFetch(first) || awaitsMap(first) ? null : first;
+    return first == null
+            || index.payloads.awaitsFetch(first)
+            || awaitsMap(first)
+            || first.isSpared()
+        ? null
+        : first;
   }
 
   /** Whether this owner can't yet tell which of the fragments that it lacks were left out. */
@@ -134,6 +142,7 @@ public final class ClaimSelector {
         && event.stage == event.run.stageFor(request.queue(), request.stage())
         && event.sinceMs <= index.clockMs.getAsLong()
         && !awaitsMap(event)
+        && !event.isSpared()
         && !index.promised.equals(event.list);
   }
 

@@ -1,6 +1,8 @@
 package org.evbuf.server.events;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Runs;
@@ -9,16 +11,18 @@ import org.evbuf.protocol.Stages;
 /**
  * A run's {@link KeptSpan}s in one group. From the entry that adds a span on, an event of it that
  * would wait for a filter, or go without being archived, goes to the archivers instead: see {@link
- * EventIndex#moveOn}. The owner sends on those that wait already, in short steps.
+ * EventIndex#moveOn}. The owner sends on those that wait already, in short steps, and gives none of
+ * them to a filter meanwhile.
  */
 final class KeptSpans {
   private final Run run;
   private List<KeptSpan> spans = List.of();
 
-  /** Up to where no event waits for a filter. It is not saved: starting again is only slower. */
-  private int sweptSpans;
-
-  private long sweptEvents;
+  /**
+   * The parts in which events may still wait for a filter, newest first. It is not saved: starting
+   * again is only slower.
+   */
+  private final Deque<KeptSpan> unswept = new ArrayDeque<>(0);
 
   KeptSpans(Run run) {
     this.run = run;
@@ -29,10 +33,34 @@ final class KeptSpans {
     if (spans.equals(current)) {
       return false;
     }
+    // A follower sweeps nothing, so its parts would pile up.
+    if (unswept.size() > 2 * KeptSpan.MOST || !spans.stream().allMatch(old -> isIn(current, old))) {
+      unswept.clear();
+      spans = List.of();
+    }
+    current.forEach(this::addNewParts);
     spans = current;
-    sweptSpans = 0;
-    sweptEvents = 0;
     return true;
+  }
+
+  private void addNewParts(KeptSpan span) {
+    long first = span.first();
+    for (KeptSpan old : spans) {
+      if (span.contains(old)) {
+        if (old.first() != first) {
+          unswept.push(new KeptSpan(first, old.first() - 1, span.stream()));
+        }
+        if (old.last() == span.last()) {
+          return;
+        }
+        first = old.last() + 1;
+      }
+    }
+    unswept.push(new KeptSpan(first, span.last(), span.stream()));
+  }
+
+  private static boolean isIn(List<KeptSpan> some, KeptSpan part) {
+    return some.stream().anyMatch(span -> span.contains(part));
   }
 
   boolean cover(long event) {
@@ -83,19 +111,18 @@ final class KeptSpans {
 
   /** For the owner: adds the next step if there is one, and returns the most that it looked at. */
   int addDue(int stepEvents, List<Command> commands) {
-    if (sweptSpans == spans.size()) {
+    KeptSpan part = unswept.peek();
+    if (part == null) {
       return 0;
     }
-    KeptSpan span = spans.get(sweptSpans);
-    long first = span.first() + sweptEvents;
-    long last = run.endOfStep(first, span.last(), stepEvents);
-    if (!waitingForFilters(first, last).isEmpty()) {
-      commands.add(new Command.KeepSpan(run.number, first, last));
-    } else if (last == span.last()) {
-      sweptSpans++;
-      sweptEvents = 0;
+    long last = run.endOfStep(part.first(), part.last(), stepEvents);
+    if (!waitingForFilters(part.first(), last).isEmpty()) {
+      commands.add(new Command.KeepSpan(run.number, part.first(), last));
     } else {
-      sweptEvents = last + 1 - span.first();
+      unswept.pop();
+      if (last != part.last()) {
+        unswept.push(new KeptSpan(last + 1, part.last(), part.stream()));
+      }
     }
     return Math.min(stepEvents, run.events.heldCount());
   }

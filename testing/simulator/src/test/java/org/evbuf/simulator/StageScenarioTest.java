@@ -2,6 +2,7 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action.Kind;
@@ -73,6 +74,47 @@ public class StageScenarioTest {
     assertThat(scenario.act(archivers[1], Kind.DELETE)).isEqualTo(Answer.STALE_TOKEN);
     Claim again = scenario.claim(Scenario.options(Queue.KEPT)).get(0);
     assertThat(again.grant().streams()).contains(Decisions.SPAN);
+  }
+
+  @Test
+  void filtersPassOverANewSpanHoweverManyCameBefore() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    for (int event = 0; event < 2 * KeptSpan.MOST; event += 2) {
+      scenario.save(event);
+      scenario.save(event + 1);
+      change(scenario, RunChange.NONE.keeping(new KeptSpan(event, event, Decisions.SPAN)));
+      List<Claim> claims =
+          scenario.claim(Scenario.options(Queue.READY).withWait(Duration.ofMillis(300)));
+      assertThat(claims).extracting(claim -> claim.grant().event()).containsExactly(event + 1L);
+      assertThat(scenario.act(claims.get(0), Kind.DELETE)).isEqualTo(Answer.OK);
+    }
+  }
+
+  @Test
+  void noFilterGetsAnEventOfANewSpanByItsNumber() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    for (int event = 0; event < 20; event += 2) {
+      scenario.save(event);
+      change(scenario, RunChange.NONE.keeping(new KeptSpan(event, event, Decisions.SPAN)));
+      var claim = scenario.worker.claim(Scenario.RUN, event, Scenario.options(Queue.READY));
+      assertThat(scenario.simulation.await(claim).value()).isEmpty();
+    }
+  }
+
+  @Test
+  void aSpanThatJoinsEarlierOnesTakesWhatWaitsAroundThem() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1).withHold("", true));
+    for (int event = 0; event < 5; event++) {
+      scenario.save(event);
+    }
+    for (long[] span : new long[][] {{1, 1}, {3, 3}, {-1, -1}, {0, 4}, {0, -1}}) {
+      change(scenario, RunChange.NONE.keeping(new KeptSpan(span[0], span[1], Decisions.SPAN)));
+    }
+    for (int event = 0; event < 5; event++) {
+      assertThat(scenario.claim(Scenario.options(Queue.KEPT)))
+          .singleElement()
+          .satisfies(claim -> assertThat(scenario.act(claim, Kind.DELETE)).isEqualTo(Answer.OK));
+    }
   }
 
   private static void change(Scenario scenario, RunChange change) {

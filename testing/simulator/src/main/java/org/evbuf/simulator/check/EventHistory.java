@@ -137,6 +137,9 @@ final class EventHistory {
     require(
         inSpan || lease.queue == Queue.READY || !orders.keptBefore(event, lease.askedAt()),
         "an archiver got it without its span's stream");
+    require(
+        lease.queue == Queue.KEPT || !orders.keptBefore(event, lease.askedAt()),
+        "a filter got it after its span was kept");
     if (lease.queue == Queue.READY && lease.stage > 0) {
       requirePassed(lease);
     } else if (lease.grant.stream().equals(Decisions.SPAN)) {
