@@ -84,7 +84,7 @@ final class BlockTallies extends Item {
             tally.with(run.events.held(first, last).stream())));
   }
 
-  /** Call it after a close, which is what lets final blocks pile up. */
+  /** Call it after a close and when a run retires, which is what lets final blocks pile up. */
   void forgetOldest() {
     if (tallyBytes <= MAX_FINAL_BYTES) {
       return;
@@ -123,12 +123,14 @@ final class BlockTallies extends Item {
     tallyBytes -= tally.bytes();
   }
 
+  /** No delete frees the heap of final blocks, so that is part of what an empty node takes. */
   Footprint footprint() {
     if (byRun.isEmpty()) {
       return Footprint.NONE;
     }
     long bytes = tallyBytes + 1 + Integer.BYTES + 2L * Long.BYTES * byRun.size();
-    return new Footprint(HEAP_PER_SAVED_BYTE * bytes, 0, bytes, 0);
+    return new Footprint(
+        HEAP_PER_SAVED_BYTE * Math.max(0, tallyBytes - MAX_FINAL_BYTES), 0, bytes, 0);
   }
 
   long digest() {

@@ -219,6 +219,7 @@ final class EventIndex {
       run.shares().forEach(Share::keepHoles);
       active.remove(run);
       runs.pack(run);
+      blocks.forgetOldest();
     }
   }
 

@@ -359,6 +359,7 @@ public final class Queries {
         .plus(
             new Footprint(0, 0, index.receipts.snapshotBytes() + index.salvage.snapshotBytes(), 0))
         .plus(new Footprint(index.rulings.heapBytes(), 0, index.rulings.snapshotBytes(), 0))
+        .plus(index.blocks.footprint())
         .plus(index.active.footprint());
   }
 }

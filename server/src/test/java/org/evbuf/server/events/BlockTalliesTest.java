@@ -2,6 +2,8 @@ package org.evbuf.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -51,6 +53,28 @@ class BlockTalliesTest extends GroupFixture {
     assertThat(countsOf(0).map(BlockCounts::archived)).contains(1L);
   }
 
+  @Test
+  void theRoomThatIsKeptForACheckpointHoldsTheTallies() {
+    propose(new Command.Forget(RUN, Long.MAX_VALUE));
+    ByteBuf written = Unpooled.buffer();
+    machine.index.items().forEach(item -> item.write(written));
+    assertThat((long) written.readableBytes())
+        .isGreaterThan(BlockTallies.MAX_FINAL_BYTES)
+        .isLessThanOrEqualTo(machine.snapshotBytes() + Run.SNAPSHOT_BYTES);
+  }
+
+  @Test
+  void talliesThatCannotBeForgottenFillTheIndexUntilTheirRunRetires() {
+    propose(new Command.Forget(RUN, Long.MAX_VALUE));
+    assertThat(machine.queries().footprint().heldBytes())
+        .isGreaterThan(BlockTallies.MAX_FINAL_BYTES);
+
+    configure(BLOCKS, true);
+    act(grant(Queue.KEPT), Action.Kind.DELETE);
+    propose(new Command.Forget(RUN, Long.MAX_VALUE));
+    assertThat(machine.queries().footprint().heldBytes()).isLessThan(16 << 10);
+  }
+
   private void finish(long fromBlock, long toBlock) {
     for (long block = fromBlock; block < toBlock; block++) {
       fill(2 * block);
@@ -60,15 +84,19 @@ class BlockTalliesTest extends GroupFixture {
   }
 
   private void closeBelow(long block) {
+    configure(block, false);
+  }
+
+  private void configure(long firstOpenBlock, boolean closed) {
     propose(
         new Command.Configure(
             new RunConfig(
                 RUN,
-                SETTINGS.withBlocks(new Blocks(2, block)),
+                SETTINGS.withBlocks(new Blocks(2, firstOpenBlock)),
                 1,
                 0,
                 ++revision,
-                false,
+                closed,
                 List.of())));
   }
 
