@@ -92,7 +92,13 @@ final class ProgressUnderLoad {
     int lagMs = random.between(30, 60);
     putSteadily(group, lagMs);
     Runnable endLag = simulation.network().lag(random.pick(outsiders).host(), lagMs);
-    return simulation.checker().refusals().distance.lastsUntil(endLag);
+    Runnable endDistance = simulation.checker().refusals().distance.lastsUntil(endLag);
+    // An order takes several round trips to that node, which the shortest deadline doesn't hold.
+    Runnable endPatience = workload.holdAndResumeBy(simulation.operator());
+    return () -> {
+      endDistance.run();
+      endPatience.run();
+    };
   }
 
   private void putSteadily(int group, int gapMs) {

@@ -5,6 +5,7 @@ import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
@@ -167,7 +168,10 @@ public final class Trial {
     workload.rest(false);
   }
 
-  /** With one replica, a harmed disk holds up no event that still has its copy and its group. */
+  /**
+   * With one replica, a harmed disk holds up no event that still has its copy and its group. But
+   * only the controller can resume a held run.
+   */
   private static void finishWhatIsLeft(Simulation simulation, Workload workload) {
     Cluster cluster = simulation.cluster();
     workload.windDown();
@@ -175,7 +179,9 @@ public final class Trial {
         simulation.timeline().nowUs(),
         key ->
             !simulation.majorityRule().lost(key)
-                && simulation.majorityRule().hasAllVoters(cluster.groupOf(key.run(), key.event())));
+                && simulation.majorityRule().hasAllVoters(cluster.groupOf(key.run(), key.event()))
+                && (!workload.mayBeHeld(key.run())
+                    || simulation.majorityRule().hasMajority(ClusterMap.CONTROLLER)));
   }
 
   private static void finishAll(Simulation simulation, Workload workload) {

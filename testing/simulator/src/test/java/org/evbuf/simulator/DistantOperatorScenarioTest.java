@@ -15,8 +15,10 @@ import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,17 @@ class DistantOperatorScenarioTest {
     assertThat(scenario.await(far.expect(RUN, 1, 0, false)).leftOut()).hasSize(1);
     assertThat(nearAnswers).containsOnly(Answer.OK);
     assertThat(scenario.await(far.closeRun(RUN)).state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  void aDistantControllerResumesARun() {
+    scenario.await(near.changeRun(RUN, RunChange.NONE.withHold("", true)));
+    SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    scenario.simulation.network().lag(controller.host(), 60);
+    repeat(() -> near.expect(RUN, 0, 0, true));
+
+    RunRecord resumed = scenario.await(near.changeRun(RUN, RunChange.NONE.withHold("", false)));
+    assertThat(resumed.settings().stages().held()).isZero();
   }
 
   @Test

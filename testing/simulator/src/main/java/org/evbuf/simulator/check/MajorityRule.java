@@ -175,6 +175,12 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
     return !voters.isEmpty() && voters.stream().allMatch(voter -> diskOf(voter) != null);
   }
 
+  /** Whether enough of those can to elect an owner. */
+  public boolean hasMajority(int group) {
+    checkAllDisks();
+    return membersOf(group).isQuorum(voter -> diskOf(voter) != null);
+  }
+
   /** Whether the fragment's only copy went with a fault. */
   public boolean lost(Key key) {
     return lost.contains(key);

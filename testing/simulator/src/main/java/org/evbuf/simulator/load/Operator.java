@@ -34,6 +34,7 @@ final class Operator {
   private final Set<Long> heldRuns = new HashSet<>();
   private final List<Run> opened = new ArrayList<>();
   private final List<Run> taking = new ArrayList<>();
+  private CheckedClient holdsClient;
   private int runsMade;
   private int callsUnderWay;
   private boolean stopped;
@@ -43,6 +44,7 @@ final class Operator {
     this.usesStages = usesStages;
     this.absent = absent;
     this.client = client;
+    holdsClient = client;
     this.random = random;
   }
 
@@ -69,6 +71,16 @@ final class Operator {
 
   boolean idle() {
     return callsUnderWay == 0;
+  }
+
+  /** From the sending of a hold until the resume is acknowledged. */
+  boolean mayHold(long run) {
+    return heldRuns.contains(run);
+  }
+
+  Runnable holdAndResumeBy(CheckedClient other) {
+    holdsClient = other;
+    return () -> holdsClient = client;
   }
 
   private void actLater() {
@@ -140,7 +152,7 @@ final class Operator {
 
   /** Beside a group that is lost for good, a hold is in force but never acknowledged. */
   private void hold(Run run, String stage) {
-    client
+    holdsClient
         .changeRun(run.number, RunChange.NONE.withHold(stage, true))
         .onEnd(
             answer -> {
@@ -157,7 +169,7 @@ final class Operator {
   private void resumeLater(Run run) {
     callsUnderWay++;
     Supplier<Pending<?>> resume =
-        () -> client.changeRun(run.number, RunChange.NONE.withHold("", false));
+        () -> holdsClient.changeRun(run.number, RunChange.NONE.withHold("", false));
     client
         .host()
         .program()

@@ -94,6 +94,15 @@ public final class Workload {
     return operator.opened().stream().map(run -> run.number).toList();
   }
 
+  public boolean mayBeHeld(long run) {
+    return operator.mayHold(run);
+  }
+
+  /** The operator holds and resumes runs by this client, until the undo is run. */
+  public Runnable holdAndResumeBy(CheckedClient client) {
+    return operator.holdAndResumeBy(client);
+  }
+
   private void burst() {
     if (stopped) {
       return;
