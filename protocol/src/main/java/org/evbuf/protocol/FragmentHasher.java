@@ -29,7 +29,8 @@ public final class FragmentHasher {
 
   private static volatile @Nullable Vectorised vectorised;
 
-  private final byte[] scratch = new byte[SCRATCH_BYTES];
+  /** Made when first needed, since every replica has a hasher. */
+  private byte[] scratch = {};
 
   /** For the transport, which loads native code. */
   public static void use(Vectorised code) {
@@ -64,7 +65,11 @@ public final class FragmentHasher {
     Vectorised quick = vectorisedFor(length);
     if (quick != null && values.isDirect() && values.isContiguous()) {
       return quick.hash(values, index, length);
-    } else if (length <= SCRATCH_BYTES) {
+    }
+    if (scratch.length == 0) {
+      scratch = new byte[SCRATCH_BYTES];
+    }
+    if (length <= SCRATCH_BYTES) {
       values.getBytes(index, scratch, 0, length);
       return hash(scratch, 0, length);
     }

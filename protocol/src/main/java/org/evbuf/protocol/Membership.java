@@ -64,7 +64,8 @@ public record Membership(
 
   /** Whether the voters that pass the test can elect an owner, and commit. */
   public boolean isQuorum(LongPredicate test) {
-    return isMajority(votersWithout(joining), test) && isMajority(votersAfterSwap(), test);
+    return isMajorityWithout(joining, test)
+        && (joining == leaving || isMajorityWithout(leaving, test));
   }
 
   /** A zone that has two of the voters, other than the two of a swap. */
@@ -79,7 +80,14 @@ public record Membership(
         .findFirst();
   }
 
-  private static boolean isMajority(List<Long> voters, LongPredicate test) {
-    return voters.stream().filter(test::test).count() > voters.size() / 2;
+  private boolean isMajorityWithout(long node, LongPredicate test) {
+    int lead = 0;
+    for (int i = 0, count = voters.size(); i < count; i++) {
+      long voter = voters.get(i);
+      if (voter != node) {
+        lead += test.test(voter) ? 1 : -1;
+      }
+    }
+    return lead > 0;
   }
 }

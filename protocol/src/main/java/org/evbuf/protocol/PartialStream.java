@@ -48,6 +48,9 @@ public record PartialStream(String name, String subdetectors) {
   }
 
   static void check(List<PartialStream> streams, int ofRun) {
+    if (streams.isEmpty()) {
+      return;
+    }
     if (streams.stream().mapToInt(stream -> stream.toString().length()).sum() > MAX_TEXT_LENGTH) {
       throw new IllegalArgumentException(
           "a run's streams take at most " + MAX_TEXT_LENGTH + " characters");

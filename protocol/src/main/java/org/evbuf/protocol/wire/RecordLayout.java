@@ -5,6 +5,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 
 /** A record as its components in order. Decoding runs the record's own checks. */
 final class RecordLayout implements Layout {
@@ -14,6 +15,10 @@ final class RecordLayout implements Layout {
   private final Field[] fields;
   private final Layout[] layouts;
   private final Constructor<?> constructor;
+  private final int fixedBytes;
+
+  /** The components whose sizes are not in {@link #fixedBytes}. */
+  private final int[] varying;
 
   RecordLayout(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
@@ -33,23 +38,41 @@ final class RecordLayout implements Layout {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot lay out " + type, e);
     }
+    int fixed = 0;
+    int[] others = new int[components.length];
+    int count = 0;
+    for (int i = 0; i < components.length; i++) {
+      int bytes = fixedBytesOf(i);
+      fixed += bytes;
+      if (bytes == 0) {
+        others[count++] = i;
+      }
+    }
+    fixedBytes = fixed;
+    varying = Arrays.copyOf(others, count);
   }
 
   @Override
   public int size(Object value) {
-    int size = 0;
-    for (int i = 0; i < fields.length; i++) {
-      if (types[i] == long.class) {
-        size += Long.BYTES;
-      } else if (types[i] == int.class) {
-        size += Integer.BYTES;
-      } else if (types[i] == boolean.class) {
-        size++;
-      } else {
-        size += layouts[i].size(component(value, i));
-      }
+    int size = fixedBytes;
+    for (int i : varying) {
+      size += layouts[i].size(component(value, i));
     }
     return size;
+  }
+
+  /** The size of a component, or 0 if that depends on its value. */
+  private int fixedBytesOf(int i) {
+    if (types[i] == long.class) {
+      return Long.BYTES;
+    } else if (types[i] == int.class) {
+      return Integer.BYTES;
+    } else if (types[i] == boolean.class) {
+      return 1;
+    }
+    return layouts[i] instanceof RecordLayout inner && inner.varying.length == 0
+        ? inner.fixedBytes
+        : 0;
   }
 
   @Override

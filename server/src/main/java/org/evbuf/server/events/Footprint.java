@@ -60,7 +60,7 @@ public record Footprint(
     long otherBytes =
         run.finishedBytes()
             + run.decisionBytes
-            + run.config().variableBytes()
+            + run.configBytes()
             + ofPasses(run.stages()) * run.events.heldCount();
     return new Footprint(
         ofEvent(run.subdetectors()) * run.events.heldCount() + otherBytes,

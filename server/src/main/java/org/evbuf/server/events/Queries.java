@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -268,12 +269,12 @@ public final class Queries {
 
   /** What the results and lists of streams of all events take. */
   public long decisionBytes() {
-    return index.active.inUse().stream().mapToLong(run -> run.decisionBytes).sum();
+    return sumOfRuns(run -> run.decisionBytes);
   }
 
   /** The same for the events of one stage. */
   public long decisionBytes(int stage) {
-    return index.active.inUse().stream().mapToLong(run -> run.decisionBytesIn[stage]).sum();
+    return sumOfRuns(run -> run.decisionBytesIn[stage]);
   }
 
   /** The most that any of its runs has. */
@@ -336,12 +337,20 @@ public final class Queries {
   }
 
   public long fillingEvents() {
-    return index.active.inUse().stream().mapToLong(run -> run.filling.size).sum();
+    return sumOfRuns(run -> run.filling.size);
   }
 
   /** The payloads that archivers will free. */
   public long keptBytes() {
-    return index.active.inUse().stream().mapToLong(run -> run.keptBytes).sum();
+    return sumOfRuns(run -> run.keptBytes);
+  }
+
+  private long sumOfRuns(ToLongFunction<Run> part) {
+    long sum = 0;
+    for (Run run : index.active.inUse()) {
+      sum += part.applyAsLong(run);
+    }
+    return sum;
   }
 
   /** Tells what the held events take, of each open run that has a share of the buffer. */

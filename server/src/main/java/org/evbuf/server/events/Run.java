@@ -185,6 +185,7 @@ final class Run extends Item {
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
+  private @Nullable Integer configBytes;
   private @Nullable PartialKeeps partialKeeps;
   private @Nullable LeftOutSets leftOut;
 
@@ -267,8 +268,17 @@ final class Run extends Item {
     return Objects.requireNonNull(config);
   }
 
+  /** The config's {@link RunConfig#variableBytes}, which every survey asks for. */
+  int configBytes() {
+    if (configBytes == null) {
+      configBytes = config().variableBytes();
+    }
+    return configBytes;
+  }
+
   void setConfig(RunConfig newConfig) {
     config = newConfig;
+    configBytes = null;
     stages = newConfig.settings().stages();
     if (keptSpans.set(newConfig.settings().keptSpans())) {
       waitingIn(Stages.ARCHIVE).onStreamsChanged();

@@ -235,9 +235,15 @@ final class EventHistory {
   }
 
   boolean mayBeDeleted() {
-    return (discardSentAt != NEVER && !knownKept() && !orders.keptBefore(event, discardSentAt))
-        || leases.values().stream()
-            .anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease) && !isOverruled(lease));
+    if (discardSentAt != NEVER && !knownKept() && !orders.keptBefore(event, discardSentAt)) {
+      return true;
+    }
+    for (Lease lease : leases.values()) {
+      if (lease.mayHave(DELETE) && !superseded(lease) && !isOverruled(lease)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isOverruled(Lease lease) {
@@ -263,8 +269,12 @@ final class EventHistory {
   }
 
   private boolean knownKept() {
-    return leases.values().stream()
-        .anyMatch(lease -> lease.queue == Queue.KEPT || lease.endedBy == KEEP);
+    for (Lease lease : leases.values()) {
+      if (lease.queue == Queue.KEPT || lease.endedBy == KEEP) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void onDiscardSent(long moment, long nowMs) {

@@ -1,12 +1,25 @@
 package org.evbuf.simulator.world;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.evbuf.server.store.Disk;
 
-/** The synced blocks of a {@link SimDisk}, for a recovery that only looks. */
+/**
+ * The synced blocks of a {@link SimDisk}, for a recovery that only looks. Its buffers are valid
+ * until its thread makes another.
+ */
 public final class DurablePart implements Disk {
+  /**
+   * By size. Each acknowledgement causes a recovery, and new buffers would flush the CPU's caches.
+   */
+  private static final ThreadLocal<Map<Integer, List<byte[]>>> BUFFERS =
+      ThreadLocal.withInitial(HashMap::new);
+
+  private final Map<Integer, Integer> buffersInUse = new HashMap<>();
   private final byte[][] blocks;
   private final BitSet read = new BitSet();
 
@@ -28,7 +41,12 @@ public final class DurablePart implements Disk {
 
   @Override
   public ByteBuffer allocate(int bytes) {
-    return ByteBuffer.allocate(bytes);
+    List<byte[]> buffers = BUFFERS.get().computeIfAbsent(bytes, first -> new ArrayList<>());
+    int inUse = buffersInUse.merge(bytes, 1, Integer::sum);
+    if (buffers.size() < inUse) {
+      buffers.add(new byte[bytes]);
+    }
+    return ByteBuffer.wrap(buffers.get(inUse - 1));
   }
 
   @Override

@@ -171,8 +171,10 @@ public final class Network {
     Integer largest =
         largestInbound.getOrDefault(to, role == Role.NODE ? largestFrames.get(from) : null);
     return (largest == null || fit(frames, largest))
-        && largestOnPaths.entrySet().stream()
-            .allMatch(limit -> !limit.getKey().test(from, to) || fit(frames, limit.getValue()));
+        && (largestOnPaths.isEmpty()
+            || largestOnPaths.entrySet().stream()
+                .allMatch(
+                    limit -> !limit.getKey().test(from, to) || fit(frames, limit.getValue())));
   }
 
   private static boolean fit(List<byte[]> frames, int largest) {

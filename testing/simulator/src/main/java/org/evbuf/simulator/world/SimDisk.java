@@ -292,7 +292,7 @@ public final class SimDisk implements Disk {
   }
 
   public boolean hasSuperblock(BitSet blocks) {
-    return Arrays.stream(superblocks).anyMatch(blocks::get);
+    return blocks.get(superblocks[0]) || blocks.get(superblocks[1]) || blocks.get(superblocks[2]);
   }
 
   private boolean isSuperblock(int number) {
