@@ -16,7 +16,7 @@ from pathlib import Path
 from socket import gethostname
 from typing import Any
 
-from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
+from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_replies, read_reply
 from evbuf._socket import Socket, is_path, without_sigpipe
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
@@ -118,7 +118,7 @@ class Link:
             self._require_no_batches()
             with self._connected(deadline) as socket:
                 socket.send(data, deadline)
-                return [read_reply(socket, deadline) for _ in range(count)]
+                return read_replies(socket, count, deadline)
 
     def order(self, *command: object) -> Any:
         """As `call`, but the gateway takes each step only once it has heard that we still wait."""

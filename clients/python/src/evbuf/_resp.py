@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from operator import index
@@ -18,9 +19,17 @@ Command = Sequence[object]
 
 _MOST_LINE_BYTES = 64 << 10
 _STRING, _INTEGER, _ARRAY, _STATUS, _ERROR = b"$:*+-"
-_SAVED = b"+SAVED\r\n"
 _SUCCESSES = {b"SAVED": Outcome(Answer.SAVED), b"OK": Outcome(Answer.OK)}
 _FOREIGN = "the reply is not an evbuf gateway's"
+
+# How a filter's claim of a complete event begins. Any other is read item by item.
+_CLAIM_OPENING = re.compile(
+    rb"\$3 run :(\d+) \$5 event \$\d+ (\d+) \$5 token :(\d+) \$7 attempt :(\d+) \$10 incomplete "
+    rb"\$2 NO \$7 missing \*0 \$8 left-out \*0 \$11 quarantined :0 \$6 stream \$0  ".replace(
+        b" ", b"\r\n"
+    )
+)
+_CLAIM_OPENING_ITEMS = 18
 
 # The gateway hangs up after these, and they say nothing about the command.
 _CONNECTION_ERRORS = ("ERR max number of clients", "ERR Protocol error")
@@ -59,9 +68,13 @@ def _add_words(pieces: list[bytes | memoryview], words: Command) -> None:
 
 
 def read_reply(source: Socket, deadline: float) -> Any:
+    return read_replies(source, 1, deadline)[0]
+
+
+def read_replies(source: Socket, count: int, deadline: float) -> list[Any]:
     """A status or an error is an `Outcome`."""
     try:
-        return _read_items(source, 1, deadline)[0]
+        return _read_items(source, count, deadline)
     except (KeyError, ValueError) as error:
         raise ConnectionError(_FOREIGN) from error
 
@@ -70,12 +83,10 @@ def _read_items(source: Socket, count: int, deadline: float) -> list[Any]:
     """In one loop, since a call for each of a claim's 30 items would double the time."""
     data = source.received
     items: list[Any] = []
-    if data.startswith(_SAVED):
-        saved = min(count, len(data) // len(_SAVED))
-        if data.startswith(_SAVED * saved):
-            del data[: len(_SAVED) * saved]
-            items = [_SUCCESSES[b"SAVED"]] * saved
-    for _ in range(count - len(items)):
+    if count > _CLAIM_OPENING_ITEMS and (opening := _CLAIM_OPENING.match(data)):
+        items = _opening_items(*opening.groups())
+        del data[: opening.end()]
+    while len(items) < count:
         while (end := data.find(b"\r\n")) < 0:
             if len(data) > _MOST_LINE_BYTES:
                 raise ValueError("the line is too long")
@@ -93,7 +104,9 @@ def _read_items(source: Socket, count: int, deadline: float) -> list[Any]:
         elif kind == _ARRAY:
             items.append(_read_items(source, size, deadline) if (size := int(text)) > 0 else [])
         elif kind == _STATUS:
-            items.append(_SUCCESSES[bytes(text)])
+            status = bytes(text)
+            repeats = _skip_repeats(data, b"+%b\r\n" % status, count - len(items) - 1)
+            items += [_SUCCESSES[status]] * (1 + repeats)
         elif kind == _ERROR:
             items.append(_refusal(text.decode(errors="replace")))
         elif kind == _STRING:
@@ -101,6 +114,23 @@ def _read_items(source: Socket, count: int, deadline: float) -> list[Any]:
         else:
             raise ValueError("no reply starts so")
     return items
+
+
+def _opening_items(run: bytes, event: bytes, token: bytes, attempt: bytes) -> list[Any]:
+    return [
+        b"run", int(run), b"event", event, b"token", int(token), b"attempt", int(attempt),
+        b"incomplete", b"NO", b"missing", [], b"left-out", [], b"quarantined", 0, b"stream", b"",
+    ]  # fmt: skip
+
+
+def _skip_repeats(data: bytearray, line: bytes, most: int) -> int:
+    """Counts them. The strides double, so that a mixed batch takes no quadratic time."""
+    count, stride = 0, 1
+    while (stride := min(stride, most - count)) and data.startswith(line * stride):
+        del data[: len(line) * stride]
+        count += stride
+        stride *= 2
+    return count
 
 
 def outcome_of(reply: Any) -> Outcome:

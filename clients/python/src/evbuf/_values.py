@@ -288,5 +288,5 @@ class Action(NamedTuple):
     @classmethod
     def _with_result(cls, verb: str, claim: Claim, where: str, result: Buffer) -> Action:
         words = (verb, claim.run, claim.event, claim.token, where)
-        data = view_of(result).tobytes()
+        data = result if type(result) is bytes else view_of(result).tobytes()
         return cls((*words, data) if data else words)
