@@ -17,6 +17,11 @@ class Faults:
     def kill_minority(self):
         self._restart(self._minority())
 
+    def kill_majority(self):
+        """Of some groups, and for long enough that stand-ins take their new events."""
+        victims = self._random.sample(self._testbed.nodes, self._testbed.options.replicas // 2 + 1)
+        self._restart(victims, lambda: time.sleep(8))
+
     def kill_nodes(self):
         self._restart(self._testbed.nodes)
 
