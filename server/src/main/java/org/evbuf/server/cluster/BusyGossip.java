@@ -1,7 +1,6 @@
 package org.evbuf.server.cluster;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.evbuf.protocol.ShareSignal;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.Uptime;
 import org.evbuf.server.peer.Distances;
+import org.evbuf.server.peer.Level;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.ShareGossip;
@@ -25,7 +25,7 @@ import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.support.Ticks;
 
 /**
- * Spreads each node's warnings and fill level to all others, with no part for the controller.
+ * Spreads warnings, fill levels and filters' failures to all nodes, without the controller.
  *
  * <p>A node talks to those 1, 2, 3, 9, 27... places from it in the map: 14 of 500, and any node is
  * within 6 hops. A warning loses one from its hop count at each, so once its origin stops renewing
@@ -83,9 +83,11 @@ public final class BusyGossip {
     stopped = new StoppedGroups(peers.selfId());
   }
 
-  /** The nodes that this one talks to, and through which it reaches all. */
-  public List<Long> targets() {
-    return targets;
+  public void tellFilterFailures() {
+    List<PeerMessage.Sighting> news = peers.failures.takeUntold(clockMs.getAsLong());
+    if (!news.isEmpty()) {
+      targets.forEach(target -> peers.send(target, new PeerMessage.FilterFailed(news)));
+    }
   }
 
   public BusySignal signal() {
@@ -170,6 +172,10 @@ public final class BusyGossip {
     }
   }
 
+  public void hear(PeerMessage.FilterFailed failed) {
+    failed.sightings().forEach(failure -> peers.failures.hear(failure, clockMs.getAsLong()));
+  }
+
   public void hear(long from, PeerMessage.Pressure pressure) {
     heard.put(from, new Heard(pressure, clockMs.getAsLong()));
     advanceTo(pressure.busyTime(), pressure.uptimeMs());
@@ -190,23 +196,17 @@ public final class BusyGossip {
     heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
     // The groups go on without a node that doesn't work, so its room is of no account.
     boolean working = !peers.ownFitness().down();
-    int fullHops = full && working ? hops : 0;
+    Level space = Level.own(full && working, working ? fillPermille : 0, hops);
     int overloadedHops = overloaded && working ? hops : 0;
-    int[] fillWithin = new int[hops];
-    Arrays.fill(fillWithin, working ? fillPermille : 0);
     List<ShareGossip.News> heardShares = new ArrayList<>();
     for (Map.Entry<Long, Heard> each : heard.entrySet()) {
       if (peers.sick(each.getKey())) {
         continue;
       }
       Heard last = each.getValue();
-      fullHops = Math.max(fullHops, last.pressure.fullHops() - 1);
+      space = space.merge(new Level(last.pressure.fullHops(), last.pressure.fillWithin()));
       overloadedHops = Math.max(overloadedHops, last.pressure.overloadedHops() - 1);
       heardShares.addAll(last.pressure.shares());
-      int[] theirs = last.pressure.fillWithin();
-      for (int hop = 1; hop < hops && theirs.length > 0; hop++) {
-        fillWithin[hop] = Math.max(fillWithin[hop], theirs[Math.min(hop, theirs.length) - 1]);
-      }
     }
     boolean shareNews = peers.shares.merge(working ? shares : List.of(), heardShares, hops, nowMs);
     BusyTime counted = busyTime();
@@ -217,9 +217,9 @@ public final class BusyGossip {
             : Optional.empty();
     PeerMessage.Pressure now =
         new PeerMessage.Pressure(
-            fullHops,
+            space.warningHops(),
             overloadedHops,
-            fillWithin,
+            space.fillWithin(),
             counted,
             clusterUptimeMs,
             distances,
@@ -227,14 +227,13 @@ public final class BusyGossip {
     informed =
         cachedMap.map().clusterId() != 0
             && (needsNoOthers || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
-    signal = new BusySignal(causeOf(now), fillWithin[hops - 1]);
+    signal = new BusySignal(causeOf(now), space.fillPermille());
+    boolean moved = differsMuch(now.fillWithin(), sent.fillWithin());
     if (news
         || shareNews
-        || fullHops != sent.fullHops()
+        || now.fullHops() != sent.fullHops()
         || overloadedHops != sent.overloadedHops()
-        || number
-                % (differsMuch(fillWithin, sent.fillWithin()) ? FILL_CHANGE_TICKS : HEARTBEAT_TICKS)
-            == 0) {
+        || number % (moved ? FILL_CHANGE_TICKS : HEARTBEAT_TICKS) == 0) {
       sent = now;
       distancesSentMs = distances.isPresent() ? nowMs : distancesSentMs;
       for (long target : targets) {

@@ -353,7 +353,8 @@ final class ActiveNode implements NodeState {
       fitness.setNeighbours(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
-      requests.spreadFilterFailures(gossip.targets());
+      requests.noteFilterFailures();
+      gossip.tellFilterFailures();
     }
     tickGroups(number);
     controller.tick();

@@ -103,7 +103,7 @@ final class MessageDispatcher {
     } else if (message instanceof PeerMessage.OfRoom ofRoom) {
       replicas.onRoomMessage(from, ofRoom);
     } else if (message instanceof PeerMessage.FilterFailed failed) {
-      requests.onFilterFailed(failed);
+      gossip.hear(failed);
     } else if (message instanceof PeerMessage.Backlog backlog) {
       requests.onBacklog(from, backlog);
     } else if (message instanceof PeerMessage.Unreachable report) {

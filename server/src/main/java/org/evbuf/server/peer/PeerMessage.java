@@ -209,16 +209,8 @@ public sealed interface PeerMessage {
   @Tag(17)
   record Backlog(long oldestAgeMs) implements PeerMessage {}
 
-  /**
-   * Something happened {@code agoMs} ago, on a node {@code hops} away.
-   *
-   * @param subject the run or the group in which it happened
-   */
-  record Sighting(long subject, long agoMs, int hops) {
-    public Sighting passedOn(long afterMs) {
-      return new Sighting(subject, agoMs + afterMs, hops + 1);
-    }
-  }
+  /** A filter failed in the group {@code agoMs} ago, on a node {@code hops} away. */
+  record Sighting(long group, long agoMs, int hops) {}
 
   /** Filters have failed on events of these groups. */
   @Tag(56)

@@ -51,6 +51,7 @@ public final class PeerTable {
   private static final int MAX_STEP_MS = 300;
 
   public final ShareGossip shares = new ShareGossip();
+  public final FailureGossip failures = new FailureGossip();
 
   private final Packet.Sender self;
   private final RollbackDetector rollbackDetector;

@@ -11,24 +11,10 @@ import org.evbuf.protocol.ShareSignal;
 
 /** What this node has heard of the runs' shares on all nodes. It travels with the busy signal. */
 public final class ShareGossip {
-  /** Of one run. The rest is as in {@link PeerMessage.Pressure}. */
-  public record News(long run, int busyHops, int[] fillWithin) {
-    private News worst(News other) {
-      int[] fills = new int[fillWithin.length];
-      Arrays.setAll(fills, hop -> Math.max(fillWithin[hop], other.fillWithin[hop]));
-      return new News(run, Math.max(busyHops, other.busyHops), fills);
-    }
-
-    private News oneHopOn(int hops) {
-      int[] fills = new int[hops];
-      for (int hop = 1; hop < hops && fillWithin.length > 0; hop++) {
-        fills[hop] = fillWithin[Math.min(hop, fillWithin.length) - 1];
-      }
-      return new News(run, Math.max(0, busyHops - 1), fills);
-    }
-
+  /** Of one run. */
+  public record News(long run, Level level) {
     private ShareSignal signal() {
-      return new ShareSignal(run, busyHops > 0, fillWithin[fillWithin.length - 1]);
+      return new ShareSignal(run, level.warningHops() > 0, level.fillPermille());
     }
   }
 
@@ -46,20 +32,18 @@ public final class ShareGossip {
     if (own.isEmpty() && heard.isEmpty() && news.isEmpty()) {
       return false;
     }
-    Map<Long, News> byRun = new TreeMap<>();
-    for (ShareSignal share : own) {
-      int[] fills = new int[hops];
-      Arrays.fill(fills, share.fillPermille());
-      byRun.put(share.run(), new News(share.run(), share.busy() ? hops : 0, fills));
-    }
-    heard.forEach(each -> byRun.merge(each.run, each.oneHopOn(hops), News::worst));
+    Map<Long, Level> byRun = new TreeMap<>();
+    own.forEach(it -> byRun.put(it.run(), Level.own(it.busy(), it.fillPermille(), hops)));
+    Level empty = Level.own(false, 0, hops);
+    heard.forEach(it -> byRun.put(it.run, byRun.getOrDefault(it.run, empty).merge(it.level)));
     news =
-        byRun.values().stream()
-            .filter(each -> each.busyHops > 0 || each.signal().fillPermille() > 0)
+        byRun.entrySet().stream()
+            .map(each -> new News(each.getKey(), each.getValue()))
+            .filter(each -> each.level.warningHops() > 0 || each.level.fillPermille() > 0)
             .toList();
     signals = news.stream().map(News::signal).toList();
     List<Alarm> before = alarms;
-    alarms = news.stream().filter(each -> each.busyHops > 0).map(ShareGossip::alarmOf).toList();
+    alarms = news.stream().filter(each -> each.signal().busy()).map(ShareGossip::alarmOf).toList();
     List<Long> full =
         signals.stream()
             .filter(share -> share.fillPermille() >= BusySignal.FALL_PERMILLE)
@@ -74,8 +58,8 @@ public final class ShareGossip {
   private static Alarm alarmOf(News news) {
     return new Alarm(
         news.run,
-        news.busyHops,
-        Arrays.stream(news.fillWithin).filter(fill -> fill >= 1000).count());
+        news.level.warningHops(),
+        Arrays.stream(news.level.fillWithin()).filter(fill -> fill >= 1000).count());
   }
 
   public List<News> news() {

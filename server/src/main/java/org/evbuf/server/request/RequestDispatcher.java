@@ -403,12 +403,8 @@ public final class RequestDispatcher {
     claims.shareWorkers(neighbours);
   }
 
-  public void spreadFilterFailures(List<Long> toTell) {
-    claims.soleFailures.tick(toTell);
-  }
-
-  public void onFilterFailed(PeerMessage.FilterFailed failed) {
-    failed.sightings().forEach(claims.soleFailures::hear);
+  public void noteFilterFailures() {
+    claims.soleFailures.tick();
   }
 
   public void onBacklog(long from, PeerMessage.Backlog backlog) {

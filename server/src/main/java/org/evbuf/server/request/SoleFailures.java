@@ -2,16 +2,13 @@ package org.evbuf.server.request;
 
 import static org.evbuf.server.events.LastFailure.NEVER;
 
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Queue;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.LastFailure;
-import org.evbuf.server.peer.NewsRelay;
-import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.FailureGossip;
 import org.evbuf.server.peer.PeerMessage.Sighting;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
@@ -29,11 +26,8 @@ import org.evbuf.server.replica.Replicas;
  */
 final class SoleFailures {
   private final LongSupplier clockMs;
-  private final NewsRelay relay;
+  private final FailureGossip gossip;
   private final Replicas replicas;
-
-  /** The two groups of the cluster in which filters failed last, and when. */
-  private final Map<Long, Long> failedMs = new HashMap<>();
 
   /** By group, the time of the last failure that this node has seen as its owner. */
   private final Map<Integer, Long> notedMs = new HashMap<>();
@@ -43,30 +37,19 @@ final class SoleFailures {
 
   SoleFailures(LongSupplier clockMs, PeerTable peers, Replicas replicas) {
     this.clockMs = clockMs;
-    relay = new NewsRelay(clockMs, peers, PeerMessage.FilterFailed::new);
+    gossip = peers.failures;
     this.replicas = replicas;
   }
 
-  void tick(List<Long> toTell) {
+  void tick() {
+    long nowMs = clockMs.getAsLong();
     for (OwnerState owner : replicas.ownerStates()) {
       int group = owner.replica.group;
       long atMs = owner.replica.events().lastFailure().atMs();
       if (atMs > notedMs.getOrDefault(group, NEVER)) {
         notedMs.put(group, atMs);
         noteIfSole(owner.replica);
-        hear(new Sighting(group, clockMs.getAsLong() - atMs, 0));
-      }
-    }
-    relay.tell(toTell);
-  }
-
-  /** The two groups that failed last tell any owner when another than its own did. */
-  void hear(Sighting failure) {
-    long knownMs = failedMs.size() < 2 ? NEVER : Collections.min(failedMs.values());
-    if (relay.takeIfNews(failure, failedMs.getOrDefault(failure.subject(), knownMs))) {
-      failedMs.put(failure.subject(), clockMs.getAsLong() - failure.agoMs());
-      if (failedMs.size() > 2) {
-        failedMs.values().remove(knownMs);
+        gossip.hear(new Sighting(group, nowMs - atMs, 0), nowMs);
       }
     }
   }
@@ -91,10 +74,8 @@ final class SoleFailures {
   }
 
   private long otherFailedMs(EventReplica replica) {
-    return failedMs.entrySet().stream()
-        .filter(group -> group.getKey() != replica.group)
-        .mapToLong(Map.Entry::getValue)
-        .reduce(replica.events().lastFailure().otherAtMs(), Math::max);
+    return Math.max(
+        replica.events().lastFailure().otherAtMs(), gossip.failedElsewhereMs(replica.group));
   }
 
   private boolean finishedAfter(long worker, long timeMs) {

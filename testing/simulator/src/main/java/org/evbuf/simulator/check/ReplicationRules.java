@@ -81,7 +81,7 @@ public final class ReplicationRules implements Network.Tap {
           hear(packet.from().id(), packet.to(), raft.group(), raft.message());
         } else if (each instanceof PeerMessage.Pressure pressure) {
           pressure.shares().stream()
-              .filter(share -> share.fillWithin()[0] >= NEARLY_FULL_PERMILLE)
+              .filter(share -> share.level().fillWithin()[0] >= NEARLY_FULL_PERMILLE)
               .forEach(share -> checker.onShareFull(share.run()));
         }
       }
