@@ -33,6 +33,12 @@ public final class Archiver {
 
   private static final long LONGEST_SLEEP_MS = 100;
 
+  /** A claim takes from one node, which in a large cluster has an event or two at a time. */
+  private static final int MOST_CALLS = 16;
+
+  /** About one reply's worth of ordinary events. The client asks for fewer on a slow link. */
+  private static final int MOST_EVENTS = 48;
+
   /** After a failure, so that a full disk leaves the events to other archivers. */
   private static final long PAUSE_MS = 2_000;
 
@@ -63,7 +69,6 @@ public final class Archiver {
   private final BlockFiles files;
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
-  private final ClaimPacer pacer = new ClaimPacer();
   private final StoredStreams stored = new StoredStreams();
   private final FileCounts counts = new FileCounts();
   private final BatchWriter writer;
@@ -75,6 +80,9 @@ public final class Archiver {
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
+
+  /** Until fragments come with a claim, and again once one fails, it makes a lone small claim. */
+  private boolean flowing;
 
   /** Since an event came, or the busy signal was asked for. */
   private long quietSinceMs = nowMs();
@@ -169,14 +177,14 @@ public final class Archiver {
       pausedUntilMs = nowMs() + PAUSE_MS;
       claiming.forEach(call -> call.cancel(false));
     }
-    while (claiming.size() < pacer.calls()
+    while (claiming.size() < (flowing ? MOST_CALLS : 1)
         && nowMs() >= pausedUntilMs
         && !reader.isBehind()
         && !giants.isBehind()) {
-      CompletableFuture<List<Claim>> call = client.claim(claimOptions.withMax(pacer.events()));
+      CompletableFuture<List<Claim>> call =
+          client.claim(claimOptions.withMax(flowing ? MOST_EVENTS : MOST_EVENTS / 4));
       claiming.add(call);
-      var unused =
-          call.thenAccept(pacer::onClaimed).whenComplete((done, failure) -> answered.release());
+      var unused = call.whenComplete((done, failure) -> answered.release());
     }
   }
 
@@ -193,14 +201,18 @@ public final class Archiver {
 
   private List<Claim> claimsOf(CompletableFuture<List<Claim>> call) {
     try {
-      return call.isCancelled() ? List.of() : call.join();
+      List<Claim> claims = call.isCancelled() ? List.of() : call.join();
+      flowing |= claims.stream().anyMatch(claim -> claim.grant().inline());
+      return claims;
     } catch (CompletionException wrapped) {
+      flowing = false;
       EvbufException failure = EvbufException.of(wrapped);
       if (failure.answer().refusesClient() || failure.answer() == Answer.INVALID) {
         // The events in hand are written first: a replaced cluster has no other copy of them.
         refusal = failure;
         stop();
-      } else if (nowMs() >= pausedUntilMs) {
+      } else if (claiming.isEmpty() && nowMs() >= pausedUntilMs) {
+        // Beside other calls, it may only have found the link full of their replies.
         LOG.warn("Can't claim events, and will try again: {}", failure.getMessage());
         pausedUntilMs = nowMs() + PAUSE_MS;
       }

@@ -13,14 +13,15 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -542,43 +543,37 @@ class ArchiverTest {
     }
   }
 
-  /** The link carries 12 Mbit/s. */
+  /** A pause would write the open file. {@code SlowLinkTest} has the pace of the later claims. */
   @Test
-  void claimsDoNotPileUpOnASlowLink() throws Exception {
-    for (int event = 0; event < 120; event++) {
-      for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
-        put("", event, subdetector, 20_000);
-      }
-      awaitPuts();
-    }
-    keep(120, any -> "");
-    ExecutorService link = Executors.newSingleThreadExecutor();
-    AtomicLong queuedBytes = new AtomicLong();
-    AtomicLong mostBytes = new AtomicLong();
-    Function<List<Claim>, CompletableFuture<List<Claim>>> carry =
-        claims -> {
-          long bytes = 20_000L * SUBDETECTORS * claims.size();
-          mostBytes.accumulateAndGet(queuedBytes.addAndGet(bytes), Math::max);
-          return CompletableFuture.supplyAsync(
-              () -> {
-                new CompletableFuture<Void>()
-                    .completeOnTimeout(null, bytes / 1_500, TimeUnit.MILLISECONDS)
-                    .join();
-                queuedBytes.addAndGet(-bytes);
-                return claims;
-              },
-              link);
+  void theFirstClaimIsSmallAndOneThatFindsTheLinkFullCausesNoPause() throws Exception {
+    keepEvents(1, any -> "");
+    BlockingQueue<Integer> asked = new LinkedBlockingQueue<>();
+    BlockingQueue<CompletableFuture<List<Claim>>> calls = new LinkedBlockingQueue<>();
+    Function<ClaimOptions, CompletableFuture<List<Claim>>> hold =
+        options -> {
+          CompletableFuture<List<Claim>> call = new CompletableFuture<>();
+          asked.add(options.max());
+          calls.add(call);
+          return call;
         };
-    try {
-      start(
-          withPages(
-              (event, first, page) -> page.get(), asked -> client.claim(asked).thenCompose(carry)),
-          ArchiveOptions.of(out).withFileMs(500).withRuns(new Runs(run, run)));
-      expectAllArchived(120);
-    } finally {
-      link.shutdown();
+    Archiver archiver =
+        start(
+            withPages((event, first, page) -> page.get(), hold),
+            ArchiveOptions.of(out).withFileMs(60_000));
+    assertThat(asked.take()).isEqualTo(12);
+    assertThat(asked.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+    calls.take().complete(client.claim(ClaimOptions.of(Queue.KEPT)).join());
+    for (int call = 0; call < 16; call++) {
+      assertThat(asked.take()).isEqualTo(48);
     }
-    assertThat(mostBytes).hasValueLessThan(Limits.MAX_BATCH_BYTES / 2);
+    calls.take().completeExceptionally(new EvbufException(Answer.NO_MAJORITY, "a full link"));
+    assertThat(asked.poll(1, TimeUnit.SECONDS)).isNull();
+    assertThat(archiver.totals().files()).isZero();
+
+    calls.forEach(
+        call -> call.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, "no node")));
+    expectAllArchived(1);
   }
 
   private void keepLargeEvents(int events, int subdetectors) {

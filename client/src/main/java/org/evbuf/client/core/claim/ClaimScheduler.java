@@ -51,7 +51,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   private long lastCallMs;
   private final List<PendingClaim> calls = new ArrayList<>();
   private final Set<ClaimRequest> inFlight = new LinkedHashSet<>();
-  private final ClaimWindow window = new ClaimWindow();
+  private final ClaimWindow window;
 
   /** The requests whose replies seem to be on their way, whether or not calls still wait. */
   private final Set<ClaimRequest> expected = new LinkedHashSet<>();
@@ -73,6 +73,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     this.worker = worker;
     this.offers = new NodeOffers(queue, runs, context, connections, maps, this);
     this.selector = new NodeSelector(context, offers);
+    this.window = new ClaimWindow(queue);
     this.timer = new CoalescingTimer(context.loop, this::advance);
   }
 

@@ -1,6 +1,7 @@
 package org.evbuf.client.core.claim;
 
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
 
 /**
@@ -18,9 +19,14 @@ final class ClaimWindow {
   record Reservation(long bytes, long sentMs, long receivedBytesBefore) {}
 
   private final EventSizes sizes = new EventSizes();
-  private long windowBytes = 4L * Limits.MAX_BATCH_BYTES;
+  private long windowBytes;
   private long reservedBytes;
   private long receivedBytes;
+
+  /** Filters must keep up from their first claim. Archivers may be far away, and start slowly. */
+  ClaimWindow(Queue queue) {
+    windowBytes = queue == Queue.KEPT ? MIN_BYTES : 4L * Limits.MAX_BATCH_BYTES;
+  }
 
   /** How long replies may queue on the link beside a claim with this lease. */
   static int queueMs(int leaseMs) {

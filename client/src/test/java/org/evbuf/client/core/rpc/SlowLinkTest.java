@@ -204,6 +204,33 @@ class SlowLinkTest {
     assertThat(10_000 - owner.ready.size() - events).as("on their way").isLessThan(300);
   }
 
+  /** The link carries 12 Mbit/s. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void anArchiversClaimsDoNotPileUpEvenAfterATrickle(int loneEvents) {
+    FakeNode owner = withBacklog(1_000 + loneEvents, 80_000, 53);
+    EvbufClient client = cluster.client();
+    ClaimOptions options = ClaimOptions.of(Queue.KEPT).withManualRenewal();
+    for (int event = 0; event < loneEvents; event++) {
+      cluster.loop.await(client.claim(options));
+    }
+    List<CompletableFuture<List<Claim>>> calls = new ArrayList<>();
+
+    int events = 0;
+    for (int ms = 0; ms < 10_000; ms += 10) {
+      while (calls.size() < 16) {
+        calls.add(client.claim(options.withMax(48)));
+      }
+      trickle(owner, 10);
+      events += calls.stream().mapToInt(call -> call.getNow(List.of()).size()).sum();
+      calls.removeIf(CompletableFuture::isDone);
+      assertThat(80_000 * (1_000 - owner.ready.size() - events))
+          .as("bytes on their way")
+          .isLessThan(2 << 20);
+    }
+    assertThat(events).as("of 188 that fit the link").isGreaterThan(160);
+  }
+
   @Test
   void aClaimThatTheLinkHasNoRoomForFailsAndAsksNoNode() {
     FakeNode owner = withBacklog(100, 4_000_000, 8_000);
