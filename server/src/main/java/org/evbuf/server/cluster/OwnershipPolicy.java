@@ -69,8 +69,10 @@ public final class OwnershipPolicy {
   /** The longest that a handover waits for the entries under way. */
   private static final int MAX_DRAIN_MS = 1500;
 
-  private static final int RESIGN_MS =
-      Integer.parseInt(System.getenv().getOrDefault("RESIGN_MS", "250"));
+  /**
+   * Readouts can send a range to a new owner in about this time, so none waits for slower commits.
+   */
+  private static final int RESIGN_MS = 250;
 
   /** A group is closed during a handover, so one that fails must not be repeated at once. */
   private static final int RETRY_MS = 2 * MAX_DRAIN_MS;

@@ -9,8 +9,7 @@ public record Prospect(Condition condition, int putMs) {
   static final Prospect SILENT = new Prospect(Condition.STOPPED, 0);
 
   /** About what one range takes a small machine, so a smaller difference is chance. */
-  private static final int MARGIN_MS =
-      Integer.parseInt(System.getenv().getOrDefault("BUSY_MS", "180"));
+  private static final int MARGIN_MS = 180;
 
   /** Of two groups that can take ranges, the one with clearly quicker puts is the better. */
   boolean betterThan(Prospect other) {

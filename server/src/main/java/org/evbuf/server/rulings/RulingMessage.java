@@ -26,7 +26,7 @@ public record RulingMessage(Rulings.Slot slot, Sender from, Part to, Body body) 
   @Tag(2)
   public record Tell(List<RuledSpan> spans) implements Body {}
 
-  /** Asks for an empty {@link Tell}, which shows the group's owner and condition. */
+  /** Asks for an empty {@link Tell}, which shows the group's owner and prospect. */
   @Tag(3)
   public record Ping() implements Body {}
 }

@@ -10,13 +10,13 @@ import java.util.function.BiConsumer;
  */
 public final class RunPaces {
   /** Time for two judges' commits, even if the rate doubles. An earlier ruling would be stale. */
-  static final int LEAD_MS = Integer.parseInt(System.getenv().getOrDefault("LEAD_MS", "600"));
+  static final int LEAD_MS = 600;
 
   /**
    * Groups ask at multiples of this. So a node syncs the rulings of all its groups together, and
    * one ruling may cover two ranges.
    */
-  static final int ASK_MS = Integer.parseInt(System.getenv().getOrDefault("ASK_MS", "200"));
+  static final int ASK_MS = 200;
 
   private static final int WINDOW_MS = 1000;
   private static final int LAPSE_MS = 5000;

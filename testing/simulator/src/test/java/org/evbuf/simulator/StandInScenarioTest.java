@@ -121,6 +121,30 @@ class StandInScenarioTest {
   }
 
   @Test
+  void readoutsHearInTimeThatRangesLeaveAndReturn() {
+    trigger(3_000, 40);
+    SimNode member = slot.followersOf(slot.home).get(0);
+    List<Host> owners = List.of(slot.ownerOf(slot.home).host(), slot.ownerOf(slot.standIn).host());
+    List<Byte> codes = new ArrayList<>();
+    simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (owners.contains(from)
+                  && message instanceof Response each
+                  && each.reply() instanceof Reply.Answers put) {
+                codes.add(put.codes()[0]);
+              }
+            });
+
+    member.kill();
+    assertThat(trigger(5_000, 40)).anyMatch(put -> isOfSlot(put) && isAway(put));
+    member.start();
+    assertThat(trigger(16_000, 40)).anyMatch(put -> isOfSlot(put) && !isAway(put));
+    assertThat(codes).isNotEmpty().doesNotContain(Reply.Answers.ELSEWHERE);
+  }
+
+  @Test
   void aNearlyFullHomeYieldsAndAFullJudgeStillRules() {
     long round = 0;
     int atHome = 0;

@@ -7,6 +7,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Fitness.Reason;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.replica.Replica;
+import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.CpuCost;
 import org.junit.jupiter.api.Tag;
@@ -122,6 +123,21 @@ class StarvedNodeScenarioTest {
     heavy.trigger(200, 7_000);
 
     assertThat(heavy.trigger(200, 1_000).longestPutMs()).isLessThan(500);
+  }
+
+  /** No loan can help, as all three members are as slow. */
+  @Test
+  void rangesLeaveAGroupWhoseFitMembersAreAllSaturated() {
+    CpuCost cost = new CpuCost(50, 0.07);
+    BurstModel wide =
+        new BurstModel(12, RunSettings.of(4).withRangeWidth(1).withStandIns(true), 40_000, cost);
+    wide.trigger(60, 12_000);
+    Cluster cluster = wide.simulation.cluster();
+    List<SimNode> members = cluster.holdersOf(cluster.groupsOf(Models.RUN)[0]);
+    members.forEach(member -> member.setCost(cost.times(4)));
+
+    assertThat(wide.trigger(160, 6_000).longestPutMs()).isLessThan(2_000);
+    assertThat(members).allMatch(member -> fitnessOf(member).fit());
   }
 
   private Runnable starve(SimNode victim) {
