@@ -77,14 +77,14 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 10 to clients and 12 to nodes, not 99"
+                "the node speaks protocol version 11 to clients and 13 to nodes, not 99"
                     + "; the node is in no cluster"));
   }
 
   @Test
   void aNodeThatSpeaksTheClientsVersionIsRefused() {
     assertThat(greetedAsAClient(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("12 to nodes, not 10");
+    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("13 to nodes, not 11");
   }
 
   private static Party greetedAsAClient(Role role) {

@@ -29,6 +29,20 @@ final class GroupCondition {
     return nowMs < fitFromMs ? Condition.DEGRADED : Condition.FIT;
   }
 
+  /** How long payloads queue at the owner, or at the followers that a commit needs. */
+  int waitMs(Membership members) {
+    return members.voters().stream()
+        .filter(node -> node != peers.selfId() && !peers.fitnessOf(node).needsRelief())
+        .mapToInt(this::waitMsAt)
+        .sorted()
+        .limit(members.majority() - 1)
+        .reduce(waitMsAt(peers.selfId()), Math::max);
+  }
+
+  private int waitMsAt(long node) {
+    return peers.healthOf(node).load().waitMs();
+  }
+
   private Condition of(Membership members, NodeHealth worst) {
     LongPredicate quick = node -> !peers.fitnessOf(node).needsRelief();
     LongPredicate up = node -> !peers.fitnessOf(node).down();

@@ -88,7 +88,7 @@ final class OwnersRulingHost implements RulingHost {
     int puts = 1 + PUT_TIMES_PER_RANGE * router.guests.count(nowMs());
     return new Prospect(
         condition.of(owner.replica.members(), owner.health(), nowMs()),
-        load.waitMs() + puts * load.putMs());
+        condition.waitMs(owner.replica.members()) + puts * load.putMs());
   }
 
   @Override

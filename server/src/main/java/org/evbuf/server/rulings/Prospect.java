@@ -3,7 +3,7 @@ package org.evbuf.server.rulings;
 /**
  * What a new range would meet in a group. No safety rests on it. See journal/busy-owners.md.
  *
- * @param putMs how long a put would take at its owner
+ * @param putMs how long a put would take
  */
 public record Prospect(Condition condition, int putMs) {
   static final Prospect SILENT = new Prospect(Condition.STOPPED, 0);
@@ -11,14 +11,13 @@ public record Prospect(Condition condition, int putMs) {
   /** About what one range takes a small machine, so a smaller difference is chance. */
   private static final int MARGIN_MS = 180;
 
-  /** Of two groups that can take ranges, the one with clearly quicker puts is the better. */
+  /** Beside a group that can take ranges, it must be better in one way and worse in none. */
   boolean betterThan(Prospect other) {
-    return isSound() && other.isSound() && Math.abs(putMs - other.putMs) > MARGIN_MS
-        ? putMs < other.putMs
-        : condition.betterThan(other.condition);
-  }
-
-  private boolean isSound() {
-    return condition.betterThan(Condition.NEARLY_FULL);
+    if (!other.condition.betterThan(Condition.NEARLY_FULL)) {
+      return condition.betterThan(other.condition);
+    }
+    return condition == other.condition
+        ? putMs + MARGIN_MS < other.putMs
+        : condition.betterThan(other.condition) && putMs <= other.putMs + MARGIN_MS;
   }
 }

@@ -12,7 +12,7 @@ class ProspectTest {
     "FIT, 50, FIT, 500, true",
     "FIT, 150, DEGRADED, 50, true",
     "FIT, 500, DEGRADED, 50, false",
-    "DEGRADED, 50, FIT, 500, true",
+    "DEGRADED, 50, FIT, 500, false",
     "FIT, 3000, STOPPED, 0, true",
     "NEARLY_FULL, 0, FIT, 3000, false"
   })
