@@ -31,17 +31,23 @@ final class FullBufferDrain {
    */
   private static final int SHARE_GAP_MS = 50;
 
+  /** How long the signal may stay up once the load before has left the buffer empty. */
   private static final int SIGNAL_LINGERS_MS = 5_000;
 
   private final Simulation simulation;
   private final SeededRandom random;
+  private final EvbufClient client;
 
   FullBufferDrain(Simulation simulation, SeededRandom random) {
     this.simulation = simulation;
     this.random = random;
+    client = simulation.newClient(Role.READOUT).unchecked();
   }
 
   void demand(boolean withShares) {
+    if (withShares) {
+      awaitClearSignal();
+    }
     int subdetectors = random.between(2, 6);
     // Deleted events hold room for their retry window, which must be within the patience.
     RunSettings settings =
@@ -84,14 +90,18 @@ final class FullBufferDrain {
     simulation.awaitFinished();
   }
 
-  private void demandRoomForOthers(List<Long> runs) {
-    EvbufClient client = simulation.newClient(Role.READOUT).unchecked();
-    BusySignal ofCluster = await(client.busy());
-    if (ofCluster.cause() == BusySignal.Cause.FULL) {
-      // It may linger from the load before. Nothing of these runs can drain meanwhile.
-      simulation.timeline().runFor(SIGNAL_LINGERS_MS);
-      ofCluster = await(client.busy());
+  private void awaitClearSignal() {
+    long endMs = simulation.timeline().nowMs() + SIGNAL_LINGERS_MS;
+    while (await(client.busy()).cause() == BusySignal.Cause.FULL) {
+      if (simulation.timeline().nowMs() > endMs) {
+        throw new Violation(EVERY_EVENT_FINISHES, "an empty buffer still signals that it is full");
+      }
+      simulation.timeline().runFor(100);
     }
+  }
+
+  private void demandRoomForOthers(List<Long> runs) {
+    BusySignal ofCluster = await(client.busy());
     if (ofCluster.cause() == BusySignal.Cause.FULL) {
       throw new Violation(
           EVERY_EVENT_FINISHES, "runs with shares filled the buffer: %s", ofCluster);
