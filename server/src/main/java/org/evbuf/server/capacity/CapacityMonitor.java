@@ -115,6 +115,8 @@ public final class CapacityMonitor {
     storedBytes = 0;
     long keptBytes = 0;
     long builtEvents = 0;
+    long builtBytes = 0;
+    long payloadBytes = 0;
     long lackingBytes = lackingBytes();
     long largestBytes = 0;
 
@@ -123,6 +125,8 @@ public final class CapacityMonitor {
       index = index.plus(footprint);
       keptBytes += replica.queries().keptBytes();
       builtEvents += replica.queries().heldEvents() - replica.queries().fillingEvents();
+      builtBytes += replica.queries().builtBytes();
+      payloadBytes += replica.payloads().storedBytes() + replica.payloads().lackingBytes();
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -149,8 +153,8 @@ public final class CapacityMonitor {
     indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
     int memoryPermille = permille(inMemory + excessBytes, indexRoomBytes);
     fillPermille = Math.max(memoryPermille, permille(onDisk + excessOnDisk, diskRoomBytes));
-    if (storedBytes + comingBytes != storedBeforeBytes) {
-      storedBeforeBytes = storedBytes + comingBytes;
+    if (payloadBytes + space.awaitedBytes() != storedBeforeBytes) {
+      storedBeforeBytes = payloadBytes + space.awaitedBytes();
       changedMs = clockMs.getAsLong();
     }
     // Copying forward makes the fill swing by a segment, which must not end a warning that a
@@ -193,7 +197,7 @@ public final class CapacityMonitor {
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing, lateBytes());
-    overfull = space.surveyOverfull(lateBytes(), builtEvents == 0 && rests());
+    overfull = space.surveyOverfull(lateBytes(), builtBytes, builtEvents == 0 && rests());
   }
 
   /** A replica that moves here takes all its room in one step, which says nothing of growth. */
@@ -218,7 +222,7 @@ public final class CapacityMonitor {
   private long lackingBytes() {
     long bytes = 0;
     for (EventReplica replica : replicas.ofEvents()) {
-      bytes += replica.payloads().lackingBytes() - replica.payloads().damagedCopies().bytes();
+      bytes += takenByLackingBytes(replica) - replica.payloads().damagedCopies().bytes();
     }
     return bytes;
   }
@@ -227,9 +231,13 @@ public final class CapacityMonitor {
   private long lateBytes() {
     long bytes = 0;
     for (EventReplica replica : replicas.ofEvents()) {
-      bytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
+      bytes += replica.payloads().repairing() ? 0 : takenByLackingBytes(replica);
     }
     return bytes;
+  }
+
+  private static long takenByLackingBytes(EventReplica replica) {
+    return replica.payloads().lackingBytes() + replica.payloads().lackingEndBytes();
   }
 
   /** Events that wait for credit are in no figure yet, so a warning lasts until they are in. */

@@ -59,6 +59,7 @@ public final class Payloads {
   private long fetchedAtLastLost;
   private long storedBytes;
   private long lackingBytes;
+  private long lackingEndBytes;
   private long lostBytes;
   private long lostOnAllBytes;
   private long lackingDigest;
@@ -85,6 +86,11 @@ public final class Payloads {
 
   public long lackingBytes() {
     return lackingBytes;
+  }
+
+  /** About how much the copies of those will leave unused, at the ends of segments. */
+  public long lackingEndBytes() {
+    return lackingEndBytes;
   }
 
   /** Equal on replicas that lack the same payloads, and 0 on one that lacks none. */
@@ -159,6 +165,7 @@ public final class Payloads {
   void lack(Event event, int subdetector, int length) {
     if (length > 0) {
       lackingBytes += length;
+      lackingEndBytes += segments.endBytesOf(length);
       lackingDigest += digestOf(event) * weightOf(subdetector);
       lacking.addLate(event);
     }
@@ -168,6 +175,7 @@ public final class Payloads {
     int length = event.length(subdetector);
     if (length > 0) {
       lackingBytes += (long) sign * length;
+      lackingEndBytes += (long) sign * segments.endBytesOf(length);
       LossMark mark = event.lossMark(subdetector);
       lostBytes += mark != LossMark.NONE ? (long) sign * length : 0;
       lostOnAllBytes += mark == LossMark.LOST ? (long) sign * length : 0;
@@ -301,6 +309,7 @@ public final class Payloads {
       long position = event.position(subdetector);
       if (position == Event.LACKING && length > 0) {
         lackingBytes -= length;
+        lackingEndBytes -= segments.endBytesOf(length);
         lackingDigest -= digest * weightOf(subdetector);
         cache.remove(event, subdetector);
       } else if (position < 0) {

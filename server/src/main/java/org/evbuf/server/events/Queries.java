@@ -340,6 +340,13 @@ public final class Queries {
     return sumOfRuns(run -> run.filling.size);
   }
 
+  /** The payloads that the farm can free without any further fragment. */
+  public long builtBytes() {
+    return index.active.inUse().stream()
+        .mapToLong(run -> run.payloadBytes - run.fillingBytes)
+        .sum();
+  }
+
   /** The payloads that archivers will free. */
   public long keptBytes() {
     return sumOfRuns(run -> run.keptBytes);

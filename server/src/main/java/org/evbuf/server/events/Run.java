@@ -182,6 +182,9 @@ final class Run extends Item {
   /** The same of all its events. */
   long payloadBytes;
 
+  /** The same of its half-built events. */
+  long fillingBytes;
+
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
@@ -439,6 +442,7 @@ final class Run extends Item {
       decisionBytes += bytes;
       decisionBytesIn[event.stage] += bytes;
     }
+    fillingBytes += event.state == EventState.FILLING ? change * event.payloadBytes() : 0;
     keptBytes += event.isKept() ? change * event.payloadBytes() : 0;
     if (event.quarantined && event.state != EventState.GONE && !lastQuarantined.contains(event)) {
       lastQuarantined =

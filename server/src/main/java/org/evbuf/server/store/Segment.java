@@ -44,6 +44,9 @@ final class Segment {
   /** What copying the live bytes may leave unused at the ends of other segments. */
   long wasteBytes;
 
+  /** What it is likely to leave there. */
+  long endBytes;
+
   /** Whether this node appended payloads as their owner, which workers will come to it for. */
   boolean hasOwnValues;
 

@@ -106,6 +106,7 @@ public final class Segments {
     Segment segment = slots[slotOf(position)];
     segment.liveBytes += length;
     segment.wasteBytes += wasteOf(length);
+    segment.endBytes += endBytesOf(length);
     if (recovering) {
       segment.onFound(offsetOf(position), length);
     }
@@ -115,12 +116,18 @@ public final class Segments {
     Segment segment = slots[slotOf(position)];
     segment.liveBytes -= length;
     segment.wasteBytes -= wasteOf(length);
+    segment.endBytes -= endBytesOf(length);
     Invariant.check(segment.liveBytes >= 0, "more bytes released than retained");
   }
 
   /** A piece's share of the unused end, if pieces of its size left the longest that they can. */
   private long wasteOf(long length) {
     return length <= segmentBytes / 32 ? 0 : length * length / Math.max(1, segmentBytes - length);
+  }
+
+  /** A piece's part of the end that a segment of such pieces leaves unused. */
+  public int endBytesOf(int length) {
+    return length <= segmentBytes / 128 ? 0 : segmentBytes / (segmentBytes / length) - length;
   }
 
   /** Retains bytes that can't be moved, so that emptying their segment would be in vain. */

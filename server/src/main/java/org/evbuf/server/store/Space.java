@@ -67,7 +67,7 @@ public final class Space {
   private long deadBytes;
   private long garbageBytes;
   private long deadIndexBytes;
-  private boolean indexHasGarbage;
+  private boolean hasGarbage;
 
   /** The {@link Store#indexWrittenBytes} that the checkpoint under way won't pass. */
   private long checkpointEndBytes;
@@ -77,6 +77,7 @@ public final class Space {
 
   private boolean wroteEverything;
   private boolean overfull;
+  private long builtBytes;
 
   private long surveyedWrittenBytes;
   private int blockedGroup;
@@ -126,7 +127,7 @@ public final class Space {
     deadBytes = 0;
     garbageBytes = 0;
     deadIndexBytes = 0;
-    indexHasGarbage = false;
+    hasGarbage = false;
     for (int slot = 0; slot < segments.count(); slot++) {
       Segment segment = segments.get(slot);
       if (segment.state != Segment.State.CLOSED) {
@@ -134,11 +135,14 @@ public final class Space {
       }
       if (segment.holdsIndex) {
         deadIndexBytes += segment.liveBytes == 0 ? segmentBytes : 0;
-        indexHasGarbage |= segment.liveBytes > 0 && garbage(segment) >= WORTHWHILE;
+        hasGarbage |= segment.liveBytes > 0 && garbage(segment) >= WORTHWHILE;
       } else if (segment.liveBytes == 0) {
         deadBytes += segmentBytes;
       } else if (garbage(segment) >= WORTHWHILE) {
-        garbageBytes += gainBytes(segment);
+        hasGarbage = true;
+        // Large survivors may leave as much unused as was garbage beside them.
+        long freedBytes = Math.max(0, segmentBytes - segment.liveBytes - segment.endBytes);
+        garbageBytes += Math.min(freedBytes, gainBytes(segment));
       }
     }
   }
@@ -291,15 +295,23 @@ public final class Space {
 
   /**
    * Whether payloads may be fetched. A late copy is the rest of an entry that an owner has
-   * admitted, and gets the same room. No owner has seen to the room for a repair, or for an
-   * overfull node's copies. So those must leave that alone, and also that for completing events.
-   * The copies' open segment counts as taken already.
+   * admitted, and gets the same room, but for the segment that grants need. No owner has seen to
+   * the room for a repair, or for an overfull node's copies. So those must leave that alone, and
+   * also that for completing events. The copies' open segment counts as taken already.
    *
    * @param lackingBytes all that the replica lacks
    */
   public boolean fitsCopies(long lackingBytes, boolean repair) {
     return lackingBytes <= store.copyRoomBytes()
-        || ((repair || overfull) ? headroomBytes() > 0 && roomForBegunBytes() > 0 : fitsAppend(0));
+        || ((repair || overfull)
+            ? headroomBytes() > 0 && roomForBegunBytes() > 0
+            : fitsLateCopies());
+  }
+
+  /** They may pack worse than they were booked. What the farm will free is as good as left. */
+  private boolean fitsLateCopies() {
+    long leftToLogBytes = roomInAllBytes() - store.copyRoomBytes() - segmentBytes;
+    return fitsAppend(0) && leftToLogBytes + builtBytes >= segmentBytes;
   }
 
   /**
@@ -360,8 +372,11 @@ public final class Space {
   /**
    * Notes and returns whether the node is overfull. Ordinary puts leave a segment for grants, even
    * once the late copies are made. It becomes overfull if it has less while it is {@code stopped}.
+   *
+   * @param builtBytes the payloads of events that lack nothing
    */
-  public boolean surveyOverfull(long lateBytes, boolean stopped) {
+  public boolean surveyOverfull(long lateBytes, long builtBytes, boolean stopped) {
+    this.builtBytes = builtBytes;
     overfull = (overfull || stopped) && roomInAllBytes() - lateBytes < 2 * segmentBytes;
     return overfull;
   }
@@ -465,7 +480,7 @@ public final class Space {
             && (!fitsAppend(0)
                 || roomForBegunBytes() <= 0
                 || (resting && thinGarbageFreesASegment()));
-    if (left > 0.4 || (garbageBytes == 0 && !indexHasGarbage && !starved)) {
+    if (left > 0.4 || (!hasGarbage && !starved)) {
       return slots;
     }
     boolean pressed = left < 0.1 || resting;

@@ -36,6 +36,8 @@ class FullSurvivorsScenarioTest {
     while (scenario.put(events, 0, new byte[FRAGMENT_BYTES]) == Answer.SAVED) {
       events++;
     }
+    // After so long, what the absent node lacks is a repair, whose room last fragments may take.
+    scenario.pass(70_000);
     // The other node fills up with second fragments before it has fetched all the first.
     Runnable endLag = simulation.network().lag(second.host(), 40);
     Runnable reconnectFirst = simulation.network().isolate(List.of(first.host()));

@@ -267,8 +267,12 @@ public class RoomGrantScenarioTest {
       value = "Only the last reserve is left, and such a readout covers no event",
       withExceptions = AssertionError.class)
   void norDoesOneThatIsNotQuiteOverfull() {
-    leaveTheSmallNode(1.1);
-    assertThatItIsBuiltOneByOne();
+    for (double segments : new double[] {1.1, 1.2, 1.3}) {
+      fillers = 0;
+      reserveBytes = 0;
+      leaveTheSmallNode(segments);
+      assertThatItIsBuiltOneByOne();
+    }
   }
 
   private void assertThatItIsBuiltOneByOne() {
@@ -289,7 +293,12 @@ public class RoomGrantScenarioTest {
     int bytes = (int) (reserveBytes - segments * LAYOUT.sizes().segmentBytes()) / (LATE - 1);
     offer(1, 1, bytes);
     IntStream.range(1, LATE).forEach(each -> put(1, each, bytes));
-    scenario.pass(25_000);
+    // The grant lapses after a period that has doubled with each lapse while the buffer filled.
+    for (int second = 0; buffer.holdup(RUN).isOffering(LATE); second++) {
+      assertThat(second).as("the seconds until the grant has lapsed").isLessThan(80);
+      scenario.pass(1_000);
+    }
+    scenario.pass(1_000);
   }
 
   private void assertThatItIsBuiltWithoutALargeNode() {
