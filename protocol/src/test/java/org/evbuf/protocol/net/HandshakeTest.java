@@ -92,7 +92,7 @@ class HandshakeTest {
         Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
     Party acceptor = new Party(Credentials.none(Role.NODE));
     acceptor.receive(
-        Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 10, introduction)));
+        Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 11, introduction)));
     return acceptor;
   }
 
