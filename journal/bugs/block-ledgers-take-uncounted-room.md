@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the simulator, with seed 50002206 on `560fc52b`.
+**Found by** the simulator, with seed 50002206 on `560fc52b`. Seeds 50008529 and 50010113 ended in the same way, and pass now.
 
 **How it showed.** A node that was 7% full stopped with "the last reserve of space ran out". Its checkpoint wrote 545 KB, where room had been kept for 230 KB.
 

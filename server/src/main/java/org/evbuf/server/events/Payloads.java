@@ -34,6 +34,9 @@ public final class Payloads {
   /** A late copy that takes longer than this is treated as a lost one. */
   private static final long OVERDUE_MS = 60_000;
 
+  /** A repair has caught up once it lacks only late copies that are younger than this. */
+  private static final long CAUGHT_UP_MS = 3000;
+
   /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
   private static final int MAX_FAILED_FETCHES = 40;
 
@@ -51,9 +54,14 @@ public final class Payloads {
   private final IncrementalSnapshot snapshot;
   private final FragmentHasher hasher = new FragmentHasher();
 
+  private final LongSupplier localMs;
   private final FetchQueue lacking;
   private final DamagedCopies damaged;
   private boolean repairing;
+
+  /** When it last came to lack something that is no late copy. */
+  private long lastLossMs;
+
   private long fetchedBytes;
   private long fetchedAtLastRepair;
   private long fetchedAtLastLost;
@@ -69,6 +77,7 @@ public final class Payloads {
   private boolean released;
 
   Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier localMs) {
+    this.localMs = localMs;
     lacking = new FetchQueue(localMs);
     damaged = new DamagedCopies(this, segments);
     this.segments = segments;
@@ -141,7 +150,7 @@ public final class Payloads {
     return lacking.ageMs();
   }
 
-  /** Whether it lacks more than late copies, from then until it lacks nothing. */
+  /** Whether it lacks more than late copies, from then until it has caught up. */
   public boolean repairing() {
     return repairing;
   }
@@ -156,9 +165,12 @@ public final class Payloads {
     return fetchedAtLastRepair;
   }
 
-  /** Call at each tick. */
+  /** Call at each tick. Under load, a distant replica always lacks its newest late copies. */
   public void checkAge() {
-    repairing |= lacking.ageMs() > OVERDUE_MS;
+    long sinceLossMs = localMs.getAsLong() - lastLossMs;
+    long ageMs = lacking.ageMs();
+    boolean caughtUp = ageMs < CAUGHT_UP_MS && sinceLossMs >= CAUGHT_UP_MS;
+    repairing = (repairing && !caughtUp) || ageMs > OVERDUE_MS;
   }
 
   /** A fragment came in a bare entry. */
@@ -362,10 +374,12 @@ public final class Payloads {
   /** Nothing that it lacks is a late copy any more, which might take the node's reserves. */
   public void repairAll() {
     repairing = lackingBytes > 0;
+    lastLossMs = localMs.getAsLong();
   }
 
   private void repair(Event event) {
     repairing = true;
+    lastLossMs = localMs.getAsLong();
     lacking.addDue(event);
   }
 

@@ -46,6 +46,34 @@ class LackingPayloadsTest extends GroupFixture {
   }
 
   @Test
+  void repairEndsThoughTheNewestCopyIsAlwaysLate() {
+    putBare(0, 0, "value");
+    machine.payloads().repairAll();
+    for (long event = 1; event < 10; event++) {
+      pass(500);
+      putBare(event, 0, "value");
+      put(event - 1, 0, "value");
+      machine.payloads().checkAge();
+    }
+    assertThat(machine.payloads().lackingBytes()).isPositive();
+    assertThat(machine.payloads().repairing()).isFalse();
+  }
+
+  @Test
+  void repairLastsWhileAnyPayloadFromBeforeItIsLacking() {
+    pass(10_000);
+    putBare(0, 0, "value");
+    machine.payloads().repairAll();
+    for (long event = 1; event < 10; event++) {
+      putBare(event, 0, "value");
+      put(event, 0, "value");
+      machine.payloads().checkAge();
+      assertThat(machine.payloads().repairing()).isTrue();
+      pass(500);
+    }
+  }
+
+  @Test
   void eventDeletedInTimeIsNeverFetched() {
     fillLacking();
     claimElsewhere();
