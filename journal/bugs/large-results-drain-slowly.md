@@ -10,4 +10,4 @@ Status: open
 
 **Meanwhile,** obey the busy signal, or give the run a share. With `--max-fill 20%`, the whole trial took 26 s.
 
-**Test.** None, as only its speed is wrong.
+**Test.** `LargeResultsScenarioTest`, which is expected to fail. In simulated time, 100 events take 18.3 s in a full buffer, and 0.65 s in one with room.
