@@ -46,3 +46,8 @@ In `5c4ad6e8` a node rests for twice as long as it was slow, up to 75 s, and a l
 | 3 | 96,942 | 1,086 | 2,968 | 1,617 |
 
 No run was `ok`, and none had a violation. The old build always ran first, and both improved with time, so part of the gain is drift. [Later runs](near-the-limit.md) took this up, and the three guesses too.
+
+## On 500 nodes
+
+**Question,** for 0.13.0 with TLS and defaults. Is `halden` lossless on 500 two-core nodes, now that [ranges leave busy owners](busy-owners.md)? If not, what does each slow put wait for?
+It takes the 500 nodes and 262 four-core machines of load. The same commands have just run on 30 nodes.
