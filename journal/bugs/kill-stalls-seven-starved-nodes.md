@@ -8,6 +8,29 @@ Status: open
 
 **How it showed.** One node was killed 40 s after all had been. Puts went unserved for 13.8 s, where 5 are allowed. Nothing was lost. An earlier run of that seed had no stall, and nor had a later one with 32 cores.
 
-**Cause.** Not traced. Eleven JVMs shared four cores, on a machine of 32 with a load of over 60. So starvation is likely, but [the slow time after a restart of all](12-slow-after-restart-of-all.md) and a fault of stand-ins aren't ruled out.
+**What its logs show.** Eleven JVMs shared four cores, on a machine of 32 with a load of over 60. Syncs took 170 to 290 ms, and a round of votes 250 to 850 ms. The audit's puts have a deadline of 1 s.
+No group was stopped: the dead node's two had new owners within 2 s, and in the midst of the stall a run closed, which takes a commit in every group. The stall ended as the last replica was rebuilt.
 
-**Test.** None reproduces it.
+**Likely cause: rulings come late.** While a member is down, its groups' new ranges go to their stand-ins. That takes the referee's commit, then the stand-in's, and then the put's own. On such nodes that is over 1 s, unless the range was ruled beforehand. It isn't in two cases:
+
+- Rulings are sought 1 s ahead (`RunPaces.LEAD_MS`), however long they take.
+- The audit's probe puts to two rounds of new ranges at once, and repeats that until all are saved. No pace foretells such a jump.
+
+The simulator shows both, on seven nodes with 25 events a second and that deadline. The real run kept no record of its puts' stages, so this is a match and no proof.
+These are the puts that were made from 2 to 24 s after a kill, and not acknowledged, in one run each:
+
+| Round trip between nodes | Slowest sync | Probe | No stand-ins | Stand-ins | Sought 2 s ahead | 3 s ahead |
+|--:|--:|---|--:|--:|--:|--:|
+| 40 ms | 100 ms | No | 0 | 0 | 0 | 0 |
+| 80 ms | 120 ms | No | 0 | 49 | 0 | 0 |
+| 120 ms | 100 ms | No | 0 | 121 | 4 | 0 |
+| 40 ms | 100 ms | Yes | 0 | 44 | 33 | 33 |
+| 80 ms | 120 ms | Yes | 10 | 323 | 272 | 287 |
+
+**Left to try.** A lead that follows the time that rulings take would end the first case. A fixed longer one would strand more ranges on every cluster, so none was kept.
+For the second, a home that lacks only a member could keep the ranges for which a put already waits.
+
+**Meanwhile,** give puts a deadline of many commits, as the default of 5 s is, or open the run with `--stand-ins false`.
+
+**Tests.** Two cases of `LateRulingsScenarioTest` are expected to fail the audit's bound, with stalls of 10 and 20 s. Their control, without stand-ins, passes.
+A first draft allowed 1% of puts to go unsaved instead. That is not what the audit demands, and its control lost 1.07%.
