@@ -578,3 +578,26 @@ a full buffer, a full share, servers of two nodes killed two and four at a time,
 The tester made both fixes, so they have had no independent check. Not tried with the features: worker loops, C++ and Python, TLS and power cuts.
 
 **Repeated after the last fixes,** at `df5fd00d`, on a machine with nothing else to do: the three audits and all ten scenarios passed. Stand-ins held 917 events.
+
+## The libraries, with TLS
+
+Another model, which had written none of evbuf, added `testing/libraries`. Readouts, worker loops, batch workers and operators are each there once in C++ and once in Python, with their own roles, behind three gateways.
+Every link has TLS. Two runs take up to 200 events a second through three stages, while operators hold stages, keep spans, close blocks and take claims back. One run is shipped by a real archiver, and the other's numbers cross 2^63.
+A third run fills its share, and two more test a head start.
+
+Verdicts are drawn at random, and most results name their token. So the next claim or file shows which verdict won. The record is held to `DURABLE`, `RETRY`, `READ`, `CLOSED`, `COMPLETE`, `ONE_CLAIM`, `FENCING`, `LEASE`, `FINAL`, `KEPT`, `STAGES`, `HELD`, `SPAN`,
+`PARTIAL`, `PROGRESS`, `SHARE`, `HEAD_START`, `LEDGER`, `BLOCK`, `ENDED`, `RENEWED`, `VERDICT` and `OUTCOME`. `test_rules.py` gives each a false record.
+
+Nodes, gateways, workers and the archiver are killed or frozen, and a disk is wiped. All nodes are killed at once: alone, with a `node resize` meanwhile, or with their markers, the gateways and the workers. Each row ran once, on four cores of a busy machine.
+
+| Commit | Seed | Nodes, replicas | Faults | Puts saved | Claims | Result |
+|---|--:|---|--:|--:|--:|---|
+| `560fc52b` | 1 | 3, 3 | 2 | 43,000 | 23,000 | **Failed** 3 times, by a wrong rule |
+| `560fc52b` | 2 | 4, 3 | 10 | 261,000 | 158,000 | **Failed** `SPAN` 276 times: [filters claimed a kept span](bugs/filters-claim-a-kept-span.md) |
+| `86bf458d` | 3 | 5, 5 | 5 | 137,000 | 77,000 | Passed |
+| `86bf458d` | 4 | 7, 3 | 4, of which two killed two nodes for 8 s | 157,000 | 68,000 | Passed. What stand-ins took wasn't counted |
+| `61791305` | 2 | 4, 3 | 11 | 311,000 | | Passed, with as many spans as in the failed run |
+
+The wrong rule expected no result on an event whose delete a span had overruled. It keeps that of its last pass, as an event that waited does, and no promise says otherwise.
+
+Nothing was wrong in the gateway or either library. Not tried: power cuts, cut links, killed readouts, credentials that change, and a full buffer with these libraries. It bounds no stall below 120 s.

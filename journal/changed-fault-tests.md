@@ -405,3 +405,20 @@ Its shorter form had lost five clauses, and four promises ignored stages, holds 
 | `EventHistory`, 67f66d6a, seed 41000484 | An archiver's last claim before a span counts as no failure | The old rule was wrong, as a span gives that claim back. As strict, except that this one claim is excused even if it was released or ran out |
 | `StallScenarioTest`, 21218544 | Three choices of slowed nodes, as the first passed with 847 ms | One choice was too few. Stricter, with the same limit and load, and the bug stays open. As an expected failure, it wouldn't notice if the first got slower again |
 | `FullBufferDrain`, 5bf0cfcf, seed 42000646 | A `FULL` signal is read again after 5 s | The old rule was wrong: for 3 s, `FillWarning` takes any growth to be as steep as under its last warning. That fits the seed, but wasn't traced. Shares that fill a node still fail. **Looser:** it also excuses a brief `FULL` that their own growth raises. Waiting before the runs open would not |
+
+## Since 0.12.0
+
+A model that wrote none of these changes read them, and ran none. No rule about lost data or wrong answers is looser.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ProgressUnderLoad`, 6f1f2be8 | While a node lags, holds and resumes get a deadline of 5 s | The old one was wrong: no promise fits an order's round trips into 300 ms. The demands on events are as strict. No seed now tries a resume with a short deadline during that lag |
+| `Trial.finishWhatIsLeft`, 6f1f2be8 | With one replica, a held run is excused if the controller's majority is wiped | The old one was wrong, as `PROGRESS` excepts holds. **Looser than it need be:** it excuses all the run's events, though the hold may be of one stage, or never have arrived |
+| `StandInEdgesScenarioTest`, 65a801e4 | An expected failure must pass, with more assertions | Stricter |
+| `RestartSafetyTest`, d1670632 | It gives a stale status, and then checks each node's copy | Stricter |
+| `FullBufferDrain`, a1f7836e | It waits 5 s at most for a clear signal before the runs open, and not afterwards | Stricter |
+| `RoomGrantScenarioTest`'s set-up, 8badaa03 | It waits up to 80 s for a grant to lapse, not a fixed 25 s | The assertions are as strict. **But this lengthens a wait after two cases failed.** The lapse took about 27 s before the change and 57 s after. A further doubling of its period fits that, but wasn't traced. No promise bounds it |
+| `norDoesOneThatIsNotQuiteOverfull`, 8badaa03 | Three sizes, as the first now passes | Right, as the bug stays open. As an expected failure, it wouldn't notice if the first size stalled again |
+| `FullSurvivorsScenarioTest`, 8badaa03 | The node is away for 70 s more | The old set-up no longer reached its premise. As strict, with more lacking fragments. They are now a repair's, so it no longer covers late copies |
+| `claimsDoNotPileUpOnASlowLink`, 70505706 | Two tests replace it, and `ClaimPacerTest` went with its class | The old link lay where the remaining estimate can't see it. The limit is the same, and a least rate is new. **Looser:** the replacement has no real archiver on its slow link |
+| The simulator's checker and disks, 722e37ef | Cheaper code | As strict |

@@ -22,8 +22,31 @@ Small events have 2 x 100 B and a result of 8 B. Large ones have 40 x 2 KB and 1
 The large rows are from a later series than the small ones. In two other series, single verdicts took 5.5 to 7.9 ms and their closes 43 to 82 ms, in all four alike.
 In one of those, small passes in batches took 50, 58, 58 and 80 µs.
 
-**The worst gap is Python's with small batches,** at 1.6 to 3 times Java's verdict, and 2 to 4 times its claim. It is not mended. That is still 5,000 events a second in one process, or
+**The worst gap is Python's with small batches,** at 1.6 to 3 times Java's verdict, and 2 to 4 times its claim. [It is now smaller](#on-an-idle-machine). That is still 5,000 events a second in one process, or
 1% of a handler of 20 ms. Java's slower close of large events was not traced.
 
 **A wrong guess.** At first nothing was archived, and the seventh large run got `FULL`. That looked like partial keeps that free nothing. They do free: with small results the fill fell from 9.5% to 0.4%.
 But [results are held in the heap](filter-results.md), and each 1,000 of 16 KiB took 7% of a node, of 900M and of 2G alike. So large results, rather than the disk, can bound what waits for an archiver or at a held stage.
+
+## On an idle machine
+
+The busy cores had blurred where Python's time goes. Timed alone, its own work was 5 µs for a verdict and 34 µs for a claim, of which 29 went on reading the reply's 25 items one by one.
+
+| Change | Alone, µs an event | Kept |
+|---|---|---|
+| One regular expression reads the first 18 items of a usual claim | 28.6 to 9.3 | Yes. With 40 fragments it is only 147 to 137 |
+| A row of `OK` is skipped at once, as one of `SAVED` was | 1.2 to 0.1 | Yes |
+| A result of `bytes` isn't copied | 1.3 to 0.8 | Yes |
+| An encoder just for verdicts, with a cache of their shared words | 2.8 to 1.8 | No: 20 lines for 1 µs |
+
+The small batches then ran alternately at `722e37ef` and `5487b997`, three times each, on 32 idle cores. **Only three of the six runs gave figures,** because their limit of 100 s was too short.
+It cut all three runs of the new code, one just after its last line, and one of the old, whose other two took 98 and 99 s. Each figure is a run's median, in µs an event.
+
+| | Python before | Python after | Java | C++ | Gateway |
+|---|---|---|---|---|---|
+| Pass | 21, 22 | 20 | 10 to 13 | 14 to 18 | 13 to 15 |
+| Keep | 25, 24 | 21 | 12 to 14 | 17 | 15 to 16 |
+| Claim before a pass | 46, 45 | 32 | 10 to 13 | 16 to 20 | |
+| Claim before a keep | 53, 49 | 36 | 11 to 13 | 18 to 19 | |
+
+So the gap is narrowed, not closed: a verdict takes 1.5 to 1.7 times Java's, and a claim 2.7 to 2.8 times, where that was 3.5 to 4.5. The next step would be a reader in C, which the library would have to depend on.
