@@ -13,19 +13,19 @@ No group was stopped: the dead node's two had new owners within 2 s, and in the 
 
 **Likely cause: rulings come late.** While a member is down, its groups' new ranges go to their stand-ins. That takes the referee's commit, then the stand-in's, and then the put's own. On such nodes that is over 1 s, unless the range was ruled beforehand. It isn't in two cases:
 
-- Rulings are sought 1 s ahead (`RunPaces.LEAD_MS`), however long they take.
+- Rulings are sought a fixed time ahead (`RunPaces.LEAD_MS`), however long they take. That was 1 s, and is 0.6 s since 0.13.0.
 - The audit's probe puts to two rounds of new ranges at once, and repeats that until all are saved. No pace foretells such a jump.
 
 The simulator shows both, on seven nodes with 25 events a second and that deadline. The real run kept no record of its puts' stages, so this is a match and no proof.
-These are the puts that were made from 2 to 24 s after a kill, and not acknowledged, in one run each:
+These are the puts that were made from 2 to 24 s after a kill, and not acknowledged, in one run each. Without the probe 550 were made. All but the last column are of 0.12.0:
 
-| Round trip between nodes | Slowest sync | Probe | No stand-ins | Stand-ins | Sought 2 s ahead | 3 s ahead |
-|--:|--:|---|--:|--:|--:|--:|
-| 40 ms | 100 ms | No | 0 | 0 | 0 | 0 |
-| 80 ms | 120 ms | No | 0 | 49 | 0 | 0 |
-| 120 ms | 100 ms | No | 0 | 121 | 4 | 0 |
-| 40 ms | 100 ms | Yes | 0 | 44 | 33 | 33 |
-| 80 ms | 120 ms | Yes | 10 | 323 | 272 | 287 |
+| Round trip between nodes | Slowest sync | Probe | No stand-ins | Stand-ins | Sought 2 s ahead | 3 s ahead | 0.13.0 (`de189f29`) |
+|--:|--:|---|--:|--:|--:|--:|--:|
+| 40 ms | 100 ms | No | 0 | 0 | 0 | 0 | 0 |
+| 80 ms | 120 ms | No | 0 | 49 | 0 | 0 | 112 |
+| 120 ms | 100 ms | No | 0 | 121 | 4 | 0 | 164 |
+| 40 ms | 100 ms | Yes | 0 | 44 | 33 | 33 | 5 |
+| 80 ms | 120 ms | Yes | 10 | 323 | 272 | 287 | 282 |
 
 **Left to try.** A lead that follows the time that rulings take would end the first case. A fixed longer one would strand more ranges on every cluster, so none was kept.
 For the second, a home that lacks only a member could keep the ranges for which a put already waits.
