@@ -175,14 +175,10 @@ public record Workload(
   public Workload scaled(double scale) {
     // Without the tolerance, 10 slots at a scale of 1.1 would round up to 12.
     int slots = (int) Math.max(1, Math.ceil(workers.slots * scale - 1e-9));
-    return new Workload(
-        name,
+    return with(
         seed,
-        seconds,
         cluster.with(cluster.nodes, Math.round(cluster.capacityMb * scale)),
         runs.stream().map(run -> run.with(run.run, run.rateHz * scale)).toList(),
-        readoutMemoryMs,
-        expectRefusals,
         new Workers(
             workers.count,
             slots,
@@ -191,53 +187,33 @@ public record Workload(
             workers.thinkMeanMs,
             workers.thinkSigma,
             workers.fates,
-            workers.firstReadSubdetectors),
-        archivers,
-        scanners,
-        faults);
+            workers.firstReadSubdetectors));
   }
 
   public Workload withCluster(Cluster other) {
-    return new Workload(
-        name,
-        seed,
-        seconds,
-        other,
-        runs,
-        readoutMemoryMs,
-        expectRefusals,
-        workers,
-        archivers,
-        scanners,
-        faults);
+    return with(seed, other, runs, workers);
   }
 
   public Workload withSeed(long newSeed) {
-    return new Workload(
-        name,
-        newSeed,
-        seconds,
-        cluster,
-        runs,
-        readoutMemoryMs,
-        expectRefusals,
-        workers,
-        archivers,
-        scanners,
-        faults);
+    return with(newSeed, cluster, runs, workers);
   }
 
   /** Adds to every run's number, since a cluster never takes the same number twice. */
   public Workload withRunOffset(long offset) {
+    List<Run> moved = runs.stream().map(run -> run.with(run.run + offset, run.rateHz)).toList();
+    return with(seed, cluster, moved, workers);
+  }
+
+  private Workload with(long newSeed, Cluster newCluster, List<Run> newRuns, Workers newWorkers) {
     return new Workload(
         name,
-        seed,
+        newSeed,
         seconds,
-        cluster,
-        runs.stream().map(run -> run.with(run.run + offset, run.rateHz)).toList(),
+        newCluster,
+        newRuns,
         readoutMemoryMs,
         expectRefusals,
-        workers,
+        newWorkers,
         archivers,
         scanners,
         faults);
