@@ -597,6 +597,7 @@ Nodes, gateways, workers and the archiver are killed or frozen, and a disk is wi
 | `86bf458d` | 3 | 5, 5 | 5 | 137,000 | 77,000 | Passed |
 | `86bf458d` | 4 | 7, 3 | 4, of which two killed two nodes for 8 s | 157,000 | 68,000 | Passed. What stand-ins took wasn't counted |
 | `61791305` | 2 | 4, 3 | 11 | 311,000 | | Passed, with as many spans as in the failed run |
+| `d1a0058a` | 4 | 7, 3 | 4 | 133,000 | | Passed |
 
 The wrong rule expected no result on an event whose delete a span had overruled. It keeps that of its last pass, as an event that waited does, and no promise says otherwise.
 

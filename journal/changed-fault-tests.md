@@ -422,3 +422,5 @@ A model that wrote none of these changes read them, and ran none. No rule about 
 | `FullSurvivorsScenarioTest`, 8badaa03 | The node is away for 70 s more | The old set-up no longer reached its premise. As strict, with more lacking fragments. They are now a repair's, so it no longer covers late copies |
 | `claimsDoNotPileUpOnASlowLink`, 70505706 | Two tests replace it, and `ClaimPacerTest` went with its class | The old link lay where the remaining estimate can't see it. The limit is the same, and a least rate is new. **Looser:** the replacement has no real archiver on its slow link |
 | The simulator's checker and disks, 722e37ef | Cheaper code | As strict |
+| `FullBufferDrain`, seed 51002110 | Before the runs open, the signal must stay down for 3 s | The first wait was too short for a warning that is remembered so long. The limit of 5 s and the demand on shares stay, so it is still stricter than in 0.12.0 |
+| `HandshakeTest`, `FalseConditions` | They follow the messages | As strict |
