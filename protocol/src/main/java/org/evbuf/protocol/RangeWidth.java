@@ -2,7 +2,7 @@ package org.evbuf.protocol;
 
 /** How wide a run's ranges should be. */
 public final class RangeWidth {
-  private static final int LARGE_CLUSTER_NODES = 16;
+  private static final int LARGE_CLUSTER_NODES = 12;
   private static final int MAX_RANGE_FRAGMENTS = 32_768;
 
   /** A larger range queues at its node, and fills the nodes unevenly. */

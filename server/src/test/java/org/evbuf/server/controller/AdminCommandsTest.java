@@ -30,7 +30,7 @@ class AdminCommandsTest {
   @Test
   void theWidthIsChosenFromNodesAndSubdetectors() {
     assertThat(widthOn(cluster, 1, RunSettings.of(40))).isEqualTo(64);
-    ModelCluster large = ModelCluster.formed(16);
+    ModelCluster large = ModelCluster.formed(12);
     assertThat(widthOn(large, 1, RunSettings.of(40))).isEqualTo(128);
     assertThat(widthOn(large, 2, RunSettings.of(4096))).isEqualTo(8);
   }
