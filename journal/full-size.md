@@ -51,3 +51,6 @@ No run was `ok`, and none had a violation. The old build always ran first, and b
 
 **Question,** for 0.13.0 with TLS and defaults. Is `halden` lossless on 500 two-core nodes, now that [ranges leave busy owners](busy-owners.md)? If not, what does each slow put wait for?
 It takes the 500 nodes and 262 four-core machines of load. The same commands have just run on 30 nodes.
+
+More than 500 machines could again not be had, so that question stays open. **A smaller one:** do 400 nodes carry the whole load? That is a quarter more for each.
+The load gets 100 machines of eight cores, as its 640 cores were short in the run on 340.
