@@ -602,3 +602,6 @@ Nodes, gateways, workers and the archiver are killed or frozen, and a disk is wi
 The wrong rule expected no result on an event whose delete a span had overruled. It keeps that of its last pass, as an event that waited does, and no promise says otherwise.
 
 Nothing was wrong in the gateway or either library. Not tried: power cuts, cut links, killed readouts, credentials that change, and a full buffer with these libraries. It bounds no stall below 120 s.
+
+**A correction.** The throwaway script that killed "servers of two nodes" had killed only their supervisors, as each node has its own process group. So its earlier passes met no dead node.
+It now kills the nodes too, and checks that their ports are closed. It passed so at `e3ad4ef0`, once.
