@@ -15,6 +15,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.OrderedLoad;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
 /**
@@ -33,6 +34,9 @@ final class FullBufferDrain {
 
   /** How long the signal may stay up once the load before has left the buffer empty. */
   private static final int SIGNAL_LINGERS_MS = 5_000;
+
+  /** For so long after a warning, a node takes any growth to be as steep as it was then. */
+  private static final int WARNING_REMEMBERED_MS = 3_000;
 
   private final Simulation simulation;
   private final SeededRandom random;
@@ -91,12 +95,17 @@ final class FullBufferDrain {
   }
 
   private void awaitClearSignal() {
-    long endMs = simulation.timeline().nowMs() + SIGNAL_LINGERS_MS;
-    while (await(client.busy()).cause() == BusySignal.Cause.FULL) {
-      if (simulation.timeline().nowMs() > endMs) {
+    Timeline timeline = simulation.timeline();
+    long startMs = timeline.nowMs();
+    long lastFullMs = startMs;
+    while (timeline.nowMs() - lastFullMs <= WARNING_REMEMBERED_MS) {
+      if (await(client.busy()).cause() == BusySignal.Cause.FULL) {
+        lastFullMs = timeline.nowMs();
+      }
+      if (lastFullMs - startMs > SIGNAL_LINGERS_MS) {
         throw new Violation(EVERY_EVENT_FINISHES, "an empty buffer still signals that it is full");
       }
-      simulation.timeline().runFor(100);
+      timeline.runFor(100);
     }
   }
 
