@@ -78,6 +78,7 @@ These are the details as of 0.12.0. The manual gives their outline.
 | events are stuck | They have been filling for over 4 s, though later ones are complete or nothing arrives. |
 | worker has renewed its claim | For two leases, and at least 20 s. Give a slow filter a longer lease. |
 | worker has held its claim | For 20 s without a renewal, and twice as long as the run's last finished claims took. |
+| worker claims events and doesn't finish them | A claim fails for every ten that finish, and within 30 s ten of its claims were seen again in a later attempt. |
 | events were quarantined | In the last 15 s, or they are still in the buffer. |
 | node is unfit to own groups | It is [far slower than its neighbours, or cut off](../docs/architecture.md#a-slow-node). `--json` has each node's verdict, reason and weight. |
 | node is slow | For 3 s, its fsyncs or reads have taken 150 ms or its puts a second. |

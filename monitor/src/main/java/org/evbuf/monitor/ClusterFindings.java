@@ -244,7 +244,7 @@ final class ClusterFindings {
           "too many groups have no owner",
           mayGoOnWithoutStopped()
               ? "To take data without those groups, open a new run or raise this one's --max-stopped."
-              : "Only the return of those groups will lower it.");
+              : "Only the return of those groups will lower the busy signal.");
     } else if (nearlyFull) {
       found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, makeRoom()));
     }
@@ -440,7 +440,10 @@ final class ClusterFindings {
               "the controller is down, so runs can't open or close and nothing is repaired",
               lostMostDisks(ClusterMap.CONTROLLER)
                   ? SALVAGE
-                  : "Bring the controller's nodes back. Open runs go on without it."));
+                  : "Bring the controller's nodes back."
+                      + (facts.groups().stoppedShare() == 0
+                          ? " Open runs go on without it."
+                          : "")));
     }
     List<Integer> electing = facts.groups().withoutOwner();
     if (!electing.isEmpty()) {

@@ -30,12 +30,12 @@ final class Diagnosis {
 
   private Diagnosis() {}
 
-  /** From the reports alone, which name no readout. */
+  /** From the reports alone, which name no readout or hoarder. */
   static Summary of(Sample sample) {
-    return of(sample, ClusterReadouts.NONE);
+    return of(sample, ClusterReadouts.NONE, List.of());
   }
 
-  static Summary of(Sample sample, ClusterReadouts readouts) {
+  static Summary of(Sample sample, ClusterReadouts readouts, List<Hoarder> hoarders) {
     ClusterMap map = sample.map();
     if (map.clusterId() == 0) {
       return stopped(
@@ -49,7 +49,7 @@ final class Diagnosis {
           "Start the other nodes, and check their --zone.",
           facts);
     }
-    List<Finding> findings = Findings.of(facts, sample, traffic);
+    List<Finding> findings = Findings.of(facts, sample, traffic, hoarders);
     if (findings.isEmpty()) {
       return healthy(facts);
     }

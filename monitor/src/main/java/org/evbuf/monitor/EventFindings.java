@@ -243,6 +243,26 @@ final class EventFindings {
     }
   }
 
+  /** It comes before the slow farm that it causes. */
+  void hoarders(Summary.Run run, List<Hoarder> worstFirst) {
+    List<Hoarder> ofRun = worstFirst.stream().filter(each -> each.run() == run.run()).toList();
+    if (ofRun.isEmpty()) {
+      return;
+    }
+    Hoarder worst = ofRun.get(0);
+    String text =
+        String.format(
+            "worker %s claims events of run %s and doesn't finish them%s",
+            worst.name(), run.run(), ofRun.size() > 1 ? ", and others do the same" : "");
+    found.add(
+        standing(
+                "hoarder " + run.run(),
+                worst.claims(),
+                text,
+                "Stop the worker and read its log. If it is only slow, let it claim fewer events or renew its leases.")
+            .about(ofRun.stream().map(Hoarder::name).toList()));
+  }
+
   /** Reports name only a few events, so a full list may have more behind it. */
   private static String someOf(List<String> events) {
     return events.size() < NodeReport.Run.MOST_NAMED

@@ -7,7 +7,8 @@ import java.util.List;
 final class Findings {
   private Findings() {}
 
-  static List<Finding> of(Summary.Facts facts, Sample sample, Traffic traffic) {
+  static List<Finding> of(
+      Summary.Facts facts, Sample sample, Traffic traffic, List<Hoarder> hoarders) {
     List<Finding> found = new ArrayList<>();
     ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, found);
     SalvageFindings salvage = new SalvageFindings(sample, found);
@@ -32,6 +33,7 @@ final class Findings {
     cluster.refusals();
     facts.runs().forEach(readouts::holdup);
     moving.forEach(events::silent);
+    facts.runs().forEach(run -> events.hoarders(run, hoarders));
     events.farm();
     events.archive();
     cluster.busy();

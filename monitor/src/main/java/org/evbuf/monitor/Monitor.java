@@ -30,10 +30,16 @@ public final class Monitor {
   private final Consumer<String> onWrongCluster;
   private final LongSupplier clockMs;
   private final ReadoutWatch readouts;
+  private final HoarderWatch hoarders;
   private @Nullable Sample last;
 
   public Monitor(EvbufClient client) {
-    this(client.admin()::status, client.admin()::readouts, Poller::nowMs, message -> {});
+    this(
+        client.admin()::status,
+        client.admin()::readouts,
+        client.admin()::oldestClaimed,
+        Poller::nowMs,
+        message -> {});
   }
 
   /** Moves on to a cluster that is formed anew, and tells {@code onMove} which two they are. */
@@ -41,6 +47,7 @@ public final class Monitor {
     this(
         () -> cluster.current().admin().status(),
         (address, runs) -> cluster.current().admin().readouts(address, runs),
+        (run, max) -> cluster.current().admin().oldestClaimed(run, max),
         Poller::nowMs,
         message -> {
           cluster.replace(cluster.current(), message);
@@ -52,6 +59,7 @@ public final class Monitor {
     this(
         source,
         (address, runs) -> CompletableFuture.completedFuture(List.of()),
+        (run, max) -> CompletableFuture.completedFuture(List.of()),
         clockMs,
         message -> {});
   }
@@ -59,9 +67,11 @@ public final class Monitor {
   private Monitor(
       Supplier<CompletableFuture<ClusterStatus>> source,
       ReadoutWatch.Source readoutSource,
+      HoarderWatch.Source claimSource,
       LongSupplier clockMs,
       Consumer<String> onWrongCluster) {
     readouts = new ReadoutWatch(readoutSource);
+    hoarders = new HoarderWatch(claimSource);
     this.onWrongCluster = onWrongCluster;
     this.source = source;
     this.clockMs = clockMs;
@@ -83,7 +93,7 @@ public final class Monitor {
         Thread.sleep(FIRST_SPAN_MS);
         sample = sample();
       }
-      return Diagnosis.of(sample, readouts.at(sample));
+      return Diagnosis.of(sample, readouts.at(sample), hoarders.at(sample));
     } catch (ExecutionException failure) {
       last = null;
       readouts.forget();

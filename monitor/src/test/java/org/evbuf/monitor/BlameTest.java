@@ -42,6 +42,17 @@ class BlameTest {
   }
 
   @Test
+  void openRunsAreSaidToGoOnOnlyWhileNoGroupIsStopped() {
+    cluster.controllerUp = false;
+    assertThat(cluster.diagnose().advice()).anyMatch(advice -> advice.contains("Open runs go on"));
+
+    cluster.down.addAll(List.of(2, 3, 4, 5));
+    assertThat(cluster.diagnose().advice())
+        .contains("Restart what is down.", "Bring the controller's nodes back.")
+        .noneMatch(advice -> advice.matches(".*(go on|new run|max-stopped|declare-lost).*"));
+  }
+
+  @Test
   void stoppedGroupsThatNoOpenRunUsesRefuseNoPuts() {
     cluster.down.addAll(List.of(2, 3));
     cluster.groupsOfRun = new int[] {3, 4, 5};

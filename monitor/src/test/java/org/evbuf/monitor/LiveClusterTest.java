@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -282,6 +283,33 @@ class LiveClusterTest {
             .withWait(Duration.ofSeconds(30));
     client.claim(options).get().get(0).stopRenewing();
     await("worker farm17:88 has held");
+  }
+
+  @Test
+  void namesAWorkerThatHoardsEventsOnShortLeases() throws Exception {
+    client.admin().openRun(8, RunSettings.of(1)).get();
+    ClaimOptions greedy =
+        ClaimOptions.of(Queue.READY)
+            .withRun(8)
+            .withWorker(4711)
+            .withName("farm17:88")
+            .withMax(64)
+            .withLease(Duration.ofSeconds(1))
+            .withWait(Duration.ofMillis(100));
+    AtomicLong events = new AtomicLong();
+    Poller hoarder =
+        new Poller(
+            "hoarder",
+            10,
+            () -> {
+              client.put(8, events.getAndIncrement(), 0, new byte[1]).join();
+              client.claim(greedy).join().forEach(Claim::stopRenewing);
+            });
+    try (hoarder) {
+      String phrase = "worker farm17:88 claims events of run 8 and doesn't finish them";
+      assertThat(SummaryText.of(await(phrase))).doesNotContain("claims events of run 7");
+      assertThat(SummaryText.of(new Monitor(observer).next())).contains(phrase);
+    }
   }
 
   private Claim claimOne(Queue queue) throws Exception {

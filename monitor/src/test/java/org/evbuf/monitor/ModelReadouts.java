@@ -68,6 +68,7 @@ final class ModelReadouts {
         cluster.sample(),
         ClusterReadouts.gather(
                 List.of("a", "b"), node -> CompletableFuture.completedFuture(reports))
-            .join());
+            .join(),
+        List.of());
   }
 }
