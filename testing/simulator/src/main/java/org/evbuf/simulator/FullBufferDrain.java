@@ -1,5 +1,6 @@
 package org.evbuf.simulator;
 
+import static org.evbuf.protocol.RunSettings.SHRUNKEN_RETRY_WINDOW_MS;
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
 
@@ -15,7 +16,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.OrderedLoad;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SeededRandom;
-import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
 /**
@@ -35,8 +35,11 @@ final class FullBufferDrain {
   /** How long the signal may stay up once the load before has left the buffer empty. */
   private static final int SIGNAL_LINGERS_MS = 5_000;
 
-  /** For so long after a warning, a node takes any growth to be as steep as it was then. */
-  private static final int WARNING_REMEMBERED_MS = 3_000;
+  /** A buffer without events shows less, unless deleted ones crowd its index. */
+  private static final int EMPTY_PERMILLE = 500;
+
+  /** By then the deleted events of the load before give way, and its growth is forgotten. */
+  private static final long AFTERMATH_MS = SHRUNKEN_RETRY_WINDOW_MS;
 
   private final Simulation simulation;
   private final SeededRandom random;
@@ -50,7 +53,7 @@ final class FullBufferDrain {
 
   void demand(boolean withShares) {
     if (withShares) {
-      awaitClearSignal();
+      outwaitTheLoadBefore();
     }
     int subdetectors = random.between(2, 6);
     // Deleted events hold room for their retry window, which must be within the patience.
@@ -94,18 +97,19 @@ final class FullBufferDrain {
     simulation.awaitFinished();
   }
 
-  private void awaitClearSignal() {
-    Timeline timeline = simulation.timeline();
-    long startMs = timeline.nowMs();
-    long lastFullMs = startMs;
-    while (timeline.nowMs() - lastFullMs <= WARNING_REMEMBERED_MS) {
-      if (await(client.busy()).cause() == BusySignal.Cause.FULL) {
-        lastFullMs = timeline.nowMs();
-      }
-      if (lastFullMs - startMs > SIGNAL_LINGERS_MS) {
-        throw new Violation(EVERY_EVENT_FINISHES, "an empty buffer still signals that it is full");
-      }
-      timeline.runFor(100);
+  private void outwaitTheLoadBefore() {
+    boolean empty = await(client.busy()).fillPermille() < EMPTY_PERMILLE;
+    simulation.timeline().runFor(SIGNAL_LINGERS_MS);
+    if (empty) {
+      demandClearSignal();
+    }
+    simulation.timeline().runFor(AFTERMATH_MS);
+    demandClearSignal();
+  }
+
+  private void demandClearSignal() {
+    if (await(client.busy()).cause() == BusySignal.Cause.FULL) {
+      throw new Violation(EVERY_EVENT_FINISHES, "an empty buffer still signals that it is full");
     }
   }
 
