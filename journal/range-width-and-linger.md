@@ -24,7 +24,7 @@ fourfold. The round trip can at most double a wait.
 
 Later the controller came to choose the width. With 400 readouts on 20 two-core nodes, the bare pipeline used 1.13 cores in a burst at 64,
 1.06 at 128, and 1.10 with twice the wait at 256. So clusters of 16 nodes or more get 128. That threshold, and the cap of 32,768
-fragments a range, are guesses.
+fragments a range, are guesses. Since 0.13.0 the threshold is [12 nodes](server-speed-0.13.md#trials).
 
 ## How the Java client sends puts, as of 0.12.0
 
