@@ -54,3 +54,5 @@ It takes the 500 nodes and 262 four-core machines of load. The same commands hav
 
 More than 500 machines could again not be had, so that question stays open. **A smaller one:** do 400 nodes carry the whole load? That is a quarter more for each.
 The load gets 100 machines of eight cores, as its 640 cores were short in the run on 340.
+
+A first set of those machines was wasted, at 170 core-hours. The command lacked `--nodes 400`, and the machines were ended before its error had been read.
