@@ -62,6 +62,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Counting stopped groups](stopped-groups.md): a busy signal that needs no controller and no put.
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
 - [Taking away what isn't needed](taking-away.md): Raft's three interfaces, typed replicas, and where removed programs and workloads are.
+- [Less code](less-code.md): link paces, news among nodes, and why the log queue stays.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 
 ## Speed and scale
@@ -110,7 +111,9 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
 - [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches, and lists for finished events.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
-- [The full load on 340 nodes](full-size.md): a collapse, and a shorter rest.
+- [The full load on 340 and 400 nodes](full-size.md): a collapse, a shorter rest, and a starved readout.
+- [Ranges leave a busy owner](busy-owners.md): comparing waits, herding, and forecasts for readouts.
+- [What a server of 0.13.0 carries](server-speed-0.13.md): several nodes to a server, beside Kafka.
 - [What grows with a cluster's size](costs-of-size.md): questions, sweeps and offers.
 - [Thirty machines near their limit](near-the-limit.md): three changes, on hosts that steal time.
 - [A saturated node's standing credit](standing-credit.md): withdrawing it helps on one host only.
@@ -129,6 +132,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 ## Checking
 
 - [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
+- [What a seed costs](cost-of-a-seed.md): a flat profile, and why sweeps need one JVM.
 - [The independent audit](audit.md): real processes under faults, and the soaks.
 - [What a share of the benchmark records](benchmark-records.md): checking 24 million events from 60 MB.
 - [Counting slow puts by their cause](causes-of-slow-puts.md): making one run tell everything.

@@ -1,4 +1,4 @@
-# The full load on 340 nodes
+# The full load on 340 and 400 nodes
 
 **Questions,** for 0.11.0 (`7f433e82`), with TLS and defaults. Is `halden` lossless on 500 two-core nodes? And on 340?
 Only that size can answer, since [the worst of the machines sets the loss](five-hundred-nodes.md).
@@ -56,3 +56,31 @@ More than 500 machines could again not be had, so that question stays open. **A 
 The load gets 100 machines of eight cores, as its 640 cores were short in the run on 340.
 
 A first set of those machines was wasted, at 170 core-hours. The command lacked `--nodes 400`, and the machines were ended before its error had been read.
+
+## On 400 nodes
+
+**The answer is no,** for `be418666`. [The manual](../docs/scale.md#the-full-size) has the figures. The records of all 24 million events were checked, and had no violation.
+
+| Puts that fell due from second | 0 | 20 | 40 | 60 | 80 | 100 | 120 | 140 | 160 | 180 | 200 | 220 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Unsaved, thousands | 11 | 0.2 | 0 | 57 | 0 | 0.1 | 19 | 248 | 726 | 545 | 602 | 594 |
+
+| Cause, by the report | Puts over 1 s | Unsaved |
+|---|--:|--:|
+| The owner | 11,009,246 | 182,163 |
+| The load's machine | 2,126,117 | 1,169,893 |
+| A change of owner, or a node that never answered | 1,830,748 | 1,321,912 |
+| A follower | 1,230,081 | 0 |
+| A ruling | 536,683 | 128,158 |
+| Two bad members | 91,976 | 25 |
+
+- **The nodes did not collapse.** The median machine took 1.0 to 1.1 cores, against 1.4 on 340 nodes. Only 2,994 puts ended `FULL`. The rest ended `NO_MAJORITY` or `UNKNOWN`.
+- **One machine of the load did,** from about 145 s, and [never recovered](bugs/starved-readout-does-not-recover.md). Only five other machines had any put that reached the deadline.
+  So most unsaved puts are probably that one's. The report doesn't count them by machine, and charges those whose link was lost to a change of owner.
+- Without it the run would still have failed: the median machine's longest put took 3.7 s, and the p99 in bursts was 0.9 to 1.4 s.
+- There were 13,067 handovers, as many as on 340 nodes. Now that ranges can leave a busy owner, try a run without loans.
+
+## On 200 nodes, with 0.12.0
+
+`halden-200` saved all of its 128 million puts, in 119 / 350 / 2,021 ms at p50 / p99 / max. The backlog drained at 1.93 times the input, and copies were back after 15 s.
+All groups served 326 ms after the kill, and 494 after the freeze. An event took 1.40 ms of server CPU.

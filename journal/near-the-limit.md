@@ -44,6 +44,6 @@ In the release's six runs, 43% of the puts over 1 s were in a group with two bad
 
 **A second question.** Is the plain load lossless on 200 nodes? Sixty hold it, and more than 500 machines, which the full size takes, could not be had.
 
-Nearly: [one run](../docs/scale.md#the-detectors-load) of `d6fb079f` saved every put, and its longest took 2,021 ms.
+Nearly: [one run](full-size.md#on-200-nodes-with-0120) of `d6fb079f` saved every put, and its longest took 2,021 ms.
 Of those over 1 s, 10,809 were charged to the owner, 8,415 to the load's machine, 226 to a change of owner, and 6 to two bad members.
 The longest counts as the owner's, though it spent 1.9 s on its way there from a machine that had lost 2.8 cores. The median node's machine took 0.74 cores over the run.

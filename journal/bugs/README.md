@@ -18,12 +18,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A kill stalled the puts of seven starved nodes for 14 s](kill-stalls-seven-starved-nodes.md) | |
 | | [A full buffer with large results drains slowly](large-results-drain-slowly.md) | |
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
-| | [Two overfull nodes stop a full buffer](overfull-nodes-stop-a-full-buffer.md) | |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
-| | [After a salvage, a slot may refuse all its new events with no busy signal](slot-without-judges-loses-events-unsignalled.md) | Open a new run after a salvage |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | |
 | | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
+| | [On starved nodes, a put into a full buffer may end in doubt](starved-full-buffer-answers-unknown.md) | |
+| | [A starved machine's readouts don't recover in a large cluster](starved-readout-does-not-recover.md) | |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) | |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) | Log to a file |
 
@@ -130,6 +130,7 @@ No program can prevent these. Each file says why.
 | | [Balancing destroys an only copy that is unreadable for a minute](balancing-leaves-unreadable-copies.md) |
 | | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
 | | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
+| | [The ledgers of blocks take uncounted room, until a node stops](block-ledgers-take-uncounted-room.md) |
 | | [After its clients were cut off for a second, a node lent a group](brief-cut-lends-a-group.md) |
 | | [A broken filter can send one of the last events to quarantine](broken-worker-quarantines-a-last-event.md) |
 | | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
@@ -156,6 +157,7 @@ No program can prevent these. Each file says why.
 | | [Deleted events put off the last resort for their whole retry window](deleted-events-put-off-the-last-resort.md) |
 | | [Deleted events used up the disk's reserves, and half-built ones were given up](deleted-events-use-up-the-reserves.md) |
 | | [A deposed owner's last entries hide a salvage's gap](deposed-heir-hides-a-gap.md) |
+| | [Under load, a distant replica's repair never ends](distant-replica-repairs-for-ever.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A dump leaves a span's stream out](dump-leaves-a-spans-stream-out.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
@@ -168,6 +170,7 @@ No program can prevent these. Each file says why.
 | | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
 | | [A few kept events that no archiver takes stop the last resort](few-kept-events-stop-the-last-resort.md) |
+| | [Filters could claim the events of a span that was already kept](filters-claim-a-kept-span.md) |
 | | [Filters' claims pile up on a slow link](filters-claims-on-a-slow-link.md) |
 | | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
 | | [A child survives `terminate` if threads make its first writers at once](first-writers-on-several-threads.md) |
@@ -206,6 +209,7 @@ No program can prevent these. Each file says why.
 | | [In a full index, higher events took the loans that the lowest needed](higher-loans-keep-the-lowest-out.md) |
 | | [The page's history charges a second fault to the first one's node](history-blames-the-first-of-a-kind.md) |
 | | [The page's history starts empty after a restart with other seeds](history-lost-with-other-seeds.md) |
+| | [The status named no worker that hoards events on short leases](hoarder-is-not-named.md) |
 | | [Intact fragments on a hung disk are called damaged](hung-holder-taken-for-damage.md) |
 | | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
 | | [`cluster init` fails if it can't resolve the seeds' names, or if nodes spell them differently](init-knows-seeds-by-name.md) |
@@ -264,11 +268,14 @@ No program can prevent these. Each file says why.
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
 | | [One dropped fragment stopped a late readout for all of `--full-after`](one-dropped-fragment-ends-loans.md) |
 | | [Only a name's first address is dialed](only-a-names-first-address-is-dialed.md) |
+| | [In a total outage, the status said that open runs go on](open-runs-said-to-go-on.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
+| | [The simulator waits for held events that its operator can't resume](operator-cannot-meet-its-deadline.md) |
 | | [The simulator's operator ignores a voter that was rebooted behind a cut](operator-ignores-a-voter-behind-a-cut.md) |
 | | [An order that waited at the controller acted after its deadline](order-acts-after-waiting.md) |
 | | [Ordinary events stall an archiver on a slow link](ordinary-events-over-a-slow-link.md) |
 | | [Overdue late copies lose their room, and a full buffer stops](overdue-copies-lose-their-room.md) |
+| | [Two overfull nodes stop a full buffer](overfull-nodes-stop-a-full-buffer.md) |
 | | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
 | | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
@@ -336,6 +343,7 @@ No program can prevent these. Each file says why.
 | | [A second start damages a running node's file once `lock` has been removed](second-start-damages-a-running-node.md) |
 | | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
 | | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
+| | [The simulator blames a share for what the load before has left](share-blamed-for-a-remembered-warning.md) |
 | | [`--full-after` gives events up in a share that has room](share-gives-events-up-early.md) |
 | | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
 | | [Short leases run out while their replies queue on a slow link](short-leases-on-a-slow-link.md) |
@@ -352,6 +360,7 @@ No program can prevent these. Each file says why.
 | | [Silent seeds used up leases](silent-seeds-eat-leases.md) |
 | | [The simulated operator overlooks a wait that the status names](simulated-operator-overlooks-a-wait.md) |
 | | [Events that one readout skipped throttle a full buffer's drain](skipped-events-throttle-the-drain.md) |
+| | [After a salvage, a slot may refuse all its new events with no busy signal](slot-without-judges-loses-events-unsignalled.md) |
 | | [One dead sector that is slow to fail stops every group of its node](slow-dead-sector.md) |
 | | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
 | | [Nodes that are all slow resign in turn](slow-nodes-resign-in-turn.md) |
