@@ -6,14 +6,12 @@ package org.evbuf.server.fitness;
  * trouble. See journal/full-size.md.
  */
 public final class Rest {
-  private static final int TIMES_THE_TROUBLE = 3;
   private static final int MAX_MS = 75_000;
 
   private long untilMs = Long.MIN_VALUE;
 
   public void extend(long nowMs, int troubleMs) {
-    untilMs =
-        Math.min(nowMs + MAX_MS, Math.max(nowMs, untilMs) + (long) TIMES_THE_TROUBLE * troubleMs);
+    untilMs = nowMs + MAX_MS;
   }
 
   public boolean lasts(long nowMs) {
