@@ -36,8 +36,7 @@ public final class JvmFlags {
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
-  private static final int LARGE_NODE_CORES = 4;
-  private static final long LARGE_NODE_HEAP_MIB = 1024;
+  private static final int LARGE_MACHINE_CORES = 4;
   private static final long MAX_YOUNG_MIB = 192;
 
   private static final int MIN_CORES_TO_OPTIMISE = 2;
@@ -74,7 +73,8 @@ public final class JvmFlags {
 
   /** For each of so many nodes that share this machine. */
   public static List<String> of(long capacityBytes, int nodes, boolean tls) {
-    int cores = Runtime.getRuntime().availableProcessors() / nodes;
+    int machineCores = Runtime.getRuntime().availableProcessors();
+    int cores = machineCores / nodes;
     // The optimising compiler takes a third of a core for a minute, while the code is slowest.
     // But only it has the fast AES, without which the JDK's TLS is fifty times slower, and
     // that is what runs where BoringSSL can't load.
@@ -134,7 +134,7 @@ public final class JvmFlags {
             "-Dio.netty.leakDetection.level=disabled");
     return Stream.of(
             flags.stream(),
-            generationFlags(cores, heapMib),
+            generationFlags(machineCores, nodes, heapMib),
             refinementFlags(),
             hugePageFlags(warmUp))
         .flatMap(each -> each)
@@ -143,15 +143,16 @@ public final class JvmFlags {
 
   /**
    * A small young generation has short pauses. Without its floor, that of a large heap is above the
-   * ceiling, and no pause goal holds. But at a large node's rate it would be collected all the
-   * time, and promote what is only in flight (journal/deferred-copies.md). G1 shrinks it as the
-   * heap fills, so it takes no room from the index.
+   * ceiling, and no pause goal holds. But at the rate of a large machine's nodes it would be
+   * collected all the time, and promote what is only in flight (journal/nodes-per-server.md). G1
+   * shrinks it as the heap fills, so it takes no room from the index.
    */
-  static Stream<String> generationFlags(int cores, long heapMib) {
-    if (cores < LARGE_NODE_CORES || heapMib < LARGE_NODE_HEAP_MIB) {
+  static Stream<String> generationFlags(int machineCores, int nodes, long heapMib) {
+    if (machineCores < Math.max(LARGE_MACHINE_CORES, MIN_CORES_TO_OPTIMISE * nodes)
+        || heapMib <= FULL_RATE_HEAP_MIB) {
       return Stream.of("-Xms64m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m");
     }
-    return Stream.of("-Xms256m", "-Xmn" + Math.min(MAX_YOUNG_MIB, heapMib / 10) + "m");
+    return Stream.of("-Xms256m", "-Xmn" + Math.min(MAX_YOUNG_MIB, heapMib / 6) + "m");
   }
 
   /**

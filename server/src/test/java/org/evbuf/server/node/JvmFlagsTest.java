@@ -15,10 +15,12 @@ class JvmFlagsTest {
   }
 
   @Test
-  void onlyALargeNodeHasALargeYoungGeneration() {
-    assertThat(JvmFlags.generationFlags(10, 2048)).contains("-Xmn192m");
-    assertThat(JvmFlags.generationFlags(2, 2048)).contains("-XX:MaxNewSize=32m");
-    assertThat(JvmFlags.generationFlags(10, 512)).contains("-XX:MaxNewSize=32m");
+  void onlyTheNodesOfALargeMachineHaveALargeYoungGeneration() {
+    assertThat(JvmFlags.generationFlags(32, 3, 2048)).contains("-Xmn192m");
+    assertThat(JvmFlags.generationFlags(32, 15, 768)).contains("-Xmn128m");
+    assertThat(JvmFlags.generationFlags(32, 24, 2048)).contains("-XX:MaxNewSize=32m");
+    assertThat(JvmFlags.generationFlags(2, 1, 2048)).contains("-XX:MaxNewSize=32m");
+    assertThat(JvmFlags.generationFlags(32, 3, 512)).contains("-XX:MaxNewSize=32m");
   }
 
   @Test
