@@ -11,6 +11,6 @@ So the signal fell as the buffer emptied, and rose again on three small puts, be
 Deleted events in their retry window took 79% of an index of 159 KB before two shares of 7% opened. The signal was right, as a share reserves nothing. Seed 52005272 was alike.
 In seed 52001520 they took 95% of 64 KB, and so rightly kept the signal up for over 5 s.
 
-**Fix.** The check waits 20 s, after which those events give way, and demands that the signal is down. It demands that after 5 s too, unless the buffer showed half full or more. What it demands of the shares is the same.
+**Fix.** The check waits 20 s, after which those events give way, and demands that the signal is down. It demands that after 5 s too, unless the buffer showed 85% or more, where the signal must stay up. What it demands of the shares is the same.
 
 **Tests.** The two cases of `FillWarningTest` already show that memory, and its end.

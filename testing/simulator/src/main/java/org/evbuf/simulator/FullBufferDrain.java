@@ -35,9 +35,6 @@ final class FullBufferDrain {
   /** How long the signal may stay up once the load before has left the buffer empty. */
   private static final int SIGNAL_LINGERS_MS = 5_000;
 
-  /** A buffer without events shows less, unless deleted ones crowd its index. */
-  private static final int EMPTY_PERMILLE = 500;
-
   /** By then the deleted events of the load before give way, and its growth is forgotten. */
   private static final long AFTERMATH_MS = SHRUNKEN_RETRY_WINDOW_MS;
 
@@ -98,7 +95,7 @@ final class FullBufferDrain {
   }
 
   private void outwaitTheLoadBefore() {
-    boolean empty = await(client.busy()).fillPermille() < EMPTY_PERMILLE;
+    boolean empty = await(client.busy()).fillPermille() < BusySignal.FALL_PERMILLE;
     simulation.timeline().runFor(SIGNAL_LINGERS_MS);
     if (empty) {
       demandClearSignal();
