@@ -431,6 +431,6 @@ Another model, which wrote none of them, read the later changes and 6f1f2be8. It
 |---|---|---|
 | `ProgressUnderLoad` and `Trial`, 6f1f2be8 | As above | Both verdicts stand, with what they call looser. The excuse needs the controller's disks to be gone, so a controller that is merely stuck still fails |
 | `FullBufferDrain`, 0c8bd61a | The signal must stay down for 3 s | The old wait was wrong, as `FillWarning` remembers a slope so long. As strict. The next row replaces it |
-| `FullBufferDrain`, 152f4367 | It waits 20 s before runs with shares open | The old one was wrong: deleted events take room for 15 s, and a share reserves nothing. Seed 52001520 fits that: the fill is 95% for 5 s after the last delete, and 19% after 12 s. The demand on shares is the same. **But this lengthens a wait after seeds failed, and is looser than it need be:** from a fill of 50% on, the signal has 20 s to fall, not 5, though it should fall under 85%. It is judged at two moments at most, so it may rise between them. Shares no longer open in an index that deleted events crowd. Demanding a clear signal whenever the fill has been under 85% for 5 s would mend the first two |
+| `FullBufferDrain`, 152f4367 | It waits 20 s before runs with shares open | The old one was wrong: deleted events take room for 15 s, and a share reserves nothing. Seed 52001520 fits that: the fill is 95% for 5 s after the last delete, and 19% after 12 s. The demand on shares is the same. **But this lengthens a wait after seeds failed, and is looser than it need be:** from a fill of 50% on, the signal has 20 s to fall, not 5, though it should fall under 85%. It is judged at two moments at most, so it may rise between them. Shares no longer open in an index that deleted events crowd. Demanding a clear signal whenever the fill has been under 85% for 5 s would mend the first two. *Since this reading, the 50% is 85%. The other two points stand* |
 | The libraries' audit, `EventRules` | An event whose delete a span overruled may keep its last pass's result | The old rule was wrong: no promise clears that result. It was never committed, so only the new one was read. **That is looser than it need be:** it also accepts no result, so it wouldn't notice if a span dropped a pass's. Nor would the simulator, and no promise covers it. A keep's result must still be exact |
 | The script that kills servers of two nodes | It kills their nodes too, and checks their ports | The old one was wrong, and [its passes show nothing about dead nodes](audit.md). Stricter |
