@@ -8,6 +8,8 @@ The one change for speed is ranges of 128 events from 12 nodes on, not 16. No ru
 |---|---|---|---|
 | `steady` on three servers, over the median of three Kafka brokers | 2 | 1.4 with four nodes each, in two runs | Missed |
 | With one node a server, events/s | 20,000, three times | `ok` in one run of three | Missed |
+| `small` at scale 1 | `ok` three times | `ok` three times | Met |
+| `large` at scale 1 | `ok` three times | 70 puts refused in its one run | Missed |
 
 ## Method
 
@@ -34,6 +36,15 @@ The builds of a machine took turns, and a rate was lowered after a failure, exce
 | | Kafka | 14,600; 13,300; 16,200 | A closed loop | | 1.15; 1.19; 1.14 | 1.6; 2.5; 0.1 |
 
 F would give 1.7 times Kafka, but there Kafka had the worse turns. The two failures at 20,000 fell in disturbed turns. 0.12.0 did not run beside them, so they don't rule out a loss since then.
+
+`small` and `large` ran unchanged on H, with no other build between them.
+
+| Workload | Result | Put p99 | Longest | CPU | Withheld |
+|---|---|---|---|---|---|
+| `small` | All `ok` | 181; 145; 291 | 400; 464; 864 | 0.11; 0.11; 0.12 | 0; 0; 0.1 |
+| `large`, seed 3 | 70 puts refused | 87 | 265 | 77 | 0.5 |
+
+Single runs of earlier versions refused 30 to 80 puts of `large`, [for want of 2.5% more room](ranges-by-size.md#the-workload-is-still-not-ok). This run's refusals were not traced.
 
 ## What limits it
 
@@ -93,4 +104,4 @@ On B the host withheld 1.3 to 10 cores, and all six runs failed, at 23,000 to 34
 
 ## Not measured
 
-TLS, `main`, anything on a disk, and machines of two cores.
+An overload at 1.3 times the capacity or twice, TLS, `main`, anything on a disk, and machines of two cores.
