@@ -105,3 +105,12 @@ On B the host withheld 1.3 to 10 cores, and all six runs failed, at 23,000 to 34
 ## Not measured
 
 An overload at 1.3 times the capacity or twice, TLS, `main`, anything on a disk, and machines of two cores.
+
+## Three nodes beside 0.12.0
+
+Were the failures at 20,000 events/s a regression? `560fc52b` and `c5ad1c4e` took turns on another machine, for 20 s each with `capacity_mb` 500. **Neither held that rate,** and they did alike.
+
+| Build | Puts refused | CPU, ms an event |
+|---|---|---|
+| 0.12.0 | 8%; 21%; 28% | 0.44; 0.39; 0.37 |
+| 0.13.0 | 23%; 11%; 7% | 0.37; 0.41; 0.44 |
