@@ -605,3 +605,8 @@ Nothing was wrong in the gateway or either library. Not tried: power cuts, cut l
 
 **A correction.** The throwaway script that killed "servers of two nodes" had killed only their supervisors, as each node has its own process group. So its earlier passes met no dead node.
 It now kills the nodes too, and checks that their ports are closed. It passed so at `e3ad4ef0`, once.
+
+## The last check of 0.13.0
+
+All 17 checks passed at `32fc209d`, which has the release's product code. They were the audit and the libraries' audit, each with three replicas, with five and with stand-ins, and eleven scenarios.
+Those cover a full buffer, salvage, killed servers of two nodes, the stages, and upgrades from 0.9.1 and 0.12.0.

@@ -20,6 +20,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
 | | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
 | | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
+| | [A seed's shares don't fill in time for their check](shares-fill-too-slowly-for-their-check.md) | |
 | | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | |
 | | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
 | | [On starved nodes, a put into a full buffer may end in doubt](starved-full-buffer-answers-unknown.md) | |
