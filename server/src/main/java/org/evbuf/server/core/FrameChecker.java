@@ -88,6 +88,6 @@ public final class FrameChecker implements IoThreads.Checker {
     }
     List<ByteBuf> spans = new ArrayList<>(entries.spans());
     spans.replaceAll(CheckedBytes.Frames::new);
-    return new PeerMessage.Entries(entries.group(), entries.header(), spans);
+    return new PeerMessage.Entries(entries.group(), entries.header(), entries.termsHash(), spans);
   }
 }

@@ -93,9 +93,11 @@ public final class Compactor {
     if (scan == null || readingEntry || !store.takesOwnWrites()) {
       return;
     }
-    if (!unapplied.isEmpty()) {
-      copyForward(unapplied.remove());
-      return;
+    for (StoredEntry entry = unapplied.poll(); entry != null; entry = unapplied.poll()) {
+      if (entry.retained()) {
+        copyForward(entry);
+        return;
+      }
     }
     if (scan.done() || !space.fitsSurvivors(1)) {
       scan = null;

@@ -18,6 +18,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.IncomingState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.store.Checksums;
 import org.evbuf.server.store.IndexRoom;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -259,7 +260,8 @@ public final class SnapshotTransfers {
               transfer,
               pieces.size(),
               encoded.size(),
-              items));
+              items,
+              Checksums.of(items)));
     }
     return pieces;
   }
@@ -299,7 +301,8 @@ public final class SnapshotTransfers {
     Receiving partial = receiving.get(piece.group());
     if (partial == null
         || partial.offer.transfer() != piece.transfer()
-        || partial.pieces != piece.piece()) {
+        || partial.pieces != piece.piece()
+        || !piece.intact()) {
       return;
     }
     for (ByteBuf in = Unpooled.wrappedBuffer(piece.items()); in.isReadable(); ) {

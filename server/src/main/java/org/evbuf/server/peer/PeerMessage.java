@@ -13,6 +13,7 @@ import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.rulings.RulingMessage;
+import org.evbuf.server.store.Checksums;
 import org.evbuf.server.store.Room;
 
 /** What a {@link Packet} carries. */
@@ -32,9 +33,14 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** An append, with its entries as the log has them: each span holds one or more, end to end. */
+  /**
+   * An append, with its entries as the log has them: each span holds one or more, end to end.
+   *
+   * @param termsHash of the terms that the sender's Raft has for them, to check the bytes against
+   */
   @Tag(2)
-  record Entries(int group, RaftMessage.Append header, List<ByteBuf> spans) implements OfGroup {
+  record Entries(int group, RaftMessage.Append header, int termsHash, List<ByteBuf> spans)
+      implements OfGroup {
     @Override
     public long term() {
       return header.term();
@@ -70,8 +76,13 @@ public sealed interface PeerMessage {
       long transfer,
       int piece,
       int pieces,
-      byte[] items)
-      implements OfGroup {}
+      byte[] items,
+      int crc)
+      implements OfGroup {
+    public boolean intact() {
+      return crc == Checksums.of(items);
+    }
+  }
 
   /** Its answer names the same {@code request}. */
   @Tag(4)

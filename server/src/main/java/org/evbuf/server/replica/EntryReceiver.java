@@ -1,6 +1,7 @@
 package org.evbuf.server.replica;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.wire.MalformedException;
@@ -42,18 +43,35 @@ final class EntryReceiver {
 
   void onEntries(long from, PeerMessage.Entries message) {
     List<Frame> frames = Frame.allIn(message.spans());
+    List<LogRecord.AnyEntry> heads = headsOf(message, frames);
+    RaftMessage.Append header = message.header();
+    raft.onAppend(from, header, termsOf(heads), i -> follow(heads.get(i), frames.get(i), header));
+  }
+
+  /** Throws {@link MalformedException} unless the frames are the entries that the message names. */
+  static List<LogRecord.AnyEntry> headsOf(PeerMessage.Entries message, List<Frame> frames) {
     List<LogRecord.AnyEntry> heads = new ArrayList<>(frames.size());
-    long[] terms = new long[frames.size()];
     for (Frame frame : frames) {
       if (!frame.valuesIntact()
           || !(frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry head)) {
         throw new MalformedException("an entry was damaged on its way");
       }
-      terms[heads.size()] = head.term();
       heads.add(head);
+      if (head.group() != message.group()
+          || head.index() != message.header().prevIndex() + heads.size()) {
+        throw new MalformedException("an append holds an entry of another group or index");
+      }
     }
-    raft.onAppend(
-        from, message.header(), terms, i -> follow(heads.get(i), frames.get(i), message.header()));
+    if (Arrays.hashCode(termsOf(heads)) != message.termsHash()) {
+      throw new MalformedException("an append holds an entry of another term");
+    }
+    return heads;
+  }
+
+  private static long[] termsOf(List<LogRecord.AnyEntry> heads) {
+    long[] terms = new long[heads.size()];
+    Arrays.setAll(terms, i -> heads.get(i).term());
+    return terms;
   }
 
   /**

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,6 @@ import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a replica's entries from the log: out of memory as a rule, and off the disk to a member
@@ -30,6 +30,10 @@ final class EntrySender {
   private record Outgoing(StoredEntry entry, boolean bare) {
     int bytes() {
       return bare ? entry.valuesOffset : entry.bytes();
+    }
+
+    boolean isIn(ByteBuf read) {
+      return bare ? entry.hasHeadIn(read) : entry.isIntactIn(read);
     }
 
     boolean continues(Outgoing previous) {
@@ -98,7 +102,14 @@ final class EntrySender {
       ByteBuf view = Objects.requireNonNull(store.segments().view(position, length));
       spans.add(outgoing.get(first).bare ? bareFrames(view, outgoing.subList(first, end)) : view);
     }
-    peers.sendBulk(to, new PeerMessage.Entries(group, header, spans));
+    sendSpans(to, header, outgoing, spans);
+  }
+
+  private void sendSpans(
+      long to, RaftMessage.Append header, List<Outgoing> outgoing, List<ByteBuf> spans) {
+    long[] terms = new long[outgoing.size()];
+    Arrays.setAll(terms, i -> outgoing.get(i).entry.term());
+    peers.sendBulk(to, new PeerMessage.Entries(group, header, Arrays.hashCode(terms), spans));
   }
 
   private static ByteBuf bareFrames(ByteBuf view, List<Outgoing> entries) {
@@ -143,25 +154,14 @@ final class EntrySender {
     int at = 0;
     for (Outgoing each : outgoing) {
       ByteBuf read = bytes.slice(at, each.bytes());
-      ByteBuf frame = each.bare ? bareFrame(read) : intactFrame(read);
-      if (overwritten(each.entry) || frame == null) {
+      if (!each.isIn(read)) {
         lostIndex = header.prevIndex() + frames.size() + 1;
         break;
       }
-      frames.add(frame);
+      frames.add(each.bare ? bareFrames(read, List.of(each)) : read);
       at += each.bytes();
     }
-    peers.sendBulk(to, new PeerMessage.Entries(group, header, frames));
-  }
-
-  private static @Nullable ByteBuf intactFrame(ByteBuf bytes) {
-    Frame frame = Frame.at(bytes, 0, bytes.capacity());
-    return frame != null && frame.valuesIntact() ? bytes : null;
-  }
-
-  private static @Nullable ByteBuf bareFrame(ByteBuf head) {
-    ByteBuf out = Unpooled.buffer(head.capacity());
-    return addBare(out, head, 0, head.capacity()) ? out : null;
+    sendSpans(to, header, outgoing.subList(0, frames.size()), frames);
   }
 
   /** Adds the bare form of the entry whose head lies there, unless that is damaged. */

@@ -4,11 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.server.peer.RollbackDetector;
 import org.evbuf.server.raft.Forks;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.Extent;
+import org.evbuf.server.store.Frame;
 
 /** A checkpoint's table of contents. From format 3 on, any number of {@link Fork}s follow it. */
 public record Manifest(
@@ -36,6 +39,19 @@ public record Manifest(
   public record Replica(
       int group, boolean everHeld, RaftState raft, List<Extent> chunks, List<Place> unapplied) {}
 
-  /** Where a record lies in the log. */
-  record Place(long position, int length) {}
+  /**
+   * Where a record lies in the log.
+   *
+   * @param crc see {@link Frame#crc}; a checkpoint from before format 11 has none
+   */
+  record Place(long position, int length, Optional<Integer> crc) {
+    @FormerComponents(before = 11)
+    Place(long position, int length) {
+      this(position, length, Optional.empty());
+    }
+
+    boolean matches(Frame frame) {
+      return frame.length() == length && crc.map(own -> own == frame.crc()).orElse(true);
+    }
+  }
 }

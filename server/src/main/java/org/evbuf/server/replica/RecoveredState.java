@@ -100,7 +100,7 @@ public final class RecoveredState {
   private void replayUnapplied(Manifest.Replica saved) {
     for (Manifest.Place place : saved.unapplied()) {
       Frame frame = Frame.at(recovery.read(place.position(), place.length()), 0, place.length());
-      if (frame == null || !isNextEntry(frame, saved.group())) {
+      if (frame == null || !place.matches(frame) || !isNextEntry(frame, saved.group())) {
         throw new DamagedDiskException("an entry of group " + saved.group() + " is damaged");
       }
       replay(frame, place.position());

@@ -413,10 +413,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
             then.run();
           }
         });
-    List<Manifest.Place> unapplied =
-        unapplied().stream()
-            .map(entry -> new Manifest.Place(entry.position, entry.bytes()))
-            .toList();
+    List<Manifest.Place> unapplied = unapplied().stream().map(StoredEntry::place).toList();
     boolean everHeld = replicaState.everHeld;
     return () -> new Manifest.Replica(group, everHeld, state, snapshot.extents(), unapplied);
   }

@@ -1,6 +1,7 @@
 package org.evbuf.server.replica;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
@@ -26,6 +27,7 @@ public final class StoredEntry implements LogEntry {
   final int valuesOffset;
   private final boolean bare;
   private final int length;
+  private final int crc;
   private final long term;
   private final long sequence;
   private final @Nullable Membership membership;
@@ -42,6 +44,7 @@ public final class StoredEntry implements LogEntry {
     generation = segments.generationAt(position);
     valuesOffset = frame.valuesOffset();
     length = frame.length();
+    crc = frame.crc();
     bare = head instanceof LogRecord.BareEntry;
     term = head.term();
     membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
@@ -58,6 +61,25 @@ public final class StoredEntry implements LogEntry {
     return bare ? StateMachine.NO_VALUES : position + valuesOffset;
   }
 
+  /** Whether it is still unapplied. Otherwise its position may hold anything by now. */
+  public boolean retained() {
+    return retained;
+  }
+
+  Manifest.Place place() {
+    return new Manifest.Place(position, length, Optional.of(crc));
+  }
+
+  /** Whether these bytes begin with its own head, and not just with that of some intact record. */
+  boolean hasHeadIn(ByteBuf bytes) {
+    Frame frame = Frame.withHeadAt(bytes, 0, valuesOffset);
+    return frame != null && frame.crc() == crc;
+  }
+
+  boolean isIntactIn(ByteBuf bytes) {
+    return hasHeadIn(bytes) && new Frame(bytes, 0).valuesIntact();
+  }
+
   /** It has been applied or abandoned. */
   void release(Segments segments) {
     segments.release(position, length);
@@ -67,11 +89,10 @@ public final class StoredEntry implements LogEntry {
 
   /**
    * Moves it to another segment, if it is still unapplied and {@code bytes}, just read from the old
-   * one, are intact.
+   * one, are its own.
    */
   public void copyForward(ByteBuf bytes, Store store) {
-    Frame frame = Frame.at(bytes, 0, length);
-    if (retained && frame != null && frame.valuesIntact()) {
+    if (retained && isIntactIn(bytes)) {
       CoverageMark.ENTRY_COPIED.reached();
       store.segments().release(position, length);
       position = store.keep(bytes, 0, length);

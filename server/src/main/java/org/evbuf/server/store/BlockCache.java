@@ -73,10 +73,6 @@ final class BlockCache {
     slots.put(key, slot);
   }
 
-  void forget(long key) {
-    slots.remove(key);
-  }
-
   void copy(int slot, int blockOffset, ByteBuf to, int at, int length) {
     to.setBytes(at, slabs.get(slot / slabSlots).bytes(), offsetOf(slot) + blockOffset, length);
   }

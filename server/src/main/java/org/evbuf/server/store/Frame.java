@@ -94,6 +94,7 @@ public record Frame(ByteBuf buffer, int start) {
         || buffer.getInt(start + 12) == Checksums.of(buffer, start + valuesOffset(), valueBytes());
   }
 
+  /** It covers the head and the values' CRC, so it tells this record from another intact one. */
   public int crc() {
     return buffer.getInt(start);
   }

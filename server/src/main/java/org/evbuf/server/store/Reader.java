@@ -246,11 +246,7 @@ public final class Reader implements Gatherer {
       int blockOffset = (offset + done) % blockBytes;
       int start = offset + done - blockOffset;
       int part = Math.min(length - done, blockBytes - blockOffset);
-      // A block of a resumed segment may still be growing, and is read afresh once it has stopped.
-      long key =
-          segment.generation * sizes.segmentBytes()
-              + start
-              + (segment.memory == null || written ? 0 : 1);
+      long key = keyOf(segment, start);
       int slot = preferDisk ? BlockCache.ABSENT : cache.slotOf(key);
       Load load = slot == BlockCache.ABSENT ? loadOf(key, segment, start) : null;
       if (gather != null) {
@@ -264,6 +260,15 @@ public final class Reader implements Gatherer {
       }
       done += part;
     }
+  }
+
+  /**
+   * Names a block's present contents. Each write into it changes the key, so nothing that was read
+   * before that write had ended is found afterwards, in the cache or among the loads.
+   */
+  private long keyOf(Segment segment, int start) {
+    int end = Math.min(start + blockBytes, sizes.segmentBytes());
+    return segment.generation * sizes.segmentBytes() + start + segment.unwrittenBlocks(start, end);
   }
 
   private int endOfBlock(int offset) {
@@ -351,8 +356,6 @@ public final class Reader implements Gatherer {
     for (Load load : run) {
       loads.remove(load.key);
       rereads.remove(load.key);
-      // The same block under its other key may be left from a read that failed.
-      cache.forget(load.key ^ 1);
       load.segment.readers--;
       int slot = firstSlot + (int) placeAfter(first, load);
       for (Piece piece : load.pieces) {

@@ -35,6 +35,9 @@ final class Segment {
 
   int usedBytes;
 
+  /** The disk has everything before this offset. Its writes end in the order of their offsets. */
+  int writtenBytes;
+
   /** Bytes that the index, an unapplied entry or a checkpoint points to. */
   int liveBytes;
 
@@ -92,6 +95,11 @@ final class Segment {
   /** Whether the disk has everything before this offset, as it will stay. */
   boolean writtenThrough(int offset) {
     return pendingWrites == 0 && (state == State.CLOSED || offset <= usedBytes);
+  }
+
+  /** How many of the disk's blocks in this range have yet to be written in this generation. */
+  int unwrittenBlocks(int from, int to) {
+    return Math.max(0, to - Math.max(from, writtenBytes)) / Disk.BLOCK_BYTES;
   }
 
   /** The memory, if it has the bytes at this offset. */

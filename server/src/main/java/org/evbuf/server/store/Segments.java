@@ -176,6 +176,7 @@ public final class Segments {
   void recovered(Segment segment) {
     segment.state = Segment.State.CLOSED;
     segment.usedBytes = segmentBytes;
+    segment.writtenBytes = segmentBytes;
   }
 
   /** Ends recovery. */
@@ -207,6 +208,7 @@ public final class Segments {
     closedIndexSegments -= segment.holdsIndex ? 1 : 0;
     segment.state = Segment.State.OPEN;
     segment.usedBytes = from;
+    segment.writtenBytes = from;
     segment.memoryFrom = from;
     return Optional.of(segment);
   }
@@ -227,6 +229,7 @@ public final class Segments {
     segment.state = Segment.State.OPEN;
     segment.generation = ++generations;
     segment.usedBytes = 0;
+    segment.writtenBytes = 0;
     segment.memoryFrom = 0;
     segment.hasOwnValues = false;
     detachMemory(segment);

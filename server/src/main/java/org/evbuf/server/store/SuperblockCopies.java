@@ -33,6 +33,20 @@ final class SuperblockCopies {
       return content == null ? Long.MIN_VALUE : content.root().revision();
     }
 
+    /**
+     * It was meant for another node's file, or else it is the first of a new identity, which
+     * promises nothing before it has written all three.
+     */
+    boolean isForeignBeside(Copy one, Copy other) {
+      return content != null && one.isOfSameNodeAs(other) && !isOfSameNodeAs(one);
+    }
+
+    private boolean isOfSameNodeAs(Copy other) {
+      return content != null
+          && other.content != null
+          && content.root().nodeId() == other.content.root().nodeId();
+    }
+
     boolean repeats(Copy other) {
       return content != null
           && other.content != null
@@ -51,6 +65,11 @@ final class SuperblockCopies {
   SuperblockCopies(Disk disk, long segmentsEnd) {
     long last = Math.max(segmentsEnd, disk.sizeBytes() - Disk.BLOCK_BYTES);
     Copy[] copies = {read(disk, 0), read(disk, Disk.BLOCK_BYTES), read(disk, last)};
+    for (int i = 0; i < COUNT; i++) {
+      if (copies[i].isForeignBeside(copies[(i + 1) % COUNT], copies[(i + 2) % COUNT])) {
+        copies[i] = new Copy(copies[i].fileOffset, null, false);
+      }
+    }
     Superblock.Content first = copies[0].content;
     unused = copies[1].zeros && copies[2].zeros && (first == null || first.hasThirdCopy());
     Arrays.sort(copies, Comparator.comparingLong(Copy::revision));

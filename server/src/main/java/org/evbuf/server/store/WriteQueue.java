@@ -76,6 +76,7 @@ final class WriteQueue {
         new Disk.Write(segments.fileOffset(segment.slot, from), bytes),
         () -> {
           segment.pendingWrites--;
+          segment.writtenBytes = to;
           onDurable.run();
         });
   }

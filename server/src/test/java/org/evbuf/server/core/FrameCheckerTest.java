@@ -47,7 +47,7 @@ class FrameCheckerTest {
     }
     span.setBoolean(span.writerIndex() - 1, damaged);
 
-    PeerMessage checked = FrameChecker.checked(new PeerMessage.Entries(1, null, List.of(span)));
+    PeerMessage checked = FrameChecker.checked(new PeerMessage.Entries(1, null, 0, List.of(span)));
     assertThat(Frame.allIn(((PeerMessage.Entries) checked).spans()))
         .extracting(Frame::valuesIntact)
         .containsExactly(true, !damaged);

@@ -3,14 +3,17 @@ package org.evbuf.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.DamagedDiskException;
+import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.StoreSizes;
@@ -25,7 +28,8 @@ class RecoveredStateTest {
   private static final int GROUP = 1;
   private static final long APPLIED = 5;
 
-  private final ArrayDisk disk = new ArrayDisk(new byte[32 * SIZES.segmentBytes()]);
+  private final byte[] image = new byte[32 * SIZES.segmentBytes()];
+  private final ArrayDisk disk = new ArrayDisk(image);
   private final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
 
   @BeforeEach
@@ -51,6 +55,40 @@ class RecoveredStateTest {
   }
 
   @Test
+  void aReplacedEntryInItsSuccessorsPlaceIsDamage() {
+    Manifest.Place replaced = append(entry(GROUP, 6, 1, APPLIED));
+    Manifest.Place successor = append(entry(GROUP, 6, 2, APPLIED));
+    checkpoint(successor);
+    System.arraycopy(image, offsetOf(replaced), image, offsetOf(successor), replaced.length());
+
+    assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
+  }
+
+  @Test
+  void onlyAnEntrysOwnBytesAreCopiedForward() {
+    LogRecord.Entry head = new LogRecord.Entry(GROUP, 6, 2, APPLIED, false, new byte[0]);
+    long position = append(head).position();
+    StoredEntry entry =
+        new StoredEntry(head, store.log().lastFrame(), position, 0, store.segments());
+
+    entry.copyForward(bytesOf(entry(GROUP, 6, 1, APPLIED)), store);
+    assertThat(entry.position).isEqualTo(position);
+
+    entry.copyForward(bytesOf(head), store);
+    assertThat(entry.position).isNotEqualTo(position);
+    checkpoint(entry.place());
+    assertThat(restart().termAt(6)).isEqualTo(2);
+  }
+
+  private static ByteBuf bytesOf(LogRecord record) {
+    return Frame.write(Unpooled.buffer(), LogRecord.CODEC, record, Unpooled.EMPTY_BUFFER).buffer();
+  }
+
+  private int offsetOf(Manifest.Place place) {
+    return (int) store.segments().fileOffset(place.position());
+  }
+
+  @Test
   void entriesThatWereReplacedOrMovedOrThatCommitEachOtherAreSound() {
     append(entry(GROUP, 7, 1, APPLIED));
     Manifest.Place replacement = append(entry(GROUP, 7, 2, 6));
@@ -71,7 +109,8 @@ class RecoveredStateTest {
 
   private Manifest.Place append(LogRecord record) {
     long position = store.log().append(LogRecord.CODEC, record, Unpooled.EMPTY_BUFFER);
-    return new Manifest.Place(position, store.log().lastFrame().length());
+    Frame frame = store.log().lastFrame();
+    return new Manifest.Place(position, frame.length(), Optional.of(frame.crc()));
   }
 
   private void checkpoint(Manifest.Place... unapplied) {

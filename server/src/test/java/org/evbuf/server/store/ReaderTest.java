@@ -8,12 +8,15 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderTest {
   private static final StoreSizes SIZES = new StoreSizes(68 << 10, 2, 8 << 10, 6, 1 << 20, 1024);
@@ -50,10 +53,49 @@ class ReaderTest {
           positions, lengths, (got, fromDisk) -> gathered.put(number, ByteBufUtil.getBytes(got)));
       IntStream.range(0, random.nextInt(8)).forEach(read -> disk.finishOne());
     }
+    finishReads();
+    assertThat(gathered.values()).containsExactlyElementsOf(expected);
+  }
+
+  /** The early reads leave a gap, whose blocks are read and cached along with theirs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadFromBeforeAWriteAnswersNoReadAfterIt(boolean endsBeforeTheWrite) {
+    segments.start(SIZES.ringSegments());
+    byte[] value = new byte[SIZES.segmentBytes()];
+    random.nextBytes(value);
+    Segment open = segments.reserve();
+    long position = Segments.position(open.slot, 0);
+    reader.readAhead(LongArrayList.of(position, position + 17_000), IntArrayList.of(9, 9));
+    if (endsBeforeTheWrite) {
+      finishReads();
+    }
+
+    ArrayDisk written = new ArrayDisk(image);
+    WriteQueue queue =
+        new WriteQueue(written, segments, new SuperblockWriter(disk, new long[0], null), () -> 0);
+    SideWriter writer = new SideWriter(segments, queue, value.length, false);
+    writer.use(open);
+    while (segments.inMemory(position)) {
+      writer.append(Unpooled.wrappedBuffer(value), 0, value.length);
+      do {
+        queue.startRound();
+      } while (written.finishOne());
+    }
+    List<byte[]> got = new ArrayList<>();
+    reader.gather(
+        LongArrayList.of(position),
+        IntArrayList.of(24_000),
+        (bytes, fromDisk) -> got.add(ByteBufUtil.getBytes(bytes)));
+    finishReads();
+
+    assertThat(got).containsExactly(Arrays.copyOf(value, 24_000));
+  }
+
+  private void finishReads() {
     while (!reader.idle()) {
       assertThat(disk.finishOne()).isTrue();
     }
-    assertThat(gathered.values()).containsExactlyElementsOf(expected);
   }
 
   @Test

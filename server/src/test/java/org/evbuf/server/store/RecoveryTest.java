@@ -299,6 +299,21 @@ class RecoveryTest {
   }
 
   @Test
+  void anotherNodesSuperblockCountsAsDamagedHoweverNewItIs() {
+    for (int at : new int[] {0, Disk.BLOCK_BYTES, image.length - Disk.BLOCK_BYTES}) {
+      acknowledge("kept");
+      Superblock own = new Recovery(disk, SIZES).root();
+      Superblock other =
+          new Superblock(1_000, 2, 1, own.segmentBytes(), own.slots(), 99, own.tail(), List.of());
+      new Superblock.Content(other, Superblock.FORMAT_VERSION, LogPosition.START, false)
+          .write(Unpooled.wrappedBuffer(image, at, Disk.BLOCK_BYTES));
+
+      assertThat(new Recovery(disk, SIZES).root().nodeId()).isEqualTo(own.nodeId());
+      assertThat(restart()).containsExactly("kept");
+    }
+  }
+
+  @Test
   void aDamagedCheckpointIsCorruption() {
     damage("the manifest");
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);

@@ -64,16 +64,25 @@ final class Faults {
     LAGGING_NODE,
     LOST_HOLDER,
     FORGOTTEN_DATA_LINKS,
-    HALF_DEAD;
+    HALF_DEAD,
+    LOST_WRITES,
+    MISPLACED_WRITES,
+    UNAPPLIED_TAIL;
 
     boolean losesData() {
       return this == BIT_ROT
           || this == ROTTEN_PAYLOAD
           || this == DAMAGED_TAIL
+          || this == LOST_WRITES
+          || this == MISPLACED_WRITES
           || this == WIPED_DISK
           || this == OLDER_DISK
           || this == LOST_HOLDER;
     }
+  }
+
+  private interface WriteFault {
+    void strike(SimDisk disk, long sinceUs, double share);
   }
 
   private final Simulation simulation;
@@ -271,6 +280,9 @@ final class Faults {
       case BIT_ROT -> rot(harm.victimFor(node, random));
       case ROTTEN_PAYLOAD -> rotPayload(harm.victimFor(node, random));
       case DAMAGED_TAIL -> harmWhileDown(node, SimDisk::damageTail);
+      case LOST_WRITES -> spoilCatchUp(node, SimDisk::loseWritesSince);
+      case MISPLACED_WRITES -> spoilCatchUp(node, SimDisk::misplaceWritesSince);
+      case UNAPPLIED_TAIL -> growUnappliedTail(node);
       case WIPED_DISK -> harmWhileDown(node, SimDisk::wipe);
       case OLDER_DISK -> harm.rollBack(node, random, () -> stopped);
       case LAGGING_NODE -> undoLater(network.lag(node.host(), random.spread(15, 150)));
@@ -447,6 +459,34 @@ final class Faults {
             .toList();
     if (!values.isEmpty() && harm.admit(node)) {
       node.disk().rot(Arrays.copyOf(random.pick(values), UNIQUE_BYTES));
+    }
+  }
+
+  /** A peer misses what the node writes for a while, and then catches up from those very blocks. */
+  private void spoilCatchUp(SimNode node, WriteFault fault) {
+    long sinceUs = timeline.nowUs();
+    int awayMs = random.spread(200, 3_000);
+    undoLater(network.isolate(List.of(random.pick(cluster.nodes()).host())), awayMs);
+    timeline.afterMs(
+        awayMs - 1,
+        () -> {
+          if (!stopped && harm.admit(node)) {
+            fault.strike(node.disk(), sinceUs, random.oneOf(5, 30, 100) / 100.0);
+          }
+        });
+  }
+
+  /** The other disks stall, so that the node goes on appending entries which can't commit. */
+  private void growUnappliedTail(SimNode node) {
+    int stallMs = random.spread(300, 4_000);
+    for (SimNode other : cluster.nodes()) {
+      if (other != node) {
+        undoLater(refusals.overload.lastsUntil(other.disk().stall()), stallMs);
+      }
+    }
+    workload.surge(stallMs / 2);
+    if (random.chance(0.5)) {
+      timeline.afterMs(stallMs / 2, () -> stopNow(node, SimNode::kill));
     }
   }
 

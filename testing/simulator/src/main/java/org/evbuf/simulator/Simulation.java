@@ -17,6 +17,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
+import org.evbuf.simulator.check.AppendOrderRule;
 import org.evbuf.simulator.check.AppendSizeRule;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.Coverage;
@@ -67,6 +68,7 @@ public final class Simulation {
     replicationRules = new ReplicationRules(checker, layout.shape().replicas());
     network.tap(replicationRules);
     network.tap(new AppendSizeRule(layout.limits()));
+    network.tap(new AppendOrderRule());
     network.tap(new DurableSequences(cluster));
     operator = newClient(Role.OPERATOR);
   }

@@ -41,6 +41,11 @@ public final class SimDisk implements Disk {
   private final Host host;
   private final byte[][] durable;
   private final byte[][] visible;
+
+  /** What each block held before its last synced write, and when that was. */
+  private final byte[][] former;
+
+  private final long[] writtenUs;
   private final int[] superblocks;
   private final BitSet rotten = new BitSet();
   private final BitSet failing = new BitSet();
@@ -69,6 +74,8 @@ public final class SimDisk implements Disk {
     this.host = host;
     durable = new byte[Math.toIntExact(sizeBytes / BLOCK_BYTES)][];
     visible = new byte[durable.length][];
+    former = new byte[durable.length][];
+    writtenUs = new long[durable.length];
     superblocks = new int[] {0, 1, durable.length - 1};
     wipe();
   }
@@ -134,6 +141,8 @@ public final class SimDisk implements Disk {
     harmedUntilUs = rotten() ? timeline.nowUs() : harmedUntilUs;
     BitSet written = new BitSet();
     for (Block block : unsynced) {
+      former[block.number] = durable[block.number];
+      writtenUs[block.number] = timeline.nowUs();
       durable[block.number] = block.bytes;
       written.set(block.number);
     }
@@ -322,6 +331,32 @@ public final class SimDisk implements Disk {
     }
   }
 
+  /** This share of the blocks that segments have been given since then turn out to be unwritten. */
+  public void loseWritesSince(long timeUs, double share) {
+    for (int number : writtenSince(timeUs)) {
+      if (random.chance(share)) {
+        damage(number, former[number]);
+      }
+    }
+  }
+
+  /** This share of those blocks turn out to hold what was meant for another of them. */
+  public void misplaceWritesSince(long timeUs, double share) {
+    List<Integer> written = writtenSince(timeUs);
+    for (int number : written) {
+      if (random.chance(share)) {
+        damage(number, durable[random.pick(written)]);
+      }
+    }
+  }
+
+  private List<Integer> writtenSince(long timeUs) {
+    return IntStream.range(0, durable.length)
+        .filter(number -> writtenUs[number] >= timeUs && !isSuperblock(number))
+        .boxed()
+        .toList();
+  }
+
   private void damageRun(int first, int blocks, byte[] damaged) {
     IntStream.range(first, Math.min(durable.length, first + blocks))
         .forEach(number -> damage(number, damaged));
@@ -400,6 +435,7 @@ public final class SimDisk implements Disk {
 
   public void wipe() {
     Arrays.fill(durable, ZEROS);
+    Arrays.fill(writtenUs, Long.MIN_VALUE);
     recentWrites.clear();
     rotten.clear();
     dropCache();
