@@ -116,6 +116,12 @@ public sealed interface Reply {
      */
     public static final byte TOO_LATE_HERE = -5;
 
+    /**
+     * It repeats a saved fragment, but was not stored, and the owner has yet to see an intact copy.
+     * Ask again, and keep the bytes, which may be the last good ones.
+     */
+    public static final byte UNVERIFIED = -6;
+
     public Answers(byte[] codes, int fillPermille, String message) {
       this(codes, fillPermille, message, 0);
     }

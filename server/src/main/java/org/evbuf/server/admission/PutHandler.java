@@ -112,10 +112,15 @@ public final class PutHandler {
     Reply.Answers answers = new Reply.Answers(codes, fillPermille, problem);
     int admittedBytes = admitted.values().readableBytes();
     int entryBytes = admitted.table().length + admittedBytes;
-    if (entryBytes == 0
-        || entryBytes > space.entryRoomBytes()
-        || !owner.replicasHaveRoom(writers, entryBytes)) {
+    boolean appends =
+        entryBytes > 0
+            && entryBytes <= space.entryRoomBytes()
+            && owner.replicasHaveRoom(writers, entryBytes);
+    if (!appends) {
       putOffBeyond(0, owner.queries(), put, codes);
+    }
+    owner.queries().verifyRepeats(put.run(), rows, codes);
+    if (!appends) {
       answerUnstored(owner, codes, answers, caller);
       return NO_ENTRY;
     }
@@ -222,6 +227,7 @@ public final class PutHandler {
               ? settled.code()
               : queue.isShed(request.run(), rows.event(row)) ? refuse() : Reply.Answers.AGAIN;
     }
+    state.verifyRepeats(request.run(), rows, codes);
     answerUnstored(
         owner, codes, new Reply.Answers(codes, owner.health().fillPermille(), ""), caller);
   }

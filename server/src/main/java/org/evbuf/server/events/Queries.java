@@ -1,5 +1,6 @@
 package org.evbuf.server.events;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -58,10 +59,32 @@ public final class Queries {
    * again if there is room, as the readout may have the last good one.
    */
   public boolean mends(long run, FragmentTable rows, int row) {
-    Event event = index.payloads.repairing() ? index.find(run, rows.event(row)) : null;
+    Event event = index.payloads.lackingBytes() > 0 ? index.find(run, rows.event(row)) : null;
+    int subdetector = rows.subdetector(row);
     return event != null
         && settledAnswer(event.run, event, rows, row) == Answer.SAVED
-        && event.lacks(rows.subdetector(row));
+        && event.lacks(subdetector)
+        && (index.payloads.repairing() || index.payloads.seemsLost(event, subdetector));
+  }
+
+  /**
+   * Takes the codes of a put's rows, in which {@code SAVED} stands for a repeat that isn't stored
+   * again. One that {@link #mends} is {@link Reply.Answers#UNVERIFIED} instead, until a peer has
+   * given an intact copy. That is fetched as for a read.
+   */
+  public void verifyRepeats(long run, FragmentTable rows, byte[] codes) {
+    List<PayloadCache.Key> unseen = new ArrayList<>(0);
+    for (int row = 0; row < codes.length && index.payloads.lackingBytes() > 0; row++) {
+      boolean mends = codes[row] == Answer.SAVED.code() && mends(run, rows, row);
+      Event event = mends ? index.find(run, rows.event(row)) : null;
+      if (event != null && index.payloads.cache.get(event, rows.subdetector(row)) == null) {
+        codes[row] = Reply.Answers.UNVERIFIED;
+        unseen.add(new PayloadCache.Key(event, rows.subdetector(row)));
+      }
+    }
+    if (!unseen.isEmpty()) {
+      index.payloads.misses.add(unseen);
+    }
   }
 
   static @Nullable Answer settledAnswer(

@@ -5,6 +5,7 @@ import static org.evbuf.simulator.Scenario.bytes;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evbuf.client.Claim;
@@ -34,7 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 public class LostPayloadScenarioTest {
   private static final byte[] VALUE = bytes("the one that rots");
+  private static final byte[] LARGE_VALUE = Arrays.copyOf(VALUE, 12_000);
   private static final int EVENTS = 20;
+  private static final int LARGE_EVENTS = 16;
 
   private Scenario scenario;
 
@@ -362,10 +365,60 @@ public class LostPayloadScenarioTest {
   }
 
   @Test
-  void aRetryThatHasNoRoomToMendItIsStillAnsweredAsSaved() {
-    saveEvents(3, 3);
-    scenario.pass(10_000);
+  void aRetryThatHasNoRoomToMendItIsSavedOnlyOnceItHas() {
+    saveLargeOnesToo();
     damageEveryCopy();
+    fillTheBuffer();
+
+    assertThat(putLargeOnes()).contains(Answer.NO_MAJORITY).doesNotContain(Answer.FULL);
+
+    for (int round = 0; round < 4; round++) {
+      scenario.claim(Scenario.options(Queue.READY).withMax(64)).stream()
+          .filter(claim -> claim.grant().run() != Scenario.RUN)
+          .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
+    }
+    assertThat(putLargeOnes()).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  void aRetryThatHasNoRoomIsSavedIfAPeerHasAnIntactCopy() {
+    saveLargeOnesToo();
+    fillTheBuffer();
+    SimNode owner = scenario.ownerOf(0);
+    assertThat(owner.disk().rot(VALUE)).isPositive();
+    scenario.awaitThat(
+        "all are found", () -> owner.report().counters().damagedFragments() > LARGE_EVENTS);
+
+    assertThat(putLargeOnes()).containsOnly(Answer.SAVED);
+  }
+
+  /** They lie among others, so that mending one frees no room for the next. */
+  private void saveLargeOnesToo() {
+    saveEvents(3, 3);
+    for (int event = EVENTS; event < EVENTS + LARGE_EVENTS; event++) {
+      assertThat(scenario.put(event, 0, LARGE_VALUE)).isEqualTo(Answer.SAVED);
+      for (int other = 1; other <= 2; other++) {
+        assertThat(scenario.put(event + 100L * other, 0, new byte[24_000])).isEqualTo(Answer.SAVED);
+      }
+    }
+    scenario.pass(10_000);
+  }
+
+  /** Each that is answered as saved must then be readable. */
+  private List<Answer> putLargeOnes() {
+    List<Answer> answers = new ArrayList<>();
+    for (int event = EVENTS; event < EVENTS + LARGE_EVENTS; event++) {
+      Answer answer = scenario.put(event, 0, LARGE_VALUE);
+      if (answer == Answer.SAVED) {
+        assertThat(scenario.simulation.await(scenario.worker.get(Scenario.key(event, 0))).answer())
+            .isEqualTo(Answer.OK);
+      }
+      answers.add(answer);
+    }
+    return answers;
+  }
+
+  private void fillTheBuffer() {
     long run = Scenario.RUN + 1;
     scenario.simulation.insist(
         () -> scenario.simulation.operator().openRun(run, RunSettings.of(2).withRangeWidth(1)));
@@ -377,8 +430,6 @@ public class LostPayloadScenarioTest {
       }
       assertThat(answer).isEqualTo(Answer.FULL);
     }
-
-    assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
   }
 
   @Test

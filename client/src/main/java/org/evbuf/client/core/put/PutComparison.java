@@ -26,6 +26,7 @@ final class PutComparison extends RetryingCall {
   private final Consumer<Outcome> onUnanswered;
   private int answersDue = 1;
   private boolean answeredOnce;
+  private boolean precedesSend;
 
   /**
    * @param unsent whether no send of the puts can still store them, so that a refusal is final
@@ -46,8 +47,9 @@ final class PutComparison extends RetryingCall {
     this.onUnanswered = onUnanswered;
   }
 
-  /** Has it ask so many times, with the time for a commit between them. */
+  /** Has it ask so many times before the payload is sent, with the time for a commit between. */
   void askTimes(int times) {
+    precedesSend = true;
     answersDue = times;
   }
 
@@ -96,9 +98,12 @@ final class PutComparison extends RetryingCall {
     Reply.Answers answers = batch.redirects.sift(puts, expect(Reply.Answers.class, reply));
     byte[] codes = answers.codes();
     boolean shed = false;
+    boolean unverified = false;
     for (int i = 0; i < codes.length; i++) {
       shed |= codes[i] == Answer.FULL.code();
-      if (codes[i] != Reply.Answers.AGAIN
+      if (codes[i] == Reply.Answers.UNVERIFIED) {
+        unverified = true;
+      } else if (codes[i] != Reply.Answers.AGAIN
           && (codes[i] != Answer.FULL.code() || unsent.getAsBoolean())) {
         puts.get(i).answer(Answer.of(codes[i]), answers.fillPermille(), "");
       }
@@ -109,6 +114,9 @@ final class PutComparison extends RetryingCall {
     sender.fillPermille = answers.fillPermille();
     if (puts.get(0).value == null && puts.stream().anyMatch(Redirects::isDisowned)) {
       // No send of a payload follows, which would wait for the ruling.
+      return false;
+    } else if (unverified && !precedesSend) {
+      delayedByUnverifiedRepeat();
       return false;
     } else if (--answersDue > 0 && !puts.stream().allMatch(PendingPut::answered)) {
       answeredOnce = true;

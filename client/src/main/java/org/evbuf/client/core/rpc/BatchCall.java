@@ -26,9 +26,14 @@ public abstract class BatchCall<T> extends RetryingCall {
     }
     // All are decoded first, so that a malformed reply answers nobody.
     @Nullable Answer[] decoded = new Answer[items.size()];
+    boolean unverified = false;
     for (int i = 0; i < decoded.length; i++) {
       byte code = answers.codes()[i];
-      decoded[i] = code == Reply.Answers.AGAIN ? null : Answer.of(code);
+      if (code == Reply.Answers.UNVERIFIED) {
+        unverified = true;
+      } else if (code != Reply.Answers.AGAIN) {
+        decoded[i] = Answer.of(code);
+      }
     }
     int unanswered = 0;
     for (int i = 0; i < decoded.length; i++) {
@@ -42,6 +47,9 @@ public abstract class BatchCall<T> extends RetryingCall {
       } else {
         answer(items.get(i), answer, answer == Answer.INVALID ? answers.message() : "");
       }
+    }
+    if (unverified) {
+      delayedByUnverifiedRepeat();
     }
     items.subList(unanswered, items.size()).clear();
     return unanswered == 0;

@@ -136,6 +136,14 @@ public abstract class RetryingCall {
     delayReason = message;
   }
 
+  /** See {@link Reply.Answers#UNVERIFIED}. */
+  protected final void delayedByUnverifiedRepeat() {
+    delayedBy(
+        Answer.NO_MAJORITY,
+        "the owner has found no intact copy of a fragment that was sent again, and has no room to"
+            + " store it anew");
+  }
+
   /** Ends the call at its deadline. {@code otherwise} is the message if no node gave one. */
   public final void giveUp(String otherwise) {
     end(
