@@ -62,7 +62,8 @@ final class InspectCommand implements Callable<Integer> {
   }
 
   private static String text(Found found) {
-    Table groups = new Table("GROUP", "TERM", "APPLIED", "LAST", "STORED", "LACKING", "DAMAGED");
+    Table groups =
+        new Table("GROUP", "TERM", "APPLIED", "LAST", "STORED", "LACKING", "DAMAGED", "CONTENTS");
     Map<Long, Ledger> ledgers = new TreeMap<>();
     for (DiskInspection.Replica replica : found.replicas) {
       groups.row(
@@ -72,7 +73,8 @@ final class InspectCommand implements Callable<Integer> {
           replica.lastIndex(),
           Values.size(replica.storedBytes()),
           Values.size(replica.lackingBytes()),
-          replica.damagedFragments());
+          replica.damagedFragments(),
+          replica.contents());
       replica.runs().forEach((run, ledger) -> ledgers.merge(run, ledger, Ledger::plus));
     }
     Table runs = new Table("RUN", "FILLING", "READY", "CLAIMED", "KEPT", "QUARANTINED");

@@ -107,18 +107,18 @@ class DumpTest {
 
   /** Only the index of the kept event's group has the name of its stream. */
   @Test
-  void aDamagedIndexCostsOneGroupAndReleasesNone() throws IOException {
+  void aDamagedIndexCostsNoWholeGroupAndReleasesNone() throws IOException {
     damaged(data, "muons".getBytes(ISO_8859_1));
     assertThat(dump(data, " --release --accept-damage"))
         .contains("INCOMPLETE: group", "NOT RELEASED")
         .endsWith("exit 1");
     assertThat(data.resolve("dumped")).doesNotExist();
-    assertThat(out.resolve("account").toFile().list()).hasSize(1);
+    assertThat(out.resolve("account").toFile().list()).hasSize(2);
   }
 
   /** Only the head of the last entry has the hash of its fragment. */
   @Test
-  void aDamagedLogCostsOnlyWhatFollows() throws IOException {
+  void aDamagedLogCostsOnlyTheDamagedEntry() throws IOException {
     byte[] last = value(IN_THE_TAIL, 2);
     damaged(
         data,

@@ -3,11 +3,14 @@ package org.evbuf.server.events;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.RunRecord;
 
 /**
  * The state of a replica whose log has ended for good, as when its group was salvaged elsewhere.
@@ -17,6 +20,19 @@ public final class Remains {
 
   public Remains(EventMachine machine) {
     this.machine = machine;
+  }
+
+  /**
+   * Call before a part of a checkpoint is loaded, which may have events without their runs. Each
+   * run is taken for open, so that it refuses no put of the log.
+   */
+  public void assumeRunsOf(ClusterMap map, int group) {
+    for (RunRecord record : map.runs()) {
+      RunConfig config = RunConfig.of(map, record, group);
+      if (config != null) {
+        machine.index.runs.getOrAdd(record.run()).setConfig(config.reopened());
+      }
+    }
   }
 
   /**
@@ -82,10 +98,23 @@ public final class Remains {
 
   /** A hash of its copies and keeps, which is the same in every process. */
   public long fingerprint() {
+    return fingerprint(Remains::copiesOf);
+  }
+
+  /** Likewise, with the fragments that it has yet to fetch, so that sound replicas agree on it. */
+  public long fingerprintOfIndex() {
+    return fingerprint(
+        event ->
+            IntStream.range(0, event.subdetectors)
+                .filter(event::has)
+                .mapToObj(each -> PayloadKey.of(event, each)));
+  }
+
+  private long fingerprint(Function<Event, Stream<PayloadKey>> keysOf) {
     return held()
         .mapToLong(
             event ->
-                murmurHash3(event.keepToken) + copiesOf(event).mapToLong(Remains::hashOf).sum())
+                murmurHash3(event.keepToken) + keysOf.apply(event).mapToLong(Remains::hashOf).sum())
         .sum();
   }
 

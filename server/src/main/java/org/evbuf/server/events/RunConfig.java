@@ -109,6 +109,11 @@ public record RunConfig(
         run, settings, slots, slot, revision, closed, List.of(), true, anyDuties, judges);
   }
 
+  RunConfig reopened() {
+    return new RunConfig(
+        run, settings, slots, slot, revision, false, leftOut, leftOutInMap, anyDuties, judges);
+  }
+
   /** Without what only its events had a use for, so that all retired runs' records are alike. */
   RunConfig retired() {
     return new RunConfig(

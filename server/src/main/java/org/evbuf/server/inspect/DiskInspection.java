@@ -1,5 +1,6 @@
 package org.evbuf.server.inspect;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Remains;
 import org.evbuf.server.events.Sweep;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.replica.RecoveredState;
@@ -32,8 +34,10 @@ public record DiskInspection(
     List<Replica> replicas) {
 
   /**
-   * One replica, as of its last entry that is known to have committed.
+   * One replica, with the fragments of its unapplied entries, since those may have been saved.
    *
+   * @param contents a hash of its fragments and keeps as of {@code appliedIndex}, in hexadecimal;
+   *     empty for the controller
    * @param lackingBytes payload that it had yet to fetch from its peers
    * @param setAside it has no log any more, and keeps its events for a dump
    */
@@ -42,6 +46,7 @@ public record DiskInspection(
       long term,
       long appliedIndex,
       long lastIndex,
+      String contents,
       long storedBytes,
       long lackingBytes,
       long damagedFragments,
@@ -65,8 +70,7 @@ public record DiskInspection(
     List<Replica> replicas =
         Stream.concat(
                 state.controller().stream().map(DiskInspection::inspectController),
-                state.eventReplicas.values().stream()
-                    .map(replica -> inspect(replica, state.recovery)))
+                state.eventReplicas.values().stream().map(replica -> inspect(replica, state)))
             .filter(replica -> replica.lastIndex() > 0 || replica.setAside())
             .toList();
     return new DiskInspection(
@@ -80,6 +84,7 @@ public record DiskInspection(
         log.termAt(log.lastIndex()),
         log.commit(),
         log.lastIndex(),
+        "",
         0,
         0,
         0,
@@ -87,16 +92,19 @@ public record DiskInspection(
         false);
   }
 
-  private static Replica inspect(RecoveredState.Replica<EventMachine> replica, Recovery recovery) {
+  private static Replica inspect(
+      RecoveredState.Replica<EventMachine> replica, RecoveredState state) {
     RaftLog<StoredEntry> log = replica.raft().log();
     int group = replica.replicaState().group;
     long term = log.termAt(log.lastIndex());
     EventMachine events = replica.replicaState().machine();
+    String contents = HexFormat.of().toHexDigits(new Remains(events).fingerprintOfIndex());
+    state.takeInUnapplied(replica);
     events.payloads().damagedCopies().trustAll();
     long storedBytes = events.payloads().storedBytes();
     long lackingBytes = events.payloads().lackingBytes();
     for (Sweep sweep = events.queries().sweep(); !sweep.done(); ) {
-      sweep.step(position -> true, Integer.MAX_VALUE, Limits.MAX_BATCH_BYTES).check(recovery);
+      sweep.step(position -> true, Integer.MAX_VALUE, Limits.MAX_BATCH_BYTES).check(state.recovery);
     }
     Map<Long, Ledger> runs = new TreeMap<>();
     events.queries().activeRuns().forEach(run -> runs.put(run, events.queries().ledger(run)));
@@ -105,6 +113,7 @@ public record DiskInspection(
         term,
         log.commit(),
         log.lastIndex(),
+        contents,
         storedBytes,
         lackingBytes,
         events.payloads().takeDamagedFragments(),

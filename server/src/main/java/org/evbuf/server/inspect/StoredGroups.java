@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
@@ -11,9 +12,7 @@ import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.StoredEvents;
 import org.evbuf.server.raft.Generation;
-import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.replica.RecoveredState;
-import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.Recovery;
@@ -28,7 +27,7 @@ public final class StoredGroups {
   /**
    * What the disk holds of one group.
    *
-   * @param events nothing if its checkpoint is damaged; if the log is, those up to that place
+   * @param events those that the intact parts of its checkpoint and of the log have
    * @param damage why the events are not all there, or empty
    * @param receipt what a dump of them earns
    */
@@ -72,7 +71,22 @@ public final class StoredGroups {
 
   /** Takes one of the {@link #groups}. */
   public Group read(int group) {
-    Loaded loaded = load(each -> each == group);
+    Loaded whole = load(each -> each == group);
+    if (whole.hasCheckpoint) {
+      return read(group, whole);
+    }
+    try {
+      return read(
+          group,
+          load(each -> each == group, state -> state.loadIntactChunks(common.state.map.map())));
+    } catch (RuntimeException e) {
+      // What is left of an index need not hold together, and that must cost no other group.
+      return new Group(
+          Optional.empty(), whole.damage + ", and its rest is of no use: " + e, DumpReceipt.NONE);
+    }
+  }
+
+  private Group read(int group, Loaded loaded) {
     RecoveredState.Replica<EventMachine> replica = loaded.state.eventReplicas.get(group);
     if (!loaded.hasCheckpoint || replica == null) {
       return new Group(Optional.empty(), loaded.damage, DumpReceipt.NONE);
@@ -81,9 +95,7 @@ public final class StoredGroups {
     EventMachine machine = replica.replicaState().machine();
     machine.followMap(common.state.map.map());
     StoredEvents events = new StoredEvents(machine, loaded.state.recovery);
-    RaftLog<StoredEntry> log = replica.raft().log();
-    log.between(log.commit(), log.lastIndex())
-        .forEach(entry -> events.noteUnapplied(entry.command));
+    loaded.state.unapplied(group).forEach(entry -> events.noteUnapplied(entry.command));
     return new Group(
         Optional.of(events), loaded.damage, loaded.damage.isEmpty() ? receipt : DumpReceipt.NONE);
   }
@@ -124,15 +136,20 @@ public final class StoredGroups {
   }
 
   private Loaded load(IntPredicate wanted) {
-    RecoveredState state = new RecoveredState(new Recovery(disk, sizes), () -> 0, wanted);
+    return load(wanted, RecoveredState::loadCheckpoint);
+  }
+
+  private Loaded load(IntPredicate wanted, Consumer<RecoveredState> loadCheckpoint) {
+    RecoveredState state =
+        new RecoveredState(new Recovery(disk, sizes).forRescue(), () -> 0, wanted);
     boolean hasCheckpoint = false;
     try {
       if (state.recovery.root() != null) {
-        state.loadCheckpoint();
+        loadCheckpoint.accept(state);
         hasCheckpoint = true;
         state.recovery.replay(state::replay);
       }
-      return new Loaded(state, hasCheckpoint, "");
+      return new Loaded(state, hasCheckpoint, state.recovery.damage());
     } catch (DamagedDiskException e) {
       return new Loaded(state, hasCheckpoint, String.valueOf(e.getMessage()));
     }

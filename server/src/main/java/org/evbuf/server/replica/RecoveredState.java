@@ -35,6 +35,10 @@ public final class RecoveredState {
   private final LongSupplier clockMs;
   private final IntPredicate wanted;
   private @Nullable Replica<MapMachine> controller;
+  private final Map<Integer, StrayEntries> strays = new TreeMap<>();
+
+  /** Null unless damaged chunks are left out. It then stands in for the runs that they held. */
+  private @Nullable ClusterMap runsOfPartialIndex;
 
   /** Whether this is the state of an earlier run, and not that of a new identity. */
   public boolean loaded;
@@ -91,19 +95,33 @@ public final class RecoveredState {
     replicas.forEach(this::replayUnapplied);
   }
 
+  /** In place of {@link #loadCheckpoint}, for a rescue of events whose index is damaged. */
+  public void loadIntactChunks(ClusterMap runs) {
+    runsOfPartialIndex = runs;
+    loadCheckpoint();
+  }
+
   private Recovery.Saved restore(Manifest.Replica saved) {
     Replica<?> replica = replicaOf(saved.group(), saved.raft());
     replica.replicaState.everHeld = saved.everHeld();
-    return new Recovery.Saved(replica.replicaState.machine(), saved.chunks());
+    StateMachine machine = replica.replicaState.machine();
+    if (runsOfPartialIndex != null && machine instanceof EventMachine events) {
+      new Remains(events).assumeRunsOf(runsOfPartialIndex, saved.group());
+      return new Recovery.Saved(
+          events, saved.chunks().stream().filter(recovery::isIntact).toList());
+    }
+    return new Recovery.Saved(machine, saved.chunks());
   }
 
   private void replayUnapplied(Manifest.Replica saved) {
     for (Manifest.Place place : saved.unapplied()) {
       Frame frame = Frame.at(recovery.read(place.position(), place.length()), 0, place.length());
       if (frame == null || !place.matches(frame) || !isNextEntry(frame, saved.group())) {
-        throw new DamagedDiskException("an entry of group " + saved.group() + " is damaged");
+        recovery.onDamage("an entry of group " + saved.group() + " is damaged");
       }
-      replay(frame, place.position());
+      if (frame != null && place.matches(frame)) {
+        replay(frame, place.position());
+      }
     }
   }
 
@@ -119,17 +137,31 @@ public final class RecoveredState {
     if (record instanceof LogRecord.AnyEntry head && wanted.test(head.group())) {
       Replica<?> replica = replicaOf(head.group(), RaftState.BLANK);
       StoredEntry entry = new StoredEntry(head, frame, position, 0, recovery.segments());
-      replica.raft.entry(
-          head.index(),
-          entry,
-          head.commit(),
-          replica.replicaState::apply,
-          replica.replicaState::abandon);
+      if (recovery.damage().isEmpty()
+          || (runsOfPartialIndex == null && StrayEntries.continues(replica.raft.log(), head))) {
+        replica.raft.entry(
+            head.index(),
+            entry,
+            head.commit(),
+            replica.replicaState::apply,
+            replica.replicaState::abandon);
+      } else if (replica.raft.log().lastIndex() > 0) {
+        straysOf(head.group()).add(head.index(), entry);
+      }
     } else if (record instanceof LogRecord.Vote vote && wanted.test(vote.group())) {
       replicaOf(vote.group(), RaftState.BLANK).raft.vote(vote.term(), vote.votedFor());
     } else if (record instanceof LogRecord.PeerSequences peers) {
       rollbackDetector.restore(peers.sequences());
     }
+  }
+
+  private StrayEntries straysOf(int group) {
+    return strays.computeIfAbsent(group, first -> new StrayEntries());
+  }
+
+  /** Once the log is replayed: a group's entries that the disk has and that are not applied. */
+  public List<StoredEntry> unapplied(int group) {
+    return straysOf(group).withUnappliedOf(replicaOf(group, RaftState.BLANK).raft.log());
   }
 
   /**
@@ -140,11 +172,18 @@ public final class RecoveredState {
     List<DumpReceipt.Replica> dumped = new ArrayList<>();
     eventReplicas.forEach(
         (group, replica) -> {
-          Remains remains =
-              ReplicaState.remainsOf(replica.replicaState.machine(), replica.raft.log());
+          Remains remains = takeInUnapplied(replica);
           dumped.add(new DumpReceipt.Replica(group, remains.fingerprint()));
         });
     return new DumpReceipt(dumped);
+  }
+
+  /** What {@link #prepareDump} does to each replica. */
+  public Remains takeInUnapplied(Replica<EventMachine> replica) {
+    Remains remains = new Remains(replica.replicaState.machine());
+    unapplied(replica.replicaState.group)
+        .forEach(entry -> remains.takeIn(entry.command, entry.valuesPosition()));
+    return remains;
   }
 
   public Optional<Replica<MapMachine>> controller() {

@@ -25,10 +25,11 @@ public record Frame(ByteBuf buffer, int start) {
 
   /** The record at {@code index}, if its head is intact and all of it lies before {@code end}. */
   public static @Nullable Frame at(ByteBuf buffer, int index, int end) {
-    Frame frame = withHeadAt(buffer, index, end);
-    boolean whole =
-        frame != null && buffer.getUnsignedInt(index + 8) <= end - index - frame.valuesOffset();
-    return whole ? frame : null;
+    if (end - index < HEADER_BYTES) {
+      return null;
+    }
+    long headEnd = end - buffer.getUnsignedInt(index + 8);
+    return headEnd < index ? null : withHeadAt(buffer, index, (int) headEnd);
   }
 
   /** The record at {@code index}, if its head is intact. Its values may be cut off. */

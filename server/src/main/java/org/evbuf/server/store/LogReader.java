@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -51,21 +53,31 @@ final class LogReader {
     sequence = root.tail().sequence();
   }
 
-  /** Passes on each record with its position, and returns where the log ends. */
-  Superblock.Tail replay(ObjLongConsumer<Frame> each) {
+  /**
+   * Passes on each record with its position, and returns where the log ends.
+   *
+   * @param onDamage may throw. If not, the intact records in and after the damage follow
+   */
+  Superblock.Tail replay(ObjLongConsumer<Frame> each, Consumer<String> onDamage) {
     load(slot, current);
     segments.recovered(segments.get(slot));
+    do {
+      replayWholeBatches(each);
+      if (!wasSynced()) {
+        break;
+      }
+      onDamage.accept("the log is damaged in slot " + slot + " after byte " + offset);
+    } while (passDamage(each));
+    return end();
+  }
+
+  private void replayWholeBatches(ObjLongConsumer<Frame> each) {
     for (BatchHeader header = nextHeader(); header != null; header = nextHeader()) {
       List<Frame> frames = framesOf(header);
-      if (frames == null) {
-        requireUnsynced();
-        CoverageMark.TORN_TAIL_CUT.reached();
-        return end();
-      }
       // Damaged values in a synced batch are found by their hashes, and fetched from a peer.
-      if (!frames.stream().allMatch(Frame::valuesIntact) && !wasSynced()) {
+      if (frames == null || (!frames.stream().allMatch(Frame::valuesIntact) && !wasSynced())) {
         CoverageMark.TORN_TAIL_CUT.reached();
-        return end();
+        return;
       }
       int at = offset + BatchHeader.BYTES;
       for (Frame frame : frames) {
@@ -77,8 +89,63 @@ final class LogReader {
       lsn += BatchHeader.padded(header.length());
       sequence = header.sequence();
     }
-    requireUnsynced();
-    return end();
+  }
+
+  /** Goes on to the next intact header, and says whether there is one. */
+  private boolean passDamage(ObjLongConsumer<Frame> each) {
+    if (passDamageInSegment(each)) {
+      return true;
+    }
+    moveTo(nextSlot);
+    if (passDamageInSegment(each)) {
+      return true;
+    }
+    // No header is left there to name the segment after it.
+    NavigableMap<Long, Integer> later = new TreeMap<>();
+    for (int other = 0; other < segments.count(); other++) {
+      disk.readNow(segments.fileOffset(other, 0), following.buffer().slice(0, Disk.BLOCK_BYTES));
+      BatchHeader header = BatchHeader.read(following.bytes(), 0, salt);
+      if (header != null && header.lsn() > lsn) {
+        later.put(header.lsn(), other);
+      }
+    }
+    if (later.isEmpty()) {
+      return false;
+    }
+    moveTo(later.firstEntry().getValue());
+    return passDamageInSegment(each);
+  }
+
+  private void moveTo(int otherSlot) {
+    slot = otherSlot;
+    offset = 0;
+    load(slot, current);
+  }
+
+  private boolean passDamageInSegment(ObjLongConsumer<Frame> each) {
+    for (int at = offset; at < segmentBytes; at += Disk.BLOCK_BYTES) {
+      BatchHeader header = BatchHeader.read(current.bytes(), at, salt);
+      if (header != null && header.lsn() > lsn) {
+        passRecordsBefore(at, each);
+        offset = at;
+        lsn = header.lsn();
+        nextSlot = header.nextSlot();
+        return true;
+      }
+    }
+    passRecordsBefore((int) Math.min(segmentBytes, offset + synced.lsn() - lsn), each);
+    return false;
+  }
+
+  /** No batch vouches for these, so some may be left from the segment's former use. */
+  private void passRecordsBefore(int end, ObjLongConsumer<Frame> each) {
+    for (int at = offset; at < end; ) {
+      Frame frame = Frame.at(current.bytes(), at, end);
+      if (frame != null) {
+        each.accept(frame, Segments.position(slot, at));
+      }
+      at += frame == null ? 1 : frame.length();
+    }
   }
 
   private void forgetSyncedBefore(BatchHeader header) {
@@ -154,29 +221,12 @@ final class LogReader {
     return chain == header.chain() ? frames : null;
   }
 
-  private void requireUnsynced() {
-    if (wasSynced()) {
-      throw new DamagedDiskException(
-          "the log is damaged in slot " + slot + " after byte " + offset);
-    }
-  }
-
   /**
    * Whether the superblock, or a later batch, says that the batch at {@link #lsn} had been synced.
    * Formats 1 and 2 have only the batches' word.
    */
   private boolean wasSynced() {
     return lsn < synced.lsn() || anyFromHere(header -> header.durableLsn() > lsn);
-  }
-
-  /**
-   * The highest sequence in the superblock and in the batch headers that are still intact. Call
-   * this in place of a replay.
-   */
-  long highestSequence() {
-    load(slot, current);
-    eachFromHere(header -> sequence = Math.max(sequence, header.sequence()));
-    return Math.max(sequence, synced.sequence());
   }
 
   private void eachFromHere(Consumer<BatchHeader> visit) {

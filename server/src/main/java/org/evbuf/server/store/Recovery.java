@@ -29,6 +29,8 @@ public final class Recovery {
   private final Int2IntOpenHashMap chunkBytesBySlot = new Int2IntOpenHashMap();
   private Superblock.@Nullable Tail end;
   private long shortBytes;
+  private boolean rescuing;
+  private String damage = "";
 
   public Recovery(Disk disk, StoreSizes sizes) {
     this.disk = disk;
@@ -42,6 +44,36 @@ public final class Recovery {
     if (root != null
         && (root.slots() > segments.count() || root.segmentBytes() != sizes.segmentBytes())) {
       throw new UnusableDiskException("the data file no longer has the size that it was made with");
+    }
+  }
+
+  /** From now on it reads past damage in the log, for a dump. It can't be opened afterwards. */
+  public Recovery forRescue() {
+    rescuing = true;
+    return this;
+  }
+
+  /** Throws {@link DamagedDiskException}, unless this is {@link #forRescue}. */
+  public void onDamage(String what) {
+    if (!rescuing) {
+      throw new DamagedDiskException(what);
+    }
+    damage = damage.isEmpty() ? what : damage;
+  }
+
+  /** The first damage that a rescue has read past, or empty. */
+  public String damage() {
+    return damage;
+  }
+
+  /** Tells {@link #onDamage} if it isn't. */
+  public boolean isIntact(Extent chunk) {
+    try {
+      reader.readChecked(chunk);
+      return true;
+    } catch (DamagedDiskException e) {
+      onDamage(String.valueOf(e.getMessage()));
+      return false;
     }
   }
 
@@ -103,9 +135,12 @@ public final class Recovery {
     saved.machine.loaded();
   }
 
-  /** How many promises a damaged disk can be seen to have made. */
+  /**
+   * How many promises a damaged disk can be seen to have made. A batch that no superblock records
+   * was never acknowledged, and a later start may cut it off.
+   */
   public long highestSequence() {
-    return logReader().highestSequence();
+    return Objects.requireNonNull(found).synced().sequence();
   }
 
   /** The bytes as they are, valid until the next read. */
@@ -117,7 +152,7 @@ public final class Recovery {
   public void replay(ObjLongConsumer<Frame> each) {
     segments.closeLive();
     LogReader log = logReader();
-    end = log.replay(each);
+    end = log.replay(each, this::onDamage);
     chunkBytesBySlot.forEach(
         (slot, bytes) -> segments.get(slot).holdsIndex = segments.get(slot).liveBytes == bytes);
     // A failed sync may have left them in the page cache alone. But a write may tear, so only what
@@ -146,6 +181,7 @@ public final class Recovery {
    * @throws OverfilledDiskException if its reserves have been used up
    */
   public Store open(long salt, LongSupplier clockMs) {
+    Invariant.check(!rescuing, "a node starts from a rescue");
     if (shortBytes > 0) {
       throw new OverfilledDiskException(shortBytes);
     }

@@ -154,6 +154,22 @@ class RecoveryTest {
     assertThat(new Recovery(disk, SIZES).highestSequence()).isEqualTo(2);
   }
 
+  /** Its peers would take a later start, which cuts that batch off, for an older copy. */
+  @Test
+  void anUnreadableDiskClaimsNoPromiseOfATornBatch() {
+    acknowledge("first");
+    byte[] before = image.clone();
+    acknowledge("torn");
+    int torn = blockOf("torn");
+    System.arraycopy(image, torn, before, torn, BatchHeader.BYTES);
+    System.arraycopy(before, 0, image, 0, image.length);
+
+    long claimed = new Recovery(disk, SIZES).highestSequence();
+
+    assertThat(restart()).containsExactly("first");
+    assertThat(claimed).isEqualTo(store.log().durableSequence());
+  }
+
   @Test
   void aDamagedValueInTheLastAcknowledgedBatchIsLeftToBeFetched() {
     acknowledge("first", "rotten");
