@@ -246,7 +246,7 @@ class LossesTest {
         "z" + id,
         mapVersion,
         new NodeReport.Gauges(
-            0, 0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL),
+            0, 0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false, Fitness.USUAL, List.of()),
         null,
         List.of(replicas),
         List.of(),

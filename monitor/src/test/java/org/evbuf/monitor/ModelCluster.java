@@ -335,7 +335,8 @@ final class ModelCluster {
             lateCopyBytes > 0 ? 4_000 : 0,
             false,
             (syncMs.containsKey(node) || readMs.containsKey(node)) && !thawed.contains(node),
-            Fitness.USUAL.atBest(unfit.getOrDefault(node, Fitness.Reason.NONE))),
+            Fitness.USUAL.atBest(unfit.getOrDefault(node, Fitness.Reason.NONE)),
+            List.of()),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,

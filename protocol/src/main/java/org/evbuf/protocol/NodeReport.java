@@ -63,6 +63,7 @@ public record NodeReport(
    * @param slow its syncs, reads or puts have been slow for longer than one stall or freeze
    *     explains
    * @param fitness its own verdict on itself, with its weight
+   * @param unreached the members of its groups that it takes to be down
    */
   public record Gauges(
       long capacityBytes,
@@ -80,7 +81,8 @@ public record NodeReport(
       long lateCopyAgeMs,
       boolean warming,
       boolean slow,
-      Fitness fitness) {
+      Fitness fitness,
+      List<Long> unreached) {
     public static final int SLOW_SYNC_MS = 150;
 
     /** Half of what a readout can typically hold. */

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>An unfit owner gives every group to a fitter member, at once.
+ *   <li>Only the owner sends entries, so a group goes to the member that reaches most of the
+ *       others. No later rule gives it to one that reaches fewer.
  *   <li>An owner that the map wants gone hands over.
  *   <li>A group returns to its preferred owner, once that has rested and can bear it.
  *   <li>A slower or saturated owner lends a group to a member with less work, and room. Every group
@@ -77,6 +79,9 @@ public final class OwnershipPolicy {
   /** A group is closed during a handover, so one that fails must not be repeated at once. */
   private static final int RETRY_MS = 2 * MAX_DRAIN_MS;
 
+  /** Members notice a node's end, or its return, within this time of each other. */
+  private static final int LASTING_CUT_MS = 5_000;
+
   /**
    * Another voter of a group.
    *
@@ -98,6 +103,9 @@ public final class OwnershipPolicy {
 
   /** By group, the last handover. */
   private final Map<Integer, Attempt> attempts = new HashMap<>();
+
+  /** By group, since when another member has reached more of the others than this node. */
+  private final Map<Integer, Long> outreachedSinceMs = new HashMap<>();
 
   private LongPredicate reachedByClients = node -> false;
   private long lastPutMs = Long.MIN_VALUE / 2;
@@ -147,6 +155,11 @@ public final class OwnershipPolicy {
         groups.add(new Owned(replica, leadership, own));
       }
     }
+    List<Integer> outreached =
+        groups.stream().filter(Owned::isOutreached).map(owned -> owned.replica.group).toList();
+    outreachedSinceMs.keySet().retainAll(outreached);
+    outreached.forEach(group -> outreachedSinceMs.putIfAbsent(group, clockMs.getAsLong()));
+
     if (!own.fitness().fit()) {
       groups.forEach(Owned::giveUp);
     }
@@ -218,9 +231,14 @@ public final class OwnershipPolicy {
           || peers.anyHasNewerMap(replica.members().voters())) {
         return false;
       }
+      long nowMs = clockMs.getAsLong();
+      if (nowMs - outreachedSinceMs.getOrDefault(replica.group, nowMs) >= LASTING_CUT_MS) {
+        return best(this::reachesMore).filter(this::handOverIfSteady).isPresent();
+      }
+
       List<Long> target = record.target();
       if (!target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId())) {
-        return best(member -> target.contains(member.id))
+        return best(member -> target.contains(member.id) && reachesAsMany(member))
             .filter(this::handOverIfSteady)
             .isPresent();
       } else if (replica.group == ClusterMap.CONTROLLER) {
@@ -277,7 +295,26 @@ public final class OwnershipPolicy {
     }
 
     boolean isReady(Member member) {
-      return member.likely && member.fitness.reason() == Reason.NONE && isConnected(member.load);
+      return member.likely
+          && member.fitness.reason() == Reason.NONE
+          && isConnected(member.load)
+          && reachesAsMany(member);
+    }
+
+    boolean isOutreached() {
+      return unreachedBy(own) > 0 && members().anyMatch(this::reachesMore);
+    }
+
+    boolean reachesMore(Member member) {
+      return member.fitness.fit() && unreachedBy(member.load) < unreachedBy(own);
+    }
+
+    boolean reachesAsMany(Member member) {
+      return unreachedBy(member.load) <= unreachedBy(own);
+    }
+
+    long unreachedBy(NodeLoad node) {
+      return node.unreached().stream().filter(replica.members()::includes).count();
     }
 
     double ownWork() {
@@ -291,6 +328,7 @@ public final class OwnershipPolicy {
           .min(
               Comparator.comparingInt((Member member) -> leadership.failedTransfersTo(member.id))
                   .thenComparing(member -> member.fitness.reason())
+                  .thenComparingLong(member -> unreachedBy(member.load))
                   .thenComparing(member -> !member.likely || !isConnected(member.load))
                   .thenComparing(member -> !reachedByClients.test(member.id))
                   .thenComparing(member -> member.load.resting())

@@ -262,7 +262,8 @@ public final class Reporter {
         payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
         settings.warming().getAsBoolean(),
         slowTicks == SLOW_AFTER_TICKS,
-        health.load().fitness());
+        health.load().fitness(),
+        health.load().unreached());
   }
 
   private long longestWaitMs(List<OwnerState> owned, Queue queue) {

@@ -89,6 +89,7 @@ final class Assignment {
 
   final List<Load> usable;
   private final ClusterMap map;
+  private final CutLinks cutLinks;
   private final List<Group> groups;
   private final Map<Integer, Group> changed = new TreeMap<>();
   private final Long2ObjectMap<Load> loads = new Long2ObjectOpenHashMap<>();
@@ -101,6 +102,7 @@ final class Assignment {
 
   Assignment(ClusterMap map, NodeLiveness liveness) {
     this.map = map;
+    cutLinks = liveness.cutLinks;
     groups = new ArrayList<>(map.groups());
     map.nodes().forEach(node -> loads.put(node.id(), new Load(node, liveness)));
     usable =
@@ -167,7 +169,12 @@ final class Assignment {
         return false;
       }
     }
-    return to.node.id() != leaving;
+    return to.node.id() != leaving && canFill(group, to.node.id());
+  }
+
+  /** Whether some voter could send the node the group's log. */
+  boolean canFill(Group group, long node) {
+    return group.members().voters().stream().anyMatch(voter -> !cutLinks.isCut(voter, node));
   }
 
   /** With how many of its {@link Partners} the group would share a majority after the move. */

@@ -32,6 +32,7 @@ public final class NodeLiveness {
   private record Tenant(long node, String address) {}
 
   public final NeededDisks neededDisks = new NeededDisks(this);
+  final CutLinks cutLinks = new CutLinks();
 
   private final LongSupplier clockMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ public final class NodeLiveness {
     long nowMs = clockMs.getAsLong();
     startMs = nowMs - lastTickMs > QUIET_MS ? nowMs : startMs;
     lastTickMs = nowMs;
+    cutLinks.tick(nowMs);
   }
 
   /** A report that was held on its way doesn't take an address back from a node that has it now. */
@@ -70,6 +72,7 @@ public final class NodeLiveness {
     long sinceMs = last != null && nowMs - last.atMs <= QUIET_MS ? last.sinceMs : nowMs;
     heard.put(report.id(), new Heard(report, nowMs, sinceMs));
     lastIdAt.put(report.address(), report.id());
+    cutLinks.hear(report, node -> fresh(node) != null, nowMs);
     // An untrusted node asks again and again, and never reports. So this one has restarted, and
     // trusts its disk.
     untrusted.computeIfPresent(

@@ -17,8 +17,8 @@ import org.evbuf.server.controller.Assignment.Tier;
 
 /**
  * Decides where replicas should be: replaces those of dead and draining nodes and those that share
- * a zone, calls off moves that can't end, adds groups for new nodes, and has the rest balanced.
- * Each group's owner then gets there a step at a time.
+ * a zone or that no voter reaches, calls off moves that can't end, adds groups for new nodes, and
+ * has the rest balanced. Each group's owner then gets there a step at a time.
  */
 final class Placer {
   /** A cluster of this many zones gets five controller replicas. */
@@ -81,7 +81,9 @@ final class Placer {
     if (hasMajority(assignment.group(id))) {
       // One that shares a zone may stay, once the other has gone.
       for (long member : assignment.group(id).target()) {
-        if (assignment.loadOf(member).node.draining() || dead.contains(member)) {
+        if (assignment.loadOf(member).node.draining()
+            || dead.contains(member)
+            || !assignment.canFill(assignment.group(id), member)) {
           replace(assignment.group(id), member);
         }
       }

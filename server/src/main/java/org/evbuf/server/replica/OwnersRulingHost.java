@@ -3,6 +3,7 @@ package org.evbuf.server.replica;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.events.Command;
@@ -30,6 +31,7 @@ final class OwnersRulingHost implements RulingHost {
   private final RulingRouter router;
   private final OwnerState owner;
   private final GroupCondition condition;
+  private int detours;
 
   OwnersRulingHost(ReplicaEnvironment node, RulingRouter router, OwnerState owner) {
     this.node = node;
@@ -128,6 +130,24 @@ final class OwnersRulingHost implements RulingHost {
   public List<Long> candidatesOf(int group) {
     ClusterMap.Group record = node.cachedMap().group(group);
     return record == null ? List.of() : record.candidates();
+  }
+
+  /** A group of one has no follower, so the other nodes take turns. */
+  @Override
+  public List<Long> waysTo(int group) {
+    List<Long> members = candidatesOf(group);
+    ClusterMap map = node.cachedMap().map();
+    if (map.shape().replicas() > 1) {
+      return members;
+    }
+    List<Long> others =
+        map.nodes().stream()
+            .filter(other -> !other.retired())
+            .map(ClusterMap.Node::id)
+            .filter(other -> other != node.peers().selfId() && !members.contains(other))
+            .toList();
+    int turn = Math.floorMod(detours++, Math.max(1, others.size()));
+    return Stream.concat(members.stream(), others.stream().skip(turn).limit(1)).toList();
   }
 
   @Override

@@ -70,7 +70,7 @@ public final class Replicas {
     cachedMap = node.cachedMap();
     peers = node.peers();
     ledger = new RoomLedger(clockMs, peers, byGroup::get);
-    rulingRouter = new RulingRouter(peers, this);
+    rulingRouter = new RulingRouter(cachedMap, peers, this);
     recovered
         .controller()
         .ifPresent(

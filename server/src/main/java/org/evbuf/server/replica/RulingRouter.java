@@ -3,7 +3,9 @@ package org.evbuf.server.replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
+import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.rulings.AwaitedGuests;
@@ -14,12 +16,14 @@ public final class RulingRouter {
   final RunPaces paces = new RunPaces();
   final AwaitedGuests guests = new AwaitedGuests();
 
+  private final MapMachine cachedMap;
   private final PeerTable peers;
   private final Replicas replicas;
   private final Deque<PeerMessage.OfRulings> toSelf = new ArrayDeque<>();
   private Consumer<Reply.Forecast> readouts = news -> {};
 
-  RulingRouter(PeerTable peers, Replicas replicas) {
+  RulingRouter(MapMachine cachedMap, PeerTable peers, Replicas replicas) {
+    this.cachedMap = cachedMap;
     this.peers = peers;
     this.replicas = replicas;
   }
@@ -40,18 +44,25 @@ public final class RulingRouter {
     }
   }
 
-  /** A follower passes the message on to its owner, unless it has been passed on already. */
+  /** Any other node passes the message on to the owner, unless it has been passed on already. */
   public void onMessage(long from, PeerMessage.OfRulings message) {
     Replica replica = replicas.get(message.group());
     OwnerState owner = replica == null ? null : replicas.ownerState(replica);
+    boolean passedOn = from != message.message().from().node();
     if (owner != null) {
-      owner.holders.onMessage(message.message());
-    } else if (replica != null
-        && from == message.message().from().node()
-        && !replica.leads()
-        && replica.leader() != 0) {
-      peers.send(replica.leader(), message);
+      owner.holders.onMessage(message.message(), passedOn);
+    } else if (!passedOn) {
+      long next =
+          replica == null || replica.blank() ? firstVoterOf(message.group()) : replica.leader();
+      if (next != 0 && next != peers.selfId()) {
+        peers.send(next, message);
+      }
     }
+  }
+
+  private long firstVoterOf(int group) {
+    ClusterMap.Group record = cachedMap.group(group);
+    return record == null ? 0 : record.members().voters().get(0);
   }
 
   /** Has each owner send and propose what is due. */

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** How one group's owner reaches those of other groups, and what it last heard from each. */
 final class Contacts {
-  /** An unanswered message is sent again after this, and then to all the group's members. */
+  /** An unanswered message is sent again after this, and then by every way. */
   static final int RESEND_MS = 150;
 
   /** A group that leaves three sends unanswered is silent. */
@@ -19,6 +19,7 @@ final class Contacts {
     Prospect prospect = Prospect.SILENT;
     long heardMs = Long.MIN_VALUE;
     long unansweredSinceMs = Long.MAX_VALUE;
+    long detourUntilMs = Long.MIN_VALUE;
   }
 
   private final RulingHost host;
@@ -43,12 +44,13 @@ final class Contacts {
     if (likeliest != 0) {
       host.send(likeliest, group, message);
     }
-    if (!(message.body() instanceof RulingMessage.Tell)) {
-      if (isUnansweredFor(group, RESEND_MS)) {
-        candidates.stream()
-            .filter(node -> node != likeliest)
-            .forEach(node -> host.send(node, group, message));
-      }
+    boolean answer = message.body() instanceof RulingMessage.Tell;
+    if (answer ? host.nowMs() < contact.detourUntilMs : isUnansweredFor(group, RESEND_MS)) {
+      host.waysTo(group).stream()
+          .filter(node -> node != likeliest)
+          .forEach(node -> host.send(node, group, message));
+    }
+    if (!answer) {
       if (isUnansweredFor(group, REDIAL_MS)) {
         candidates.forEach(host::onUnanswered);
       }
@@ -56,8 +58,13 @@ final class Contacts {
     }
   }
 
-  void hear(RulingMessage.Sender sender) {
+  /** A question that was passed on shows that the direct way has failed, perhaps for the answer. */
+  void hear(RulingMessage message, boolean passedOn) {
+    RulingMessage.Sender sender = message.from();
     Contact contact = contactOf(sender.group());
+    if (passedOn && !(message.body() instanceof RulingMessage.Tell)) {
+      contact.detourUntilMs = host.nowMs() + Want.LAPSE_MS;
+    }
     contact.owner = sender.node();
     contact.prospect = sender.prospect();
     contact.heardMs = host.nowMs();

@@ -37,7 +37,7 @@ final class JudgedRun {
   }
 
   /** A silenced judge answers nothing, so that the others soon stop waiting for it. */
-  void onMessage(RulingMessage message) {
+  void onMessage(RulingMessage message, boolean passedOn) {
     Party party =
         switch (message.to()) {
           case HOME -> home;
@@ -45,7 +45,7 @@ final class JudgedRun {
           case REFEREE -> message.from().part() == Part.HOME ? refereeToHome : refereeToStandIn;
         };
     if (party.slot.equals(message.slot()) && (message.to() == Part.HOME || !judge.isSilenced())) {
-      contacts.hear(message.from());
+      contacts.hear(message, passedOn);
       party.onMessage(message.from(), message.body());
     }
   }

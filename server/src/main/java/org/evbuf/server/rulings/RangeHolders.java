@@ -70,10 +70,10 @@ public final class RangeHolders {
     return judged == null ? Long.MIN_VALUE / 2 : judged.lastStallMs();
   }
 
-  public void onMessage(RulingMessage message) {
+  public void onMessage(RulingMessage message, boolean passedOn) {
     JudgedRun judged = judged(message.slot().run());
     if (judged != null) {
-      judged.onMessage(message);
+      judged.onMessage(message, passedOn);
       due = true;
     }
   }

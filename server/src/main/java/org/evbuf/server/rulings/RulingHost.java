@@ -42,6 +42,9 @@ public interface RulingHost {
   /** The nodes that may own a group, the likeliest first. */
   List<Long> candidatesOf(int group);
 
+  /** Nodes that would pass a message on to a group's owner. No one failed link cuts all off. */
+  List<Long> waysTo(int group);
+
   void send(long node, int group, RulingMessage message);
 
   /** Tells this node's readouts. */

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** A span on which a ruling is sought. */
 final class Want {
   /** Whoever still needs the ruling by then asks anew. */
-  private static final int LAPSE_MS = 2000;
+  static final int LAPSE_MS = 2000;
 
   final Rounds rounds;
   final long sinceMs;
