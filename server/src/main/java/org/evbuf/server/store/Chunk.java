@@ -11,8 +11,8 @@ final class Chunk {
   /** Null where an item has changed or gone, so that old copies take no heap. */
   final List<@Nullable Item> items = new ArrayList<>();
 
-  /** Null until it is written. */
-  @Nullable Extent extent;
+  /** Empty until it is written. One that fills a whole segment goes on in the next. */
+  List<Extent> extents = List.of();
 
   int current;
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evbuf.server.support.CoverageMark;
@@ -43,7 +42,7 @@ public final class IncrementalSnapshot {
       this.store = store;
       this.owed = owed;
       extents = new ArrayList<>(chunks.size() + 1);
-      chunks.forEach(chunk -> extents.add(extentOf(chunk)));
+      chunks.forEach(chunk -> extents.addAll(chunk.extents));
       long usualBytes = (long) owed.current * USUAL_ITEM_BYTES;
       buffer = Unpooled.buffer((int) Math.min(usualBytes, store.sizes().chunkBytes() * 5L / 4));
     }
@@ -92,10 +91,20 @@ public final class IncrementalSnapshot {
       return bytes;
     }
 
+    /** There is more than one only if an item is larger than a segment. */
+    private List<Extent> keepInPieces() {
+      List<Extent> pieces = new ArrayList<>(1);
+      int most = store.sizes().segmentBytes();
+      for (int at = 0; at < buffer.readableBytes(); at += most) {
+        pieces.add(store.keepChecked(buffer, at, Math.min(most, buffer.readableBytes() - at)));
+      }
+      return pieces;
+    }
+
     private void endChunk() {
       if (buffer.isReadable()) {
-        add(open, store.keepChecked(buffer, 0, buffer.readableBytes()));
-        extents.add(extentOf(open));
+        add(open, keepInPieces());
+        extents.addAll(open.extents);
         open = newChunk();
         buffer.clear();
       }
@@ -152,7 +161,9 @@ public final class IncrementalSnapshot {
 
   /** Has the next save move whatever lies in these slots. */
   public void vacate(BitSet slots) {
-    rewrite(chunk -> slots.get(Segments.slotOf(extentOf(chunk).position())));
+    rewrite(
+        chunk ->
+            chunk.extents.stream().anyMatch(piece -> slots.get(Segments.slotOf(piece.position()))));
   }
 
   /** Begins a save of the state as it is now. */
@@ -175,12 +186,16 @@ public final class IncrementalSnapshot {
    * Loads the machine whose snapshot this is. Its {@link StateMachine#skipBulkItem bulk} comes last
    * and newest first, so that no outdated copy of it is ever built.
    */
-  void load(List<Extent> extents, Function<Extent, ByteBuf> read, StateMachine machine) {
-    record Bulk(Chunk chunk, Extent extent, IntList bounds) {}
+  void load(
+      List<Extent> extents,
+      int segmentBytes,
+      Function<Extent, ByteBuf> read,
+      StateMachine machine) {
+    record Bulk(Chunk chunk, List<Extent> pieces, IntList bounds) {}
     Deque<Bulk> newestFirst = new ArrayDeque<>();
-    for (Extent extent : extents) {
-      Bulk bulk = new Bulk(newChunk(), extent, new IntArrayList());
-      for (ByteBuf in = read.apply(extent).slice(); in.isReadable(); ) {
+    for (List<Extent> pieces : byChunk(extents, segmentBytes)) {
+      Bulk bulk = new Bulk(newChunk(), pieces, new IntArrayList());
+      for (ByteBuf in = join(pieces, read); in.isReadable(); ) {
         int start = in.readerIndex();
         if (machine.skipBulkItem(in)) {
           bulk.bounds.add(start);
@@ -192,7 +207,7 @@ public final class IncrementalSnapshot {
       newestFirst.push(bulk);
     }
     for (Bulk bulk : newestFirst) {
-      ByteBuf in = bulk.bounds.isEmpty() ? Unpooled.EMPTY_BUFFER : read.apply(bulk.extent).slice();
+      ByteBuf in = bulk.bounds.isEmpty() ? Unpooled.EMPTY_BUFFER : join(bulk.pieces, read);
       for (int i = 0; i < bulk.bounds.size(); i += 2) {
         int start = bulk.bounds.getInt(i);
         int bytes = bulk.bounds.getInt(i + 1) - start;
@@ -204,7 +219,28 @@ public final class IncrementalSnapshot {
         }
       }
     }
-    newestFirst.descendingIterator().forEachRemaining(bulk -> add(bulk.chunk, bulk.extent));
+    newestFirst.descendingIterator().forEachRemaining(bulk -> add(bulk.chunk, bulk.pieces));
+  }
+
+  /** A chunk that happens to end with a full segment takes in the next, which does no harm. */
+  private static List<List<Extent>> byChunk(List<Extent> extents, int segmentBytes) {
+    List<List<Extent>> found = new ArrayList<>();
+    for (int first = 0, last = 0; last < extents.size(); last++) {
+      if (extents.get(last).length() < segmentBytes || last == extents.size() - 1) {
+        found.add(List.copyOf(extents.subList(first, last + 1)));
+        first = last + 1;
+      }
+    }
+    return found;
+  }
+
+  private static ByteBuf join(List<Extent> pieces, Function<Extent, ByteBuf> read) {
+    if (pieces.size() == 1) {
+      return read.apply(pieces.get(0)).slice();
+    }
+    ByteBuf whole = Unpooled.buffer();
+    pieces.forEach(piece -> whole.writeBytes(read.apply(piece)));
+    return whole;
   }
 
   /**
@@ -250,15 +286,11 @@ public final class IncrementalSnapshot {
   }
 
   private void releaseSpace(Chunk chunk) {
-    segments.release(extentOf(chunk).position(), extentOf(chunk).length());
+    chunk.extents.forEach(piece -> segments.release(piece.position(), piece.length()));
   }
 
-  private static Extent extentOf(Chunk chunk) {
-    return Objects.requireNonNull(chunk.extent);
-  }
-
-  private void add(Chunk chunk, Extent extent) {
-    chunk.extent = extent;
+  private void add(Chunk chunk, List<Extent> pieces) {
+    chunk.extents = pieces;
     chunks.add(chunk);
     count(chunk, 1);
   }
@@ -288,7 +320,7 @@ public final class IncrementalSnapshot {
   }
 
   private void count(Chunk chunk, int sign) {
-    if (chunk.extent != null && !chunk.sparse()) {
+    if (!chunk.extents.isEmpty() && !chunk.sparse()) {
       cleanBytes += sign * chunk.currentBytes;
     }
   }

@@ -131,7 +131,10 @@ public final class Recovery {
 
   private void build(Saved saved) {
     ExtentReader own = new ExtentReader(disk, segments);
-    saved.machine.snapshot().load(saved.chunks, own::readChecked, saved.machine);
+    saved
+        .machine
+        .snapshot()
+        .load(saved.chunks, sizes.segmentBytes(), own::readChecked, saved.machine);
     saved.machine.loaded();
   }
 
