@@ -47,7 +47,7 @@ public record Blocks(long size, long closed) {
 
   /** Whether the event's block is closed. */
   public boolean shutOut(long event) {
-    return closed != 0 && isClosed(of(event));
+    return closed != 0 && exist() && isClosed(of(event));
   }
 
   /** With this block and all earlier ones closed. None opens again. */

@@ -39,12 +39,33 @@ public final class AdminCommands {
   private static final int MAX_UNCLOSED_RUNS = 2048;
 
   /**
-   * A checkpoint saves the map in one piece, which must fit a segment. A run takes a byte or two.
+   * How large the map may be before each kind of order, as it travels in one frame. Any order can
+   * add a copy of a run's settings, since equal ones are stored once. What matters less stops
+   * sooner.
    */
-  private static final int MAX_MAP_BYTES = 3840 << 10;
+  private enum MapLimit {
+    LEAVE_OUTS("leave-outs", 3328 << 10),
+    /** A usual run takes a byte or two. */
+    NEW_RUNS("runs", 3840 << 10),
+    CHANGES("runs", 4096 << 10),
+    RESUMPTIONS("runs", 6144 << 10),
+    /** A run closes once, so the limit on open runs bounds what closes add. */
+    CLOSES("runs", Integer.MAX_VALUE);
 
-  /** Leave-outs stop short of that, so that they can't keep runs from opening. */
-  private static final int MAX_MAP_BYTES_FOR_LEFT_OUT = 3328 << 10;
+    final String what;
+    final int bytes;
+
+    MapLimit(String what, int bytes) {
+      this.what = what;
+      this.bytes = bytes;
+    }
+
+    Reply refusal() {
+      return invalid(
+          "the cluster's record of its %s has reached its limit of %d bytes"
+              .formatted(what, bytes));
+    }
+  }
 
   /** So much of each run's leave-outs needs no room, as it may be what frees some. */
   private static final int USUAL_LEFT_OUT_BYTES = 64;
@@ -124,6 +145,9 @@ public final class AdminCommands {
     if (run < 0 || run > Limits.MAX_RUN) {
       return invalid("a run number is 0 to " + Limits.MAX_RUN + ", not " + run);
     }
+    if (!settings.blocks().exist() && settings.blocks().closed() != 0) {
+      return invalid("a run without a block size can have no closed blocks");
+    }
     RunRecord old = map.run(run).orElse(null);
     if (old != null) {
       if (old.state() != State.OPEN) {
@@ -192,8 +216,8 @@ public final class AdminCommands {
     if (groupList.length == 0) {
       return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
     }
-    if (mapBytes() + (long) Integer.BYTES * groupList.length > MAX_MAP_BYTES) {
-      return mapIsFull("runs", MAX_MAP_BYTES);
+    if (mapBytes() + (long) Integer.BYTES * groupList.length > MapLimit.NEW_RUNS.bytes) {
+      return MapLimit.NEW_RUNS.refusal();
     } else if (roomForRuns != RoomForRuns.ENOUGH) {
       return roomForRuns == RoomForRuns.OUTGROWN ? OUTGROWN : NO_ROOM;
     }
@@ -280,12 +304,16 @@ public final class AdminCommands {
     return run.state() != State.OPEN || blocks.isClosed(block)
         ? new Reply.Run(run)
         : revise(
-            run, run.settings().withBlocks(blocks.closedThrough(block)), State.OPEN, run.leftOut());
+            MapLimit.CHANGES,
+            run,
+            run.settings().withBlocks(blocks.closedThrough(block)),
+            State.OPEN,
+            run.leftOut());
   }
 
   private Reply close(RunRecord run) {
     if (run.state() == State.OPEN) {
-      revise(run, withoutCloses(run.settings()), State.CLOSING, run.leftOut());
+      revise(MapLimit.CLOSES, run, withoutCloses(run.settings()), State.CLOSING, run.leftOut());
     }
     return run.state() == State.CLOSED
         ? new Reply.Run(run)
@@ -306,12 +334,19 @@ public final class AdminCommands {
     } catch (IllegalArgumentException e) {
       return invalid(String.valueOf(e.getMessage()));
     }
-    if (settings.storedBytes() > run.settings().storedBytes() && mapBytes() > MAX_MAP_BYTES) {
-      return mapIsFull("runs", MAX_MAP_BYTES);
+    MapLimit limit = MapLimit.CHANGES;
+    if (settings.equals(run.settings())) {
+      return new Reply.Run(run);
+    } else if (change.keptSpan().isPresent()
+        && settings.storedBytes() > run.settings().storedBytes()) {
+      if (roomForRuns == RoomForRuns.AT_RESERVES) {
+        return NO_ROOM;
+      }
+      limit = MapLimit.NEW_RUNS;
+    } else if (change.hold().filter(hold -> !hold.held()).isPresent()) {
+      limit = MapLimit.RESUMPTIONS;
     }
-    return settings.equals(run.settings())
-        ? new Reply.Run(run)
-        : revise(run, settings, run.state(), run.leftOut());
+    return revise(limit, run, settings, run.state(), run.leftOut());
   }
 
   private static Reply closed(RunRecord run) {
@@ -348,25 +383,23 @@ public final class AdminCommands {
 
   /** To put some back may take more bytes too, as it parts them from the others of their order. */
   private Reply setLeftOut(RunRecord run, LeftOuts spans) {
+    MapLimit limit = MapLimit.CHANGES;
     if (spans.packedBytes() > LeftOuts.of(run.leftOut()).packedBytes()) {
       boolean few = spans.packedBytes() <= USUAL_LEFT_OUT_BYTES;
-      int limitBytes = few ? MAX_MAP_BYTES : MAX_MAP_BYTES_FOR_LEFT_OUT;
-      if (mapBytes() > limitBytes) {
-        return mapIsFull("leave-outs", limitBytes);
-      } else if (!few && roomForRuns == RoomForRuns.AT_RESERVES) {
+      if (!few && roomForRuns == RoomForRuns.AT_RESERVES) {
         return NO_ROOM;
       }
+      limit = few ? MapLimit.NEW_RUNS : MapLimit.LEAVE_OUTS;
     }
-    return revise(run, run.settings(), State.OPEN, spans);
+    return revise(limit, run, run.settings(), State.OPEN, spans);
   }
 
-  private static Reply mapIsFull(String what, int limitBytes) {
-    return invalid(
-        "the cluster's record of its %s has reached its limit of %d bytes"
-            .formatted(what, limitBytes));
-  }
-
-  private Reply revise(RunRecord run, RunSettings settings, State state, List<LeftOut> leftOut) {
+  /** Every change to a run's record comes through here. */
+  private Reply revise(
+      MapLimit limit, RunRecord run, RunSettings settings, State state, List<LeftOut> leftOut) {
+    if (mapBytes() > limit.bytes) {
+      return limit.refusal();
+    }
     return record(
         new RunRecord(
             run.run(),

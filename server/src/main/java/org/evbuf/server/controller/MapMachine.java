@@ -16,6 +16,8 @@ import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.raft.Forks;
+import org.evbuf.server.raft.Generation;
+import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
@@ -28,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapMachine extends Item implements StateMachine {
   /** Each salvage skips this many versions, past any that only the lost replicas knew. */
-  private static final long VERSIONS_PER_GENERATION = 1L << 32;
+  private static final long VERSIONS_PER_GENERATION = 1L << 40;
 
-  /** Far more than a cluster's edits, so a later era's map outranks any of an earlier one. */
-  private static final long VERSIONS_PER_ERA = 1L << 24;
+  /**
+   * A later era's map must outrank any of an earlier one. Each close of a block is an edit, and at
+   * one a second this lasts 136 years.
+   */
+  private static final long VERSIONS_PER_ERA = 1L << 32;
 
   /** Whoever is further behind than this gets the whole map. */
   private static final int MAX_RECENT_EDITS = 512;
@@ -171,7 +176,8 @@ public final class MapMachine extends Item implements StateMachine {
    * names the version to go to, and every node takes its whole map.
    */
   public Optional<MapEdit> skipFor(long term) {
-    long version = Forks.eraOf(term) * VERSIONS_PER_ERA;
+    RaftState.Position start = Generation.start(Generation.ofTerm(term));
+    long version = start.index() - 1 + Forks.eraOf(term - start.term()) * VERSIONS_PER_ERA;
     return version > map.version()
         ? Optional.of(MapEdit.of(with(version, map.groups())))
         : Optional.empty();

@@ -11,7 +11,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
@@ -239,6 +241,39 @@ class AdminCommandsTest {
     assertInvalid(new Request.Expect(1, List.of(0), 0, false), "reached its limit");
     cluster.order(new Request.CloseRun(1));
     assertThat(cluster.map.run(1).orElseThrow().state()).isEqualTo(State.CLOSING);
+  }
+
+  @Test
+  void closesOfBlocksAndHoldsCannotTakeTheMapPastItsLimit() {
+    RunSettings shared = RunSettings.of(4).withBlockSize(10).withHold("", true);
+    cluster.order(new Request.OpenRun(0, shared));
+    cluster.order(new Request.OpenRun(1, shared));
+    fillMapTo(4096 << 10);
+
+    assertInvalid(new Request.CloseBlock(1, 7), "reached its limit");
+    assertInvalid(
+        new Request.ChangeRun(1, RunChange.NONE.withHold("archive", true)), "reached its limit");
+    assertInvalid(
+        new Request.ChangeRun(1, RunChange.NONE.withQuarantineAfter(4)), "reached its limit");
+    assertThat(cluster.order(new Request.ChangeRun(1, RunChange.NONE.withHold("", false))))
+        .isInstanceOf(Reply.Run.class);
+    cluster.order(new Request.CloseRun(1));
+    assertThat(cluster.map.run(1).orElseThrow().state()).isEqualTo(State.CLOSING);
+  }
+
+  @Test
+  void aNodeAtItsReservesLetsNoKeptSpanPass() {
+    cluster.open(1);
+    cluster.roomForRuns = RoomForRuns.AT_RESERVES;
+    RunChange keep = RunChange.NONE.keeping(new KeptSpan(0, 9, "burst"));
+    assertThat(cluster.order(new Request.ChangeRun(1, keep))).isInstanceOf(Reply.Busy.class);
+  }
+
+  @Test
+  void closedBlocksWithoutASizeAreRefusedAndShutNothingOutIfStored() {
+    Blocks senseless = new Blocks(0, 1);
+    assertThat(senseless.shutOut(0)).isFalse();
+    assertInvalid(new Request.OpenRun(1, RunSettings.of(4).withBlocks(senseless)), "block size");
   }
 
   @Test

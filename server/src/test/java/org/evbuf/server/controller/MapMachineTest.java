@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
@@ -82,6 +83,17 @@ class MapMachineTest {
     machine.salvage(1);
     assertThat(machine.map().version()).isGreaterThan(start + Integer.MAX_VALUE);
     assertThat(machine.editsSince(machine.map().version() - 1)).isNull();
+  }
+
+  @Test
+  void aLaterEraOutranksACenturyOfEditsAtOneASecond() {
+    long version = Duration.ofDays(36_525).toSeconds();
+    machine.skipTo(version);
+    long firstTermOfLaterEra = 2 << 8;
+
+    assertThat(MapMachine.historyOf(version)).isZero();
+    assertThat(machine.skipFor(firstTermOfLaterEra).orElseThrow().baseVersion())
+        .isGreaterThan(2 * version);
   }
 
   @Test
