@@ -73,6 +73,15 @@ final class FetchQueue {
         .distinct();
   }
 
+  /**
+   * Every event that has lacked a payload since that time or longer, and some that no longer do.
+   */
+  Stream<Event> queuedSince(long timeMs) {
+    dropSatisfied();
+    Predicate<Lack> old = lack -> lack.sinceMs <= timeMs;
+    return Stream.concat(late.stream().takeWhile(old), due.stream().filter(old)).map(Lack::event);
+  }
+
   /** How long the oldest payload has been lacking, at most. */
   long ageMs() {
     dropSatisfied();

@@ -150,6 +150,16 @@ public final class Payloads {
     return lacking.ageMs();
   }
 
+  /** Whether it may still lack a payload that it lacked at that time, other than a lost one. */
+  public boolean awaitsAnySince(long timeMs) {
+    return !lacksOnlyLost()
+        && lacking
+            .queuedSince(timeMs)
+            .anyMatch(
+                event ->
+                    IntStream.range(0, event.subdetectors).anyMatch(each -> unmarked(event, each)));
+  }
+
   /** Whether it lacks more than late copies, from then until it has caught up. */
   public boolean repairing() {
     return repairing;
