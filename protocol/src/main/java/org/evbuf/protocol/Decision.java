@@ -16,6 +16,10 @@ public record Decision(String stream, byte[] result) {
   /** The heap that an array or a string takes besides its contents, at most. */
   private static final int OVERHEAD_BYTES = 48;
 
+  /** No {@link #extraBytes} are more. A stream's name has up to 64 characters, and a comma. */
+  public static final int MAX_EXTRA_BYTES =
+      Limits.MAX_RESULT_BYTES + 65 * Limits.MAX_STREAMS + 2 * OVERHEAD_BYTES;
+
   /** Nothing for a keep that named no stream and gave no result. */
   public static Optional<Decision> of(String stream, byte[] result) {
     return stream.isEmpty() && result.length == 0

@@ -89,9 +89,7 @@ public final class PutHandler {
     }
     RunConfig config = owner.config(put.run());
     NodeHealth health = owner.health();
-    if (config == null
-        && health.intake() != NodeHealth.Intake.ALL
-        && owner.lacksRoomFor(put.run())) {
+    if (config == null && owner.lacksRoomFor(put.run())) {
       refuseAll(owner, put.run(), rows, caller);
       return NO_ENTRY;
     } else if (config == null) {

@@ -44,6 +44,7 @@ public final class CapacityMonitor {
 
   private final FillWarning warning = new FillWarning();
   private final ShareGauges shares = new ShareGauges();
+  private final AwaitedStages awaitedStages = new AwaitedStages();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
   private long comingBytes;
@@ -89,7 +90,7 @@ public final class CapacityMonitor {
   }
 
   public RoomForRuns roomForRuns() {
-    return !space.fitsRunRecords()
+    return !space.fitsRunRecords() || !space.index.fitsPut()
         ? RoomForRuns.AT_RESERVES
         : outgrown ? RoomForRuns.OUTGROWN : RoomForRuns.ENOUGH;
   }
@@ -124,7 +125,7 @@ public final class CapacityMonitor {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       keptBytes += replica.queries().keptBytes();
-      builtEvents += replica.queries().heldEvents() - replica.queries().fillingEvents();
+      builtEvents += replica.queries().unheldEvents();
       builtBytes += replica.queries().builtBytes();
       payloadBytes += replica.payloads().storedBytes() + replica.payloads().lackingBytes();
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
@@ -137,6 +138,8 @@ public final class CapacityMonitor {
             && keptBytes > space.roomForCompletingBytes() - space.roomForNewBytes();
     outgrown = isOutgrown(records);
     space.survey(cleanBytes);
+    space.collectFor(
+        awaitedStages.most(cachedMap.map(), replicas.ofEvents()) * replicas.ofEvents().size());
 
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
@@ -185,6 +188,7 @@ public final class CapacityMonitor {
         whole.plus(new Room(excessOnDisk, excessBytes)),
         load.get().expectedMs(),
         clockMs.getAsLong());
+    replicas.ledger.setSharesFullOfDeleted(shares.fullOfDeleted());
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
         evenPermille - (int) movedInPermille,
@@ -313,6 +317,9 @@ public final class CapacityMonitor {
         goneBytes > goneLimitBytes ? goneLimitBytes / groups : goneLimitBytes,
         // The other half is for the puts that ask.
         ordinary.diskBytes() / 2 / groups,
+        Math.min(ordinary.heapBytes(), Math.min(headroomBytes, ordinary.diskBytes()) / 2)
+            / 4
+            / groups,
         load.get());
   }
 

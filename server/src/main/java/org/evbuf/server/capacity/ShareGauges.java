@@ -2,32 +2,37 @@ package org.evbuf.server.capacity;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.evbuf.protocol.ShareSignal;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.store.Room;
 
-/**
- * How much of its share of this node each open run takes. A share fills as a smaller node would.
- */
+/** How much of its share of this node each run takes. A share fills as a smaller node would. */
 final class ShareGauges {
-  private record Use(int sharePercent, Room room) {
+  private record Use(int sharePercent, boolean closed, Room room, Room deleted) {
     Use plus(Use other) {
-      return new Use(Math.max(sharePercent, other.sharePercent), room.plus(other.room));
+      return new Use(
+          Math.max(sharePercent, other.sharePercent),
+          closed || other.closed,
+          room.plus(other.room),
+          deleted.plus(other.deleted));
     }
 
-    int permilleOfShareIn(Room whole) {
+    int permilleOfShare(Room taken, Room whole) {
       double part =
           Math.max(
-              (double) room.diskBytes() / Math.max(1, whole.diskBytes()),
-              (double) room.heapBytes() / Math.max(1, whole.heapBytes()));
+              (double) taken.diskBytes() / Math.max(1, whole.diskBytes()),
+              (double) taken.heapBytes() / Math.max(1, whole.heapBytes()));
       return (int) Math.min(1000, 1000 * part * 100 / sharePercent);
     }
   }
 
   private final Map<Long, FillWarning> warnings = new HashMap<>();
   private final Map<Long, ShareSignal> signals = new TreeMap<>();
+  private final Set<Long> fullOfDeleted = new HashSet<>();
 
   /** {@code whole} is the node's room for events, taken or not. */
   void survey(Iterable<EventReplica> replicas, Room whole, long putDelayMs, long nowMs) {
@@ -36,26 +41,39 @@ final class ShareGauges {
       replica
           .queries()
           .forEachRunWithShare(
-              (config, room) ->
+              (config, room, deleted) ->
                   uses.merge(
-                      config.run(), new Use(config.settings().maxFillPercent(), room), Use::plus));
+                      config.run(),
+                      new Use(config.settings().maxFillPercent(), config.closed(), room, deleted),
+                      Use::plus));
     }
     warnings.keySet().retainAll(uses.keySet());
     signals.keySet().retainAll(uses.keySet());
-    uses.forEach((run, use) -> update(run, use.permilleOfShareIn(whole), putDelayMs, nowMs));
+    fullOfDeleted.clear();
+    uses.forEach((run, use) -> update(run, use, whole, putDelayMs, nowMs));
   }
 
-  private void update(long run, int permille, long putDelayMs, long nowMs) {
+  private void update(long run, Use use, Room whole, long putDelayMs, long nowMs) {
+    int permille = use.permilleOfShare(use.room, whole);
+    if (use.permilleOfShare(use.deleted, whole) > 500) {
+      fullOfDeleted.add(run);
+    }
     FillWarning warning = warnings.computeIfAbsent(run, first -> new FillWarning());
     warning.update(permille, permille, putDelayMs, nowMs);
     ShareSignal last = signals.get(run);
     boolean usedUp =
         permille >= (last != null && last.usedUp() ? CapacityMonitor.RESUME_PERMILLE : 1000);
-    signals.put(run, new ShareSignal(run, warning.raised(), usedUp ? 1000 : permille));
+    // A closed run has no trigger to pause, but its results may still grow.
+    signals.put(
+        run, new ShareSignal(run, warning.raised() && !use.closed, usedUp ? 1000 : permille));
   }
 
   Collection<ShareSignal> signals() {
     return signals.values();
+  }
+
+  Set<Long> fullOfDeleted() {
+    return Set.copyOf(fullOfDeleted);
   }
 
   boolean anyHalfUsed() {

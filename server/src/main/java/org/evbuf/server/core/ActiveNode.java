@@ -269,7 +269,7 @@ final class ActiveNode implements NodeState {
             new PutHandler(clockMs, space, groupCommit, stats, putDelay),
             replicas::ownerState,
             owners::ownerOf);
-    ActionHandler actions = new ActionHandler(space, peers, stats);
+    ActionHandler actions = new ActionHandler(peers, stats);
     ClaimHandler claims =
         new ClaimHandler(
             clockMs, store, cachedMap, peers, load, stats, replicas, admission.workers);

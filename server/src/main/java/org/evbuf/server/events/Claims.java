@@ -99,7 +99,8 @@ final class Claims {
     index.earliestDeadlineMs = Math.min(index.earliestDeadlineMs, event.deadlineMs);
   }
 
-  Answer act(Action action, byte[] result, Rules rules) {
+  /** {@code borrowed} is whether the result takes its room from its stage's reserve. */
+  Answer act(Action action, byte[] result, boolean borrowed, Rules rules) {
     Event event = index.find(action.run(), action.event());
     if (action.token() == 0) {
       return Answer.STALE_TOKEN;
@@ -122,6 +123,9 @@ final class Claims {
       return Answer.INVALID;
     }
     index.snapshot.touch(event);
+    if (action.kind().finishes()) {
+      event.run.onServed(event.stage, index.counters.timeMs);
+    }
     switch (action.kind()) {
       case RENEW -> renew(event);
       case RELEASE -> {
@@ -134,7 +138,7 @@ final class Claims {
       }
       case GIVE_BACK -> requeue(event);
       case DELETE -> delete(event);
-      case KEEP, PASS -> handOn(event, action, result);
+      case KEEP, PASS -> handOn(event, action, result, borrowed);
     }
     return Answer.OK;
   }
@@ -269,7 +273,7 @@ final class Claims {
   }
 
   /** Its result takes the place of the one that an earlier stage gave. */
-  private void handOn(Event event, Action action, byte[] result) {
+  private void handOn(Event event, Action action, byte[] result, boolean borrowed) {
     event.run.count(event, -1);
     if (action.kind() == Action.Kind.KEEP) {
       event.keepToken = event.token;
@@ -279,6 +283,8 @@ final class Claims {
       event.addPassToken(event.token);
     }
     event.result = result.length == 0 ? Decision.NO_RESULT : result;
+    event.lender = (byte) (borrowed ? event.stage : Stages.NONE);
+    event.run.results.onVerdict(event.stage, event.decisionBytes());
     event.run.count(event, 1);
     leaveStage(event, stageAfter(event, action));
   }

@@ -64,9 +64,19 @@ public sealed interface Command {
   @Tag(4)
   record Act(List<Action> actions) implements Command {}
 
-  /** Actions with one result each, which is empty but for some keeps. */
+  /**
+   * Actions with one result each, which is empty but for some keeps and passes.
+   *
+   * @param borrowing the places of those that borrow from a {@link ResultRoom reserve}
+   */
   @Tag(40)
-  record ActWithResults(List<Action> actions, List<byte[]> results) implements Command {}
+  record ActWithResults(List<Action> actions, List<byte[]> results, List<Integer> borrowing)
+      implements Command {
+    @FormerComponents(before = 11)
+    public ActWithResults(List<Action> actions, List<byte[]> results) {
+      this(actions, results, List.of());
+    }
+  }
 
   @Tag(5)
   record Expire(List<Lease> leases) implements Command {}

@@ -118,6 +118,9 @@ final class Event extends Item {
 
   byte[] result = Decision.NO_RESULT;
 
+  /** The stage whose {@link ResultRoom reserve} has lent the room for those, if any has. */
+  byte lender = Stages.NONE;
+
   /** Whether the current claim is a {@link Command.ProvenClaim}. */
   boolean workerProven;
 
@@ -416,6 +419,7 @@ final class Event extends Item {
                 workerProven,
                 failures,
                 stream,
+                lender,
                 Arrays.hashCode(result));
   }
 
@@ -438,7 +442,8 @@ final class Event extends Item {
   public void write(ByteBuf out) {
     ItemKind kind = result.length == 0 ? ItemKind.EVENT : ItemKind.EVENT_WITH_RESULT;
     out.writeByte(kind.ordinal()).writeLong(run.number).writeLong(number).writeShort(subdetectors);
-    out.writeByte(StateByte.of(this)).writeByte(incomplete.ordinal()).writeBoolean(quarantined);
+    out.writeByte(StateByte.of(this)).writeByte(incomplete.ordinal());
+    out.writeByte((lender + 1) << 1 | (quarantined ? 1 : 0));
     out.writeLong(order).writeLong(keepToken).writeLong(deleteToken).writeLong(sinceMs);
     if (state != EventState.GONE) {
       out.writeLong(token).writeLong(worker).writeInt(leaseMs).writeInt(renewals);
@@ -463,7 +468,9 @@ final class Event extends Item {
     Event event = new Event(run, number, subdetectors, StateByte.state(stored));
     event.stage = StateByte.stage(stored);
     event.incomplete = REASONS[in.readByte()];
-    event.quarantined = in.readBoolean();
+    int flags = in.readUnsignedByte();
+    event.quarantined = (flags & 1) != 0;
+    event.lender = (byte) ((flags >> 1) - 1);
     event.order = in.readLong();
     event.keepToken = in.readLong();
     event.deleteToken = in.readLong();

@@ -36,8 +36,9 @@ final class EventIndex {
   /** The node's map, as long as it owns the group. Nothing that is replicated depends on it. */
   ClusterMap map = ClusterMap.NONE;
 
-  final EventQueue ready = new EventQueue(Queue.READY);
-  final EventQueue kept = new EventQueue(Queue.KEPT);
+  final ResultRoom resultRoom = new ResultRoom(this);
+  final EventQueue ready = new EventQueue(Queue.READY, resultRoom);
+  final EventQueue kept = new EventQueue(Queue.KEPT, resultRoom);
   final EventList leased = new EventList();
 
   /** By {@link RecentCounts.Count}, until an owner's {@link RunSurvey} takes them. */
@@ -196,6 +197,7 @@ final class EventIndex {
     event.failures = Failures.NONE;
     event.stream = "";
     event.result = Decision.NO_RESULT;
+    event.lender = Stages.NONE;
     event.dropPositions();
     event.run.events.onGone(event);
   }

@@ -75,6 +75,10 @@ public final class EventMachine implements StateMachine {
     return index.rulings;
   }
 
+  public ResultRoom resultRoom() {
+    return index.resultRoom;
+  }
+
   public Payloads payloads() {
     return index.payloads;
   }
@@ -186,9 +190,9 @@ public final class EventMachine implements StateMachine {
 
       return put(runOf(put.run()), put.rows(), valuesPosition);
     } else if (command instanceof Command.Act act) {
-      return act(act.actions(), action -> Decision.NO_RESULT, rules);
+      return act(act.actions(), action -> Decision.NO_RESULT, List.of(), rules);
     } else if (command instanceof Command.ActWithResults act) {
-      return act(act.actions(), act.results()::get, rules);
+      return act(act.actions(), act.results()::get, act.borrowing(), rules);
     } else if (command instanceof Command.Claim claim) {
       claims.claim(claim, Claims.Evidence.NONE);
     } else if (command instanceof Command.ProvenClaim proven) {
@@ -257,14 +261,18 @@ public final class EventMachine implements StateMachine {
     return DONE;
   }
 
-  private Reply act(List<Action> actions, IntFunction<byte[]> resultOf, Claims.Rules rules) {
+  private Reply act(
+      List<Action> actions,
+      IntFunction<byte[]> resultOf,
+      List<Integer> borrowing,
+      Claims.Rules rules) {
     byte[] codes = new byte[actions.size()];
     for (int i = 0; i < codes.length; i++) {
       Action action = actions.get(i);
       if (inDoubt && action.kind() == Action.Kind.DELETE) {
         giveBack(action.run(), action.event(), action.token(), rules);
       } else {
-        codes[i] = claims.act(action, resultOf.apply(i), rules).code();
+        codes[i] = claims.act(action, resultOf.apply(i), borrowing.contains(i), rules).code();
         if (action.kind() == Action.Kind.KEEP) {
           freeUnneeded(action);
         }
@@ -288,7 +296,7 @@ public final class EventMachine implements StateMachine {
   /** Returns whether the token was the event's current one. */
   private boolean giveBack(long run, long event, long token, Claims.Rules rules) {
     Action action = new Action(Action.Kind.GIVE_BACK, run, event, token, "");
-    return claims.act(action, Decision.NO_RESULT, rules) == Answer.OK;
+    return claims.act(action, Decision.NO_RESULT, false, rules) == Answer.OK;
   }
 
   /**

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventQueue {
   private final Queue queue;
+  private final ResultRoom resultRoom;
 
   /** Every run that has events waiting. Runs whose lists have emptied leave it now and then. */
   private final List<Run> runs = new ArrayList<>();
 
-  EventQueue(Queue queue) {
+  EventQueue(Queue queue, ResultRoom resultRoom) {
     this.queue = queue;
+    this.resultRoom = resultRoom;
   }
 
   /** The list that the event is about to join. */
@@ -106,6 +108,8 @@ final class EventQueue {
   private @Nullable EventList offered(Run run, Optional<Runs> wanted) {
     Runs choice = wanted.orElse(Runs.ALL);
     int stage = choice.includes(run.number) ? run.stageFor(queue, choice.stage()) : Stages.NONE;
-    return stage == Stages.NONE ? null : run.waitingIn(stage);
+    return stage == Stages.NONE || resultRoom.withholds(run, stage, choice)
+        ? null
+        : run.waitingIn(stage);
   }
 }

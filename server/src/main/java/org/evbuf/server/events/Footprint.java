@@ -59,7 +59,7 @@ public record Footprint(
         (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size + run.gonePassBytes;
     long otherBytes =
         run.finishedBytes()
-            + run.decisionBytes
+            + run.results.bytes()
             + run.configBytes()
             + ofPasses(run.stages()) * run.events.heldCount();
     return new Footprint(

@@ -6,10 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
@@ -22,7 +20,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
-import org.evbuf.protocol.Stages;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
@@ -290,31 +287,9 @@ public final class Queries {
     return new Listings(index);
   }
 
-  /** What the results and lists of streams of all events take. */
-  public long decisionBytes() {
-    return sumOfRuns(run -> run.decisionBytes);
-  }
-
-  /** The same for the events of one stage. */
-  public long decisionBytes(int stage) {
-    return sumOfRuns(run -> run.decisionBytesIn[stage]);
-  }
-
   /** The most that any of its runs has. */
   public int mostFilterStages() {
     return index.active.mostFilterStages();
-  }
-
-  /**
-   * The stage that the action would take its result to, or {@link Stages#NONE} if it would fail.
-   */
-  public int stageAfter(Action action) {
-    Event event = index.find(action.run(), action.event());
-    if (event == null || action.token() == 0 || event.token != action.token()) {
-      return Stages.NONE;
-    }
-    int stage = Claims.stageAfter(event, action);
-    return stage != Stages.NONE && event.isSpared() ? Stages.ARCHIVE : stage;
   }
 
   /** What a checkpoint takes for the runs that are not yet retired, without their events. */
@@ -363,11 +338,18 @@ public final class Queries {
     return sumOfRuns(run -> run.filling.size);
   }
 
-  /** The payloads that the farm can free without any further fragment. */
+  /** How many events are built, and under no hold. */
+  public long unheldEvents() {
+    return sumOfRuns(Run::unheldEvents);
+  }
+
+  /** About how much payload those have, which the farm can free unaided. */
   public long builtBytes() {
-    return index.active.inUse().stream()
-        .mapToLong(run -> run.payloadBytes - run.fillingBytes)
-        .sum();
+    return sumOfRuns(
+        run ->
+            (run.payloadBytes - run.fillingBytes)
+                * run.unheldEvents()
+                / Math.max(1, run.events.heldCount() - run.filling.size));
   }
 
   /** The payloads that archivers will free. */
@@ -383,12 +365,25 @@ public final class Queries {
     return sum;
   }
 
-  /** Tells what the held events take, of each open run that has a share of the buffer. */
-  public void forEachRunWithShare(BiConsumer<RunConfig, Room> action) {
+  /** Hears what a run takes of its share, and how much of that its deleted events do. */
+  public interface ShareListener {
+    void accept(RunConfig config, Room room, Room deleted);
+  }
+
+  /** Deleted events in a default retry window don't count, as they give way to other runs. */
+  public void forEachRunWithShare(ShareListener listener) {
     for (Run run : index.active.inUse()) {
-      if (run.config().settings().hasShare() && !run.config().closed()) {
-        long indexBytes = Footprint.of(run).heldBytes() - run.finishedBytes();
-        action.accept(run.config(), new Room(run.payloadBytes + indexBytes, indexBytes));
+      if (run.config().settings().hasShare()) {
+        Footprint taken = Footprint.of(run);
+        long indexBytes = taken.heldBytes() - run.finishedBytes();
+        Room deleted =
+            run.config().settings().retryWindowGivesWay()
+                ? Room.NONE
+                : new Room(2 * taken.goneSnapshotBytes(), taken.goneBytes());
+        listener.accept(
+            run.config(),
+            new Room(run.payloadBytes + indexBytes, indexBytes).plus(deleted),
+            deleted);
       }
     }
   }

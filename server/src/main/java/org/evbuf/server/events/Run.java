@@ -23,12 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** One group's share of a run: the index of its events, and its ledger. */
 final class Run extends Item {
   /** Estimates for a run without its events. */
-  static final int HEAP_BYTES = 1850;
+  static final int HEAP_BYTES = 2250;
 
   static final int SNAPSHOT_BYTES = 102 + RunConfig.PLAIN_SETTINGS_BYTES;
 
   /** Its {@link Duties}, and the {@link Share} of its guests. */
   static final int JUDGED_BYTES = Duties.BYTES + 3 * Long.BYTES;
+
+  /** A stage whose workers have done nothing for so long may have none. */
+  static final int LATELY_MS = 10_000;
 
   private static final int NARROW_SUBDETECTORS = 256;
 
@@ -200,11 +203,10 @@ final class Run extends Item {
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
 
-  /** What its events' results and lists of streams take. */
-  long decisionBytes;
+  final RunResults results = new RunResults();
 
-  /** The same by stage. */
-  final long[] decisionBytesIn = new long[Stages.ARCHIVE + 1];
+  /** By stage, until when in log time it {@link #isServed}. It is not saved. */
+  private final long[] servedUntilMs = new long[Stages.ARCHIVE + 1];
 
   /** What the {@link Event#passTokens} of its deleted events take. */
   long gonePassBytes;
@@ -334,6 +336,7 @@ final class Run extends Item {
 
   /** Call when a filter deletes or keeps one of its events. */
   void onFiltered(Event event, long nowMs) {
+    results.onVerdict(event.stage, 0);
     lastHeldMs = event.claimedMs == 0 ? lastHeldMs : nowMs - event.claimedMs;
   }
 
@@ -383,24 +386,58 @@ final class Run extends Item {
   /** Whether filters have events to take, or will when a hold or the claim-after time ends. */
   boolean awaitsFilters() {
     for (int stage = 0; stage < stages.filters(); stage++) {
-      if (waitingIn(stage).size > 0) {
+      if (awaitsFiltersIn(stage)) {
         return true;
       }
     }
-    return withheld() > 0;
+    return false;
+  }
+
+  boolean awaitsFiltersIn(int stage) {
+    return waitingIn(stage).size > 0 || withheldIn(stage) > 0;
+  }
+
+  int claimedIn(int stage) {
+    return counts.claimedIn(stage);
+  }
+
+  /** Its events in the stage, claimed or not. */
+  int eventsIn(int stage) {
+    return counts.allIn(stage);
+  }
+
+  /** A worker of the stage has finished an event. */
+  void onServed(int stage, long nowMs) {
+    servedUntilMs[stage] = nowMs + LATELY_MS;
+  }
+
+  boolean isServed(int stage, long nowMs) {
+    return nowMs < servedUntilMs[stage];
+  }
+
+  /** How many of its events are built, and under no hold. */
+  int unheldEvents() {
+    int unheld = 0;
+    for (int stage = 0; stage <= Stages.ARCHIVE; stage++) {
+      unheld += stages.holds(stage) ? 0 : counts.allIn(stage);
+    }
+    return unheld;
   }
 
   /** How many events wait for a filter that may not take them yet. */
   int withheld() {
     int events = 0;
     for (int stage = 0; stage < stages.filters(); stage++) {
-      if (stages.holds(stage)) {
-        events += counts.waitingIn(stage);
-      } else if (stage == 0 && stages.claimAfterMs() > 0) {
-        events += counts.waitingIn(0) - waitingIn(0).size;
-      }
+      events += withheldIn(stage);
     }
     return events;
+  }
+
+  private int withheldIn(int stage) {
+    if (stages.holds(stage)) {
+      return counts.waitingIn(stage);
+    }
+    return stage == 0 && stages.claimAfterMs() > 0 ? counts.waitingIn(0) - waitingIn(0).size : 0;
   }
 
   /** When the oldest event that filters may take joined its stage, or {@code Long.MAX_VALUE}. */
@@ -438,9 +475,7 @@ final class Run extends Item {
     if (event.state == EventState.GONE) {
       gonePassBytes += (long) change * Event.bytesOfPasses(event.passTokens.length);
     } else if (event.stage > 0) {
-      long bytes = (long) change * event.decisionBytes();
-      decisionBytes += bytes;
-      decisionBytesIn[event.stage] += bytes;
+      results.count(event, change);
     }
     fillingBytes += event.state == EventState.FILLING ? change * event.payloadBytes() : 0;
     keptBytes += event.isKept() ? change * event.payloadBytes() : 0;

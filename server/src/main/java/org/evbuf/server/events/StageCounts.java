@@ -29,6 +29,14 @@ final class StageCounts {
     return waiting[stage];
   }
 
+  int claimedIn(int stage) {
+    return claimed[stage];
+  }
+
+  int allIn(int stage) {
+    return waiting[stage] + claimed[stage] + (stage == Stages.ARCHIVE ? quarantined : 0);
+  }
+
   private static long ofFilters(int[] counts) {
     long sum = 0;
     for (int stage = 0; stage < Stages.ARCHIVE; stage++) {

@@ -6,10 +6,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.Stages;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +147,7 @@ public final class Timers {
     // Live readouts may be held up here or at another group. So events go on without them only if
     // nothing else makes room, and then not the newest, where those readouts are.
     int most = Math.min(step, (wait.size() + 1) / 2);
-    boolean roomComes = workersMakeRoom();
+    boolean roomComes = workersMakeRoom(run, nowMs);
     int marked = roomComes ? 0 : markLeftOut(run, wait.overdue(deadlines, most), commands);
     if (roomComes || marked > 0) {
       wait.restart(nowMs);
@@ -153,10 +155,30 @@ public final class Timers {
     return marked;
   }
 
-  /** A few built events free next to nothing: they may only be passing through the reserve. */
-  private boolean workersMakeRoom() {
-    Queries group = new Queries(index);
-    return group.heldEvents() > 2 * group.fillingEvents();
+  /**
+   * A few built events free next to nothing: they may only be passing through the reserve. Another
+   * run's count only while its workers are seen to finish some.
+   */
+  private boolean workersMakeRoom(Run waiting, long nowMs) {
+    long events = 0;
+    for (Run run : index.active.inUse()) {
+      for (int stage = 0; stage <= Stages.ARCHIVE; stage++) {
+        if ((run.equals(waiting) || run.isServed(stage, nowMs)) && canGoOn(run, stage)) {
+          events += run.eventsIn(stage);
+        }
+      }
+    }
+    return events > new Queries(index).fillingEvents();
+  }
+
+  private boolean canGoOn(Run run, int stage) {
+    return !run.stages().holds(stage) && !index.resultRoom.stalls(run, stage);
+  }
+
+  /** Marked events would only queue behind those of the first stage, even if that is held. */
+  private boolean hasEventsToFilter(Run run) {
+    return IntStream.range(0, run.stages().filters())
+        .anyMatch(stage -> run.awaitsFiltersIn(stage) && (stage == 0 || canGoOn(run, stage)));
   }
 
   private static int markLeftOut(Run run, List<Long> events, List<Command> commands) {
@@ -258,7 +280,7 @@ public final class Timers {
     int afterMs = run.config().settings().fullAfterMs();
     long fullForMs =
         afterMs == 0 ? 0 : Math.max(nowMs - roomyMs, shareFullForMs.applyAsLong(run.number));
-    if (fullForMs <= Math.min(afterMs, STALE_FILL_MS) || run.awaitsFilters()) {
+    if (fullForMs <= Math.min(afterMs, STALE_FILL_MS) || hasEventsToFilter(run)) {
       return 0;
     }
     List<Event> overdue = olderThan(afterMs, run, step);

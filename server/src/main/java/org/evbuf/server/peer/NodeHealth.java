@@ -15,6 +15,7 @@ import org.evbuf.server.store.Room;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param ordinaryBytes how much one of its groups may put above its last reserve before hearing
  *     from it again
+ * @param backlogBytes how much of that the results after one stage of a run may take in a group
  */
 public record NodeHealth(
     long mapVersion,
@@ -25,12 +26,14 @@ public record NodeHealth(
     long indexCreditBytes,
     long goneShareBytes,
     long ordinaryBytes,
+    long backlogBytes,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
           0,
           Optional.empty(),
           0,
+          Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
@@ -109,7 +112,16 @@ public record NodeHealth(
   public NodeHealth withoutCredits() {
     long any = Long.MAX_VALUE;
     return new NodeHealth(
-        mapVersion, shortage, fillPermille, any, any, any, goneShareBytes, ordinaryBytes, load);
+        mapVersion,
+        shortage,
+        fillPermille,
+        any,
+        any,
+        any,
+        goneShareBytes,
+        ordinaryBytes,
+        any,
+        load);
   }
 
   /** The condition of a group that has replicas on both nodes. */
@@ -123,6 +135,7 @@ public record NodeHealth(
         Math.min(indexCreditBytes, other.indexCreditBytes),
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.min(ordinaryBytes, other.ordinaryBytes),
+        Math.min(backlogBytes, other.backlogBytes),
         load);
   }
 }

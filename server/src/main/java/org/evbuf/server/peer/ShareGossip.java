@@ -1,5 +1,7 @@
 package org.evbuf.server.peer;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ public final class ShareGossip {
   private List<Alarm> alarms = List.of();
   private List<ShareSignal> signals = List.of();
   private final Map<Long, Long> fullSinceMs = new HashMap<>();
+  private final Long2IntMap fillPermilles = new Long2IntOpenHashMap();
   private long mergedMs;
 
   /** Returns whether the peers should hear of the result at once. */
@@ -42,6 +45,8 @@ public final class ShareGossip {
             .filter(each -> each.level.warningHops() > 0 || each.level.fillPermille() > 0)
             .toList();
     signals = news.stream().map(News::signal).toList();
+    fillPermilles.clear();
+    signals.forEach(share -> fillPermilles.put(share.run(), share.fillPermille()));
     List<Alarm> before = alarms;
     alarms = news.stream().filter(each -> each.signal().busy()).map(ShareGossip::alarmOf).toList();
     List<Long> full =
@@ -73,12 +78,12 @@ public final class ShareGossip {
 
   /** Whether the run has taken all of its share of some node. */
   public boolean isUsedUp(long run) {
-    for (int i = 0; i < signals.size(); i++) {
-      if (signals.get(i).run() == run) {
-        return signals.get(i).usedUp();
-      }
-    }
-    return false;
+    return fillPermille(run) >= 1000;
+  }
+
+  /** How much of its share the run has taken, on the node where that is most. */
+  public int fillPermille(long run) {
+    return fillPermilles.get(run);
   }
 
   /** For how long the run has taken 85% of its share of some node. Its signal may rise sooner. */

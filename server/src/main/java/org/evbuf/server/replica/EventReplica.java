@@ -104,12 +104,7 @@ public final class EventReplica extends Replica {
     return state.comingSnapshotBytes(log());
   }
 
-  /** How much more of results every replica can take in a stage, however full it is. */
-  public long resultRoomBytes(int stage) {
-    return state.resultRoomBytes(stage);
-  }
-
-  /** The same for all stages together. */
+  /** How much more of results every replica can take, however full it is. */
   public long resultRoomBytes() {
     return state.resultRoomBytes();
   }

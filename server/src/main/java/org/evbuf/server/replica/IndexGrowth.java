@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a group's unapplied entries will add to its checkpoint: the events that they begin, and the
  * results that they keep. An entry can't be refused once it is in the log, so it pays on its way
- * in. Results that fit the group's reserve have been paid for.
+ * in. Results that borrow from a reserve have been paid for.
  *
  * <p>It has to decode each entry, and keeps the result until the entry is applied.
  */
@@ -36,7 +35,7 @@ final class IndexGrowth {
   private record Counted(byte[] encoded, @Nullable Stamped decoded, Share share) {}
 
   private final Queries state;
-  private final LongSupplier resultRoomBytes;
+
   private final Deque<Counted> entries = new ArrayDeque<>();
 
   /** So that an event counts once however many entries have a fragment of it. */
@@ -45,17 +44,14 @@ final class IndexGrowth {
   /** What an event takes in each run that the state doesn't know yet. */
   private final Long2LongOpenHashMap ofNewRuns = new Long2LongOpenHashMap();
 
-  private long eventBytes;
-  private long resultBytes;
+  private long bytes;
 
-  IndexGrowth(Queries state, LongSupplier resultRoomBytes) {
+  IndexGrowth(Queries state) {
     this.state = state;
-    this.resultRoomBytes = resultRoomBytes;
   }
 
   long bytes() {
-    return eventBytes
-        + (resultBytes == 0 ? 0 : Math.max(0, resultBytes - resultRoomBytes.getAsLong()));
+    return bytes;
   }
 
   /** Counts the command that comes next in the log, and returns what it adds. */
@@ -66,18 +62,17 @@ final class IndexGrowth {
     Stamped decoded = Stamped.isStamped(encoded) ? Stamped.CODEC.decode(encoded) : null;
     Share share = shareOf(decoded == null ? Stamped.commandOf(encoded) : decoded.command());
     entries.add(new Counted(encoded, decoded, share));
-    long before = bytes();
-    addBytes(share, 1);
-    return bytes() - before;
+    bytes += share.bytes;
+    return share.bytes;
   }
 
   private Share shareOf(Command command) {
     if (command instanceof Command.Put put) {
       return shareOfPut(put.run(), put.rows());
     } else if (command instanceof Command.Act act) {
-      return shareOfActions(act.actions(), action -> Decision.NO_RESULT);
+      return shareOfActions(act.actions(), action -> Decision.NO_RESULT, List.of());
     } else if (command instanceof Command.ActWithResults act) {
-      return shareOfActions(act.actions(), act.results()::get);
+      return shareOfActions(act.actions(), act.results()::get, act.borrowing());
     } else if (command instanceof Command.Configure configure) {
       RunConfig config = configure.config();
       ofNewRuns.keySet().removeIf((long run) -> state.config(run) != null);
@@ -111,20 +106,16 @@ final class IndexGrowth {
     return new Share(events.size() * eachBytes, run, events);
   }
 
-  private static Share shareOfActions(List<Action> actions, IntFunction<byte[]> resultOf) {
+  private static Share shareOfActions(
+      List<Action> actions, IntFunction<byte[]> resultOf, List<Integer> borrowing) {
     long extraBytes = 0;
     for (int i = 0; i < actions.size(); i++) {
-      extraBytes += Decision.extraBytes(actions.get(i).stream(), resultOf.apply(i));
+      extraBytes +=
+          borrowing.contains(i)
+              ? 0
+              : Decision.extraBytes(actions.get(i).stream(), resultOf.apply(i));
     }
     return new Share(extraBytes, 0, LongList.of());
-  }
-
-  private void addBytes(Share share, int sign) {
-    if (share.events.isEmpty()) {
-      resultBytes += sign * share.bytes;
-    } else {
-      eventBytes += sign * share.bytes;
-    }
   }
 
   /** The oldest command that was counted is being applied. Returns it decoded, if it can. */
@@ -134,7 +125,7 @@ final class IndexGrowth {
     }
     Counted entry = entries.remove();
     Share share = entry.share;
-    addBytes(share, -1);
+    bytes -= share.bytes;
     for (int i = 0; i < share.events.size(); i++) {
       beginning.remove(share.run, share.events.getLong(i));
     }

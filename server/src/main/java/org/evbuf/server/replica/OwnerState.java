@@ -25,6 +25,7 @@ import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.LossMark;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.ResultRoom;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.events.RunSurvey;
 import org.evbuf.server.events.Stamped;
@@ -67,9 +68,6 @@ public final class OwnerState {
   public final RangeHolders holders;
   public final IndexCredit indexCredit = new IndexCredit();
 
-  /** The results and lists of streams of keeps that are not yet applied. */
-  public long proposedDecisionBytes;
-
   private final Store store;
   private final Space space;
   private final MapMachine cachedMap;
@@ -111,8 +109,18 @@ public final class OwnerState {
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
     timers.followShares(peers.shares::fullForMs);
+    replica
+        .events()
+        .resultRoom()
+        .takeOver(store.sizes().resultReserveBytes(), peers.shares::fillPermille);
     reservations = new Reservations(node, ledger, replica, this::answeringMembers);
-    grants = new RoomGrants(node, replica.events(), reservations, () -> grantable(ledger));
+    grants =
+        new RoomGrants(
+            node,
+            replica.events(),
+            reservations,
+            () -> grantable(ledger),
+            run -> hasUsedItsShare(run) && ledger.isShareFullOfDeleted(run));
     ordinaryRoom = new OrdinaryRoom(node.clockMs(), reservations);
     survey = new RunSurvey(replica.events(), replica.group);
     holders =
@@ -206,6 +214,20 @@ public final class OwnerState {
     return peers.shares.isUsedUp(run);
   }
 
+  /** With the credit that the replicas give just now. */
+  public ResultRoom resultRoom() {
+    followCredit(health());
+    return replica.events().resultRoom();
+  }
+
+  private void followCredit(NodeHealth health) {
+    ResultRoom.Credit credit =
+        health.intake() == NodeHealth.Intake.ALL
+            ? new ResultRoom.Credit(health.indexCreditBytes(), health.backlogBytes())
+            : new ResultRoom.Credit(0, healthOfFollowing().backlogBytes());
+    replica.events().resultRoom().setCredit(credit);
+  }
+
   public boolean lasts() {
     return replica.serving() && replica.term() == term;
   }
@@ -244,10 +266,6 @@ public final class OwnerState {
   /** As {@link #health}, of the members that take entries. */
   public NodeHealth healthOfFollowing() {
     return followingMembers().map(this::healthOf).reduce(NodeHealth.UNKNOWN, NodeHealth::worst);
-  }
-
-  public long headroomOfFollowingBytes() {
-    return healthOfFollowing().headroomBytes();
   }
 
   private List<Long> answeringMembers() {
@@ -383,7 +401,7 @@ public final class OwnerState {
     RunConfig bare = config.withLeftOutInMap();
     if (known == null
         && !config.closed()
-        && !hasRoomForRuns(growthOf(bare, null) + newReserveBytes(config))) {
+        && !hasRoomForRuns(growthOf(bare, null), newReserveBytes(config))) {
       runsWait = true;
       return null;
     } else if (config.leftOut().isEmpty()) {
@@ -422,13 +440,16 @@ public final class OwnerState {
   }
 
   /** Every group gets a run at once, and hears late what the others took. */
-  private boolean hasRoomForRuns(long moreBytes) {
+  private boolean hasRoomForRuns(long moreBytes, long reserveBytes) {
     long bytes = proposedRunBytes + moreBytes;
     ClusterMap.Shape shape = cachedMap.map().shape();
     long ofNodeBytes = 2 * bytes * shape.groupsPerNode() * shape.replicas();
+    NodeHealth health = healthOfFollowing();
+    boolean fits =
+        space.fitsRuns(health.headroomBytes(), ofNodeBytes)
+            && (reserveBytes == 0 || Space.takenByIndexBytes(reserveBytes) <= health.creditBytes());
     return !runsWait
-        && (space.fitsResults(headroomOfFollowingBytes(), ofNodeBytes)
-            || queries().savedRunBytes() + bytes <= USUAL_RUN_BYTES);
+        && (fits || queries().savedRunBytes() + bytes + reserveBytes <= USUAL_RUN_BYTES);
   }
 
   /** Puts changes to runs into the log. */
@@ -536,6 +557,7 @@ public final class OwnerState {
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
   public void runTimers(long unreadMs) {
     NodeHealth health = health();
+    followCredit(health);
     holders.tick();
     indexCredit.age(replica.log());
     ordinaryRoom.age(replica.log());

@@ -5,7 +5,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
-import org.evbuf.protocol.Stages;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
@@ -102,18 +101,8 @@ public final class ReplicaState<M extends StateMachine> {
 
   /** What is left of the reserves for results. */
   long resultRoomBytes() {
-    long bytes = resultRoomBytes(Stages.ARCHIVE);
-    int filters = machine instanceof EventMachine events ? events.queries().mostFilterStages() : 1;
-    for (int stage = 1; stage < filters; stage++) {
-      bytes += resultRoomBytes(stage);
-    }
-    return bytes;
-  }
-
-  /** Each stage has its own reserve. With one for all, passes would use up what keeps need. */
-  long resultRoomBytes(int stage) {
     return machine instanceof EventMachine events
-        ? Math.max(0, resultReserveBytes - events.queries().decisionBytes(stage))
+        ? events.resultRoom().unlentBytes(resultReserveBytes)
         : 0;
   }
 
@@ -141,7 +130,7 @@ public final class ReplicaState<M extends StateMachine> {
 
   private @Nullable IndexGrowth growthOf(RaftLog<StoredEntry> log) {
     if (growth == null && machine instanceof EventMachine events) {
-      growth = new IndexGrowth(events.queries(), this::resultRoomBytes);
+      growth = new IndexGrowth(events.queries());
       for (StoredEntry entry : log.between(log.commit(), log.lastIndex())) {
         growth.add(entry.command);
       }

@@ -66,6 +66,7 @@ public final class RoomGrants {
   private final EventMachine events;
   private final Reservations reservations;
   private final Supplier<NodeHealth.Grantable> grantable;
+  private final LongPredicate awaitsRetryWindow;
   private final Map<Long, OfRun> byRun = new TreeMap<>();
   private boolean changed;
 
@@ -73,13 +74,15 @@ public final class RoomGrants {
       ReplicaEnvironment node,
       EventMachine events,
       Reservations reservations,
-      Supplier<NodeHealth.Grantable> grantable) {
+      Supplier<NodeHealth.Grantable> grantable,
+      LongPredicate awaitsRetryWindow) {
     clockMs = node.clockMs();
     space = node.space();
     stepEvents = node.store().sizes().stepEvents();
     this.events = events;
     this.reservations = reservations;
     this.grantable = grantable;
+    this.awaitsRetryWindow = awaitsRetryWindow;
   }
 
   /** The fragment is new, and there is no room for it. */
@@ -120,7 +123,12 @@ public final class RoomGrants {
   /** See {@link Offers#isFirst}. */
   public boolean isFirst(long run, long event) {
     OfRun state = stateOf(run);
-    return state != null && state.offers.isFirst(event);
+    return state != null && state.offers.isFirst(event) && !mustWait(run, event);
+  }
+
+  /** In a share that is full of deleted events, each further one would only add to them. */
+  private boolean mustWait(long run, long event) {
+    return awaitsRetryWindow.test(run) && !events.queries().begun(run, event);
   }
 
   public boolean isGranted(long run, long event) {
@@ -191,7 +199,7 @@ public final class RoomGrants {
     if (changed) {
       changed = false;
       byRun.values().forEach(state -> state.grants.removeIf(grant -> settle(state, grant)));
-      byRun.values().forEach(this::grantMore);
+      byRun.forEach(this::grantMore);
     }
   }
 
@@ -213,7 +221,7 @@ public final class RoomGrants {
   }
 
   /** A run may always have one event. Further ones must fit the group's share. */
-  private void grantMore(OfRun state) {
+  private void grantMore(long run, OfRun state) {
     long nowMs = clockMs.getAsLong();
     if (nowMs < state.retryAtMs
         || state.grants.stream()
@@ -226,7 +234,7 @@ public final class RoomGrants {
     Room room = Room.NONE;
     for (long event : state.offers.candidates()) {
       Room needed = state.offers.roomFor(event);
-      if (isTooLarge(needed, free) || !state.offers.qualifies(event)) {
+      if (isTooLarge(needed, free) || !state.offers.qualifies(event) || mustWait(run, event)) {
         continue;
       }
       boolean first = chosen.isEmpty() && state.grants.isEmpty();

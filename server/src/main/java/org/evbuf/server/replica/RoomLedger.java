@@ -43,6 +43,7 @@ public final class RoomLedger {
   /** The groups whose owners may be using room that this node set aside before it restarted. */
   private final Set<Integer> unheard = new TreeSet<>();
 
+  private Set<Long> sharesFullOfDeleted = Set.of();
   private long restartedMs;
   private long checkedMs;
   private Room setAside = Room.NONE;
@@ -93,6 +94,15 @@ public final class RoomLedger {
       setAside = setAside.plus(account.held);
       account.released.forEach(released -> setAside = setAside.plus(released.room));
     }
+  }
+
+  /** Takes the runs whose deleted events fill over half of their share of this node. */
+  public void setSharesFullOfDeleted(Set<Long> runs) {
+    sharesFullOfDeleted = runs;
+  }
+
+  boolean isShareFullOfDeleted(long run) {
+    return sharesFullOfDeleted.contains(run);
   }
 
   /** What is left for puts that may complete nothing. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Action;
@@ -15,29 +14,24 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.Stages;
 import org.evbuf.server.events.Command;
+import org.evbuf.server.events.ResultRoom;
 import org.evbuf.server.metrics.Stats;
-import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.OwnerState;
-import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Refusals;
 
 /** Proposes workers' actions on their claims. */
 public final class ActionHandler {
-  /** A full group may hold this much of results, beyond its reserve if its replicas have room. */
-  private static final long MAX_HELD_BYTES = 256 << 10;
 
   private record ClaimKey(long run, long event, long token) {}
 
-  private final Space space;
   private final PeerTable peers;
   private final Stats stats;
 
-  public ActionHandler(Space space, PeerTable peers, Stats stats) {
-    this.space = space;
+  public ActionHandler(PeerTable peers, Stats stats) {
+
     this.peers = peers;
     this.stats = stats;
   }
@@ -60,10 +54,14 @@ public final class ActionHandler {
               "a message holds at most " + Limits.MAX_BATCH_DECISION_BYTES + " bytes of results"));
     } else if (!owner.takesCommand()) {
       caller.accept(Refusals.NO_ROOM);
-    } else if (extraBytes == 0 || hasRoom(owner, extraBytes)) {
-      propose(owner, request, extraBytes, caller);
+    } else if (extraBytes == 0) {
+      propose(
+          owner,
+          new Command.Act(request.actions()),
+          request.awaited(),
+          counting(request.actions(), caller));
     } else {
-      proposeWithinReserve(owner, request, caller);
+      proposeWithinRoom(owner, request, caller);
     }
   }
 
@@ -71,44 +69,39 @@ public final class ActionHandler {
     return Decision.extraBytes(request.actions().get(action).stream(), request.result(action));
   }
 
-  /** Results stay in every replica's index until they are archived, so they need room there. */
-  private boolean hasRoom(OwnerState owner, long bytes) {
-    NodeHealth health = owner.health();
-    long heldBytes = Math.min(MAX_HELD_BYTES, space.capacityBytes() >> 11);
-    return (health.intake() == NodeHealth.Intake.ALL
-            && owner.proposedDecisionBytes + bytes <= health.indexCreditBytes())
-        || (owner.proposedDecisionBytes + owner.queries().decisionBytes() < heldBytes
-            && space.fitsResults(
-                owner.headroomOfFollowingBytes(), owner.proposedDecisionBytes + bytes));
-  }
-
   /**
-   * Proposes only the actions whose results fit the group's reserve, or that add none. They must
-   * not wait, since deletes free space. A keep whose token doesn't hold adds none: it is a repeat
-   * or stale, and the log says which.
+   * Proposes only the actions whose results find room, or that add none. They must not wait, since
+   * deletes free space. A keep whose token doesn't hold adds none: it is a repeat or stale, and the
+   * log says which.
    */
-  private void proposeWithinReserve(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
+  private void proposeWithinRoom(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
     Set<ClaimKey> waiting = new HashSet<>();
     IntList taken = new IntArrayList();
     List<Action> actions = new ArrayList<>();
     List<byte[]> results = new ArrayList<>();
-    long takenBytes = 0;
+    ResultRoom room = owner.resultRoom();
+    List<ResultRoom.Booking> bookings = new ArrayList<>();
+    List<Integer> borrowing = new ArrayList<>();
     for (int i = 0; i < request.actions().size(); i++) {
       Action action = request.actions().get(i);
       ClaimKey key = new ClaimKey(action.run(), action.event(), action.token());
       int bytes = extraBytes(request, i);
-      int stage = bytes > 0 ? owner.queries().stageAfter(action) : Stages.NONE;
-      boolean adds = stage != Stages.NONE;
-      long neededBytes = owner.proposedDecisionBytes + takenBytes + bytes;
+      boolean adds = bytes > 0 && room.wouldStore(action);
       // Anything but a renewal would overtake a keep of its claim that waits.
-      if ((adds && neededBytes > owner.replica.resultRoomBytes(stage))
-          || (action.kind() != Action.Kind.RENEW && waiting.contains(key))) {
+      boolean overtakes = action.kind() != Action.Kind.RENEW && waiting.contains(key);
+      ResultRoom.Booking booking = adds && !overtakes ? room.book(action, bytes) : null;
+      if (overtakes || (adds && booking == null)) {
         CoverageMark.RESULT_HELD_BACK.reached();
         waiting.add(key);
         continue;
       }
+      if (booking != null) {
+        bookings.add(booking);
+        if (booking.borrowed) {
+          borrowing.add(taken.size());
+        }
+      }
       taken.add(i);
-      takenBytes += adds ? bytes : 0;
       results.add(adds ? request.result(i) : Decision.NO_RESULT);
       actions.add(
           adds || bytes == 0 || action.kind() == Action.Kind.PASS
@@ -122,49 +115,45 @@ public final class ActionHandler {
               "there is no room for results until archivers or the next stage take some"));
       return;
     }
+    Consumer<Reply> ofTaken =
+        counting(
+            actions, outcome -> caller.accept(spread(outcome, taken, request.actions().size())));
     propose(
         owner,
-        new Request.Act(
-            request.group(),
-            actions,
-            request.awaited(),
-            takenBytes == 0 ? Optional.empty() : Optional.of(results)),
-        takenBytes,
+        new Command.ActWithResults(actions, results, borrowing),
+        request.awaited(),
         outcome -> {
-          if (outcome instanceof Reply.Answers answers) {
-            byte[] codes = new byte[request.actions().size()];
-            Arrays.fill(codes, Reply.Answers.AGAIN);
-            for (int i = 0; i < taken.size(); i++) {
-              codes[taken.getInt(i)] = answers.codes()[i];
-            }
-            caller.accept(new Reply.Answers(codes, answers.fillPermille(), answers.message()));
-          } else {
-            caller.accept(outcome);
-          }
+          bookings.forEach(room::end);
+          ofTaken.accept(outcome);
         });
   }
 
-  private void propose(
-      OwnerState owner, Request.Act request, long extraBytes, Consumer<Reply> caller) {
-    List<Action> actions = request.actions();
-    Command command =
-        request.results().isPresent()
-            ? new Command.ActWithResults(actions, request.results().get())
-            : new Command.Act(actions);
-    owner.proposedDecisionBytes += extraBytes;
-    Consumer<Reply> waiter =
-        outcome -> {
-          owner.proposedDecisionBytes -= extraBytes;
-          caller.accept(
-              outcome instanceof Reply.Answers answers
-                  ? counted(actions, answers.codes())
-                  : outcome);
-        };
-    if (request.awaited()) {
+  /** Puts the answers in the places of their actions. The others must be sent again. */
+  private static Reply spread(Reply outcome, IntList places, int actions) {
+    if (!(outcome instanceof Reply.Answers answers)) {
+      return outcome;
+    }
+    byte[] codes = new byte[actions];
+    Arrays.fill(codes, Reply.Answers.AGAIN);
+    for (int i = 0; i < places.size(); i++) {
+      codes[places.getInt(i)] = answers.codes()[i];
+    }
+    return new Reply.Answers(codes, answers.fillPermille(), answers.message());
+  }
+
+  private static void propose(
+      OwnerState owner, Command command, boolean awaited, Consumer<Reply> waiter) {
+    if (awaited) {
       owner.propose(command, waiter);
     } else {
       owner.proposeGathered(command, waiter);
     }
+  }
+
+  private Consumer<Reply> counting(List<Action> actions, Consumer<Reply> caller) {
+    return outcome ->
+        caller.accept(
+            outcome instanceof Reply.Answers answers ? counted(actions, answers.codes()) : outcome);
   }
 
   private Reply counted(List<Action> actions, byte[] codes) {

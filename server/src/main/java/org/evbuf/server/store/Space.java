@@ -78,6 +78,7 @@ public final class Space {
   private boolean wroteEverything;
   private boolean overfull;
   private long builtBytes;
+  private long awaitedReserveBytes;
 
   private long surveyedWrittenBytes;
   private int blockedGroup;
@@ -224,7 +225,7 @@ public final class Space {
     long neededBytes =
         APPEND_SEGMENTS * segmentBytes
             + Math.max(2 * segmentBytes, capacityBytes() / 100)
-            + awaitedBytes();
+            + wantedBytes();
     return Math.min(budgetBytes(), neededBytes) - spareNowBytes();
   }
 
@@ -271,9 +272,10 @@ public final class Space {
   }
 
   /**
-   * Whether a node with this {@link #headroomBytes} would take these results, although it is full.
+   * Whether a node with this {@link #headroomBytes} would take so much of runs' records, although
+   * it is full.
    */
-  public boolean fitsResults(long headroomBytes, long bytes) {
+  public boolean fitsRuns(long headroomBytes, long bytes) {
     return 2 * withWaste(bytes) - segmentBytes < headroomBytes;
   }
 
@@ -373,7 +375,7 @@ public final class Space {
    * Notes and returns whether the node is overfull. Ordinary puts leave a segment for grants, even
    * once the late copies are made. It becomes overfull if it has less while it is {@code stopped}.
    *
-   * @param builtBytes the payloads of events that lack nothing
+   * @param builtBytes the payloads of events that lack nothing, and are under no hold
    */
   public boolean surveyOverfull(long lateBytes, long builtBytes, boolean stopped) {
     this.builtBytes = builtBytes;
@@ -439,21 +441,30 @@ public final class Space {
     return 2 * index.awaited().snapshotBytes();
   }
 
+  /** A new run waits for so many reserves for results, for which garbage has to make way. */
+  public void collectFor(int reserves) {
+    awaitedReserveBytes = takenByIndexBytes((long) reserves * store.sizes().resultReserveBytes());
+  }
+
+  private long wantedBytes() {
+    return awaitedBytes() + awaitedReserveBytes;
+  }
+
   /** Whether a checkpoint now would free space that is about to be needed. */
   public boolean wantsCheckpoint() {
     long gainBytes = deadBytes + (shrunkBytes() > segmentBytes / 4 ? shrunkBytes() : 0);
     return (gainBytes > 0
-            && headroomBytes() - awaitedBytes() < Math.max(4 * gainBytes, segmentBytes))
+            && headroomBytes() - wantedBytes() < Math.max(4 * gainBytes, segmentBytes))
         || (!wroteEverything && oldCopiesInTheWayBytes() > segmentBytes / 4);
   }
 
   /** Whether puts are about to wait for garbage to be collected. */
   public boolean scarce() {
-    return shareLeft() < 0.04;
+    return shareLeft(awaitedBytes()) < 0.04;
   }
 
-  private double shareLeft() {
-    return (headroomSoonBytes() - awaitedBytes()) / (double) capacityBytes();
+  private double shareLeft(long besideBytes) {
+    return (headroomSoonBytes() - besideBytes) / (double) capacityBytes();
   }
 
   /** Whether emptying all segments with a little garbage would free more than it takes. */
@@ -474,7 +485,7 @@ public final class Space {
    */
   public BitSet slotsToEmpty(boolean resting) {
     BitSet slots = new BitSet();
-    double left = shareLeft();
+    double left = shareLeft(wantedBytes());
     boolean starved =
         deadBytes == 0
             && (!fitsAppend(0)

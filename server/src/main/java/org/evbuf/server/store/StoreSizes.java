@@ -1,5 +1,6 @@
 package org.evbuf.server.store;
 
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Limits;
 
 /**
@@ -62,11 +63,11 @@ public record StoreSizes(
   }
 
   /**
-   * The room for results that every replica sets aside. It holds the largest, and is the same for
-   * every capacity, so an owner needn't ask.
+   * The room for results that every replica sets aside for each stage. It holds two of the largest,
+   * and is the same for every capacity, so an owner needn't ask.
    */
   public int resultReserveBytes() {
-    return Math.min(2 * Limits.MAX_RESULT_BYTES, segmentBytes / 32);
+    return Math.min(2 * Decision.MAX_EXTRA_BYTES, segmentBytes / 32);
   }
 
   /** How many events the loop changes in one step: about as much work as writing a few chunks. */

@@ -52,7 +52,7 @@ class ActiveRunsTest extends GroupFixture {
     for (int tick = 0; tick < 50_000; tick++) {
       timers.due(Long.MAX_VALUE, 1000);
       machine.queries().heldEvents();
-      machine.queries().decisionBytes();
+      machine.queries().unheldEvents();
     }
     return threads.getCurrentThreadCpuTime() - startNs;
   }

@@ -34,9 +34,13 @@ class ResultScenarioTest {
     Pending<Outcome> waiting = scenario.worker.act(refused, Action.Kind.KEEP);
     assertThat(scenario.act(other, Action.Kind.DELETE)).isEqualTo(Answer.OK);
     assertThat(waiting.ended()).isFalse();
-    assertThat(scenario.claim(Scenario.options(Queue.KEPT).withMax(256)))
+    List<Pending<Outcome>> deletes =
+        scenario.claim(Scenario.options(Queue.KEPT).withMax(256)).stream()
+            .map(kept -> scenario.worker.act(kept, Action.Kind.DELETE))
+            .toList();
+    assertThat(deletes)
         .isNotEmpty()
-        .allMatch(kept -> scenario.act(kept, Action.Kind.DELETE) == Answer.OK);
+        .allMatch(delete -> scenario.simulation.await(delete).answer() == Answer.OK);
     assertThat(scenario.simulation.await(waiting).answer()).isEqualTo(Answer.OK);
   }
 
