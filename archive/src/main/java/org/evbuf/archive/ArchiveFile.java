@@ -1,15 +1,19 @@
 package org.evbuf.archive;
 
 import io.jhdf.HdfFile;
+import io.jhdf.api.Attribute;
+import io.jhdf.api.Node;
 import io.jhdf.dataset.DatasetBase;
 import io.jhdf.exceptions.HdfException;
+import io.jhdf.nio.FileChannelFromSeekableByteChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32;
 
 /** Reads a file of {@link Hdf5Layout}, also after HDF5's tools have compressed it. */
 final class ArchiveFile implements AutoCloseable {
@@ -80,34 +84,49 @@ final class ArchiveFile implements AutoCloseable {
   }
 
   static ArchiveFile open(Path path) throws IOException {
-    HdfFile file = null;
+    return open(path, UnaryOperator.identity());
+  }
+
+  private static ArchiveFile open(Path path, UnaryOperator<FileChannel> wrapper)
+      throws IOException {
+    FileChannel channel = FileChannel.open(path);
     try {
-      file = new HdfFile(path);
-      ArchiveFile opened = new ArchiveFile(path, file);
-      file = null;
+      ArchiveFile opened = new ArchiveFile(path, new HdfFile(wrapper.apply(channel)));
+      channel = null;
       return opened;
     } catch (RuntimeException e) {
-      throw new IOException(path + " is damaged, or is no archiver's file", e);
+      throw new IOException(path + " is unfinished, is damaged, or is no archiver's file", e);
     } finally {
-      if (file != null) {
-        file.close();
+      if (channel != null) {
+        channel.close();
       }
     }
   }
 
-  /** Reads only the header, so it takes any version, any compression, and damaged events. */
-  static void requireFullLength(Path path) throws IOException {
-    long bytes = Files.size(path);
-    try (HdfFile file = new HdfFile(path)) {
-      if (file.getAttribute("format_version") == null) {
-        throw new IOException("it is no archiver's file");
-      } else if (bytes < file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress()) {
-        throw new IOException("it is still being written, or was cut short");
-      }
+  /** Reads the whole file, and fails unless all of it matches its CRCs. Returns whose it is. */
+  static Batch.Key requireIntact(Path path) throws IOException {
+    // That channel can't be mapped. A mapping would keep a removed file's room until a collection.
+    try (ArchiveFile file = open(path, FileChannelFromSeekableByteChannel::new)) {
+      file.checkTables();
+      file.checkValues();
+      return new Batch.Key(file.run, (String) file.file.getAttribute("stream").getData());
     } catch (RuntimeException e) {
-      throw Files.notExists(path)
-          ? new NoSuchFileException(path.toString())
-          : new IOException("it is still being written, is damaged, or is no archiver's file", e);
+      throw new IOException(path + " is unfinished or damaged", e);
+    }
+  }
+
+  /** Files of 0.13.0 and earlier have no CRCs of whole datasets. */
+  private void checkTables() throws IOException {
+    for (Node dataset : file.getChildren().values()) {
+      Attribute check = dataset.getAttribute(Hdf5Writer.DATASET_CHECK);
+      if (check != null && !dataset.getName().equals("data")) {
+        CRC32 found = new CRC32();
+        found.update(table(dataset.getName()));
+        if (found.getValue() != ((Number) check.getData()).longValue()) {
+          throw new IOException(
+              "the dataset %s is damaged in %s".formatted(dataset.getName(), path));
+        }
+      }
     }
   }
 
@@ -137,10 +156,6 @@ final class ArchiveFile implements AutoCloseable {
     return event.getLong(row * Long.BYTES);
   }
 
-  boolean isDump() {
-    return file.getChild(Hdf5Layout.UNCONFIRMED) != null;
-  }
-
   BitSet subdetectorsIn(int row, byte wanted) {
     BitSet found = new BitSet();
     for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
@@ -154,14 +169,23 @@ final class ArchiveFile implements AutoCloseable {
   }
 
   /** Reads every fragment and result, and fails at one that doesn't match its CRC. */
-  void checkValues() throws IOException {
-    ByteBuffer results = table("result_data");
-    ByteBuffer lengths = table("result_length");
-    ByteBuffer crcs = table("result_crc32");
+  private void checkValues() throws IOException {
     for (int row = 0; row < events; row++) {
       for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
         var unused = fragment(row, subdetector);
       }
+    }
+    // The earliest files have no results.
+    if (file.getChild("result_data") != null) {
+      checkResults();
+    }
+  }
+
+  private void checkResults() throws IOException {
+    ByteBuffer results = table("result_data");
+    ByteBuffer lengths = table("result_length");
+    ByteBuffer crcs = table("result_crc32");
+    for (int row = 0; row < events; row++) {
       byte[] result = new byte[Math.max(0, Math.min(lengths.getInt(), results.remaining()))];
       results.get(result);
       if ((int) Hdf5Layout.crc32Of(result) != crcs.getInt()) {
@@ -206,6 +230,7 @@ final class ArchiveFile implements AutoCloseable {
 
   @Override
   public void close() {
-    file.close();
+    // The library's own close fails for a file that it was given as a channel.
+    file.getHdfBackingStorage().close();
   }
 }

@@ -2,12 +2,12 @@ package org.evbuf.archive;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,35 +16,41 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The folder of files, which archivers may share. A file appears in it whole or not at all. */
 final class ArchiveFolder {
   private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
-  private static final String PARTIAL = ".partial";
+  static final String PARTIAL = ".partial";
+
+  /** A draft's name has the seconds that its shipping may take. */
+  private static final Pattern SHIP_TIME = Pattern.compile("\\.(\\d{1,15})s\\.partial$");
 
   /** Makes a folder's entries durable. */
   interface Sync {
     void force(Path folder) throws IOException;
   }
 
-  /** Writes a file, which is at {@code draft} meanwhile. */
   interface Content {
-    void write(FileChannel channel, Path draft) throws IOException;
+    void writeTo(Draft draft) throws IOException;
   }
 
-  interface Step {
-    void run() throws IOException;
-  }
+  /** A small file that tells of a file of events, and is added once that is safe. */
+  record Note(Path file, Content content) {}
 
-  /** Sees a file before any mover can take it, and returns what to do once it is safe. */
+  /** Sees a file before any mover can take it. */
   interface Bookkeeper {
-    Step prepare(Path name, Path draft) throws IOException;
+    List<Note> notesOf(Path name, Path draft) throws IOException;
   }
 
   private final Sync sync;
   private final Volumes volumes;
   private final Path root;
+  private final Refusals refusals = new Refusals();
   private Optional<Shipper> shipper = Optional.empty();
+  private boolean ownerOnly;
 
   /** Creates the folder if need be, so that a wrong path shows before any event is claimed. */
   ArchiveFolder(Path out) throws IOException {
@@ -86,10 +92,10 @@ final class ArchiveFolder {
   /** Likewise, for what {@link Hdf5Layout#write} takes. */
   Path store(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags)
       throws IOException {
-    return store(key, rows, flags, (name, draft) -> () -> {});
+    return store(key, rows, flags, (name, draft) -> List.of());
   }
 
-  /** Likewise, and the file stays only if the bookkeeper's entry is made. */
+  /** Likewise, and the file stays only if its note may have appeared. */
   Path store(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, Bookkeeper books)
       throws IOException {
     String first = Long.toUnsignedString(rows.get(0).grant().event());
@@ -98,18 +104,22 @@ final class ArchiveFolder {
             "run-" + key.run(),
             key.stream(),
             "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID() + ".h5");
-    List<Step> entries = new ArrayList<>();
+    List<Note> notes = new ArrayList<>();
+    AtomicBoolean noted = new AtomicBoolean();
     try {
       deliver(
           name,
-          (channel, draft) -> {
-            Hdf5Layout.write(key, rows, flags, channel);
-            entries.add(books.prepare(name, draft));
+          draft -> {
+            Hdf5Layout.write(key, rows, flags, draft);
+            notes.addAll(books.notesOf(name, draft.path));
           });
-      entries.get(0).run();
+      for (Note note : notes) {
+        add(note.file, note.content, () -> noted.set(true));
+      }
     } catch (IOException failure) {
-      // Its events stay in the buffer, and each further try would leave another copy.
-      throw afterRemoving(List.of(resolve(name)), failure);
+      // Its events stay in the buffer, and each further try would leave another copy. But a
+      // manifest may already list a file whose note has appeared.
+      throw noted.get() ? failure : afterRemoving(List.of(resolve(name)), failure);
     }
     return shipper.isPresent() ? name : resolve(name);
   }
@@ -127,8 +137,51 @@ final class ArchiveFolder {
     }
     Path partial = newPartial(root);
     try {
-      writeAndSync(content, partial);
-      shipper.get().ship(partial, name);
+      write(content, partial, accessIn(root));
+      ship(partial, name);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  private void ship(Path partial, Path name) throws IOException {
+    Path folder = name.resolveSibling("");
+    try {
+      shipper.orElseThrow().ship(partial, name);
+      refusals.onShipped(folder);
+    } catch (IOException failure) {
+      throw refusals.onRefused(folder) ? failureOf(folder, failure) : failure;
+    }
+  }
+
+  /** From now on, nobody else may read what is added, whoever may read the folder. */
+  void keepPrivate() {
+    ownerOnly = true;
+  }
+
+  private Access accessIn(Path folder) throws IOException {
+    return ownerOnly || Access.within(root) == Access.OWNER ? Access.OWNER : Access.within(folder);
+  }
+
+  boolean ships() {
+    return shipper.isPresent();
+  }
+
+  /** The longest that shipping adds to a file. */
+  Duration shipTime() {
+    return shipper.map(Shipper::timeout).orElse(Duration.ZERO);
+  }
+
+  Volumes.Mounts mounts() throws IOException {
+    return volumes.mounts();
+  }
+
+  /** Returns once the root's disk has taken a write. */
+  void probe() throws IOException {
+    Path partial = newPartial(root);
+    try {
+      write(draft -> draft.write(0), partial, Access.OWNER);
+      sync.force(root);
     } finally {
       Files.deleteIfExists(partial);
     }
@@ -136,32 +189,52 @@ final class ArchiveFolder {
 
   private Path newPartial(Path folder) throws IOException {
     createFolders();
-    Path partials = partialsFor(folder);
-    removeAbandoned(partials);
-    return partials.resolve(UUID.randomUUID() + PARTIAL);
+    return partialsFor(folder)
+        .resolve(UUID.randomUUID() + "." + shipTime().toSeconds() + "s" + PARTIAL);
+  }
+
+  /** As {@link #add}, with the bytes of another file. */
+  void addCopy(Path file, Path original) throws IOException {
+    add(
+        file,
+        draft -> {
+          Files.copy(original, draft);
+          if (Files.mismatch(original, draft.path) >= 0) {
+            throw new IOException(original + " has changed while it was copied");
+          }
+        });
   }
 
   /** Makes a file anywhere below the root durable. After a failure it may be there, whole. */
   void add(Path file, Content content) throws IOException {
+    add(file, content, () -> {});
+  }
+
+  private void add(Path file, Content content, Runnable onAppeared) throws IOException {
     Path folder = Objects.requireNonNull(file.getParent());
     Path partial = newPartial(folder);
     try {
-      writeAndSync(content, partial);
-      publish(partial, folder, file);
-    } finally {
-      Files.deleteIfExists(partial);
+      write(content, partial, accessIn(folder));
+      publish(partial, file, onAppeared);
+    } catch (IOException failure) {
+      boolean ownVolume = !partial.startsWith(root.resolve(PARTIAL));
+      throw afterRemoving(List.of(partial), ownVolume ? failureOf(folder, failure) : failure);
     }
     // Every level, every time: another archiver may have made a folder and died before its sync.
     sync.force(root);
     syncBelowRoot(folder);
     // The volume may have gone just after the first look.
-    volumes.require(folder);
+    volumes.requireNoted(folder);
+  }
+
+  private static PartialFailure failureOf(Path folder, IOException cause) {
+    return new PartialFailure("can't add to " + folder + ": " + cause, cause);
   }
 
   /** The highest place from which a file can be renamed into the folder. */
   private Path partialsFor(Path folder) throws PartialFailure {
     try {
-      Volumes.Volume volume = volumes.require(folder);
+      Volumes.Volume volume = volumes.requireNoted(folder);
       Path level = root;
       for (Path name : root.relativize(folder)) {
         if (volumes.require(level).equals(volume)) {
@@ -169,18 +242,24 @@ final class ArchiveFolder {
         }
         level = level.resolve(name);
       }
-      return Files.createDirectories(level.resolve(PARTIAL));
+      return Files.createDirectories(level.resolve(PARTIAL), accessIn(level).ofFolder());
     } catch (IOException failure) {
-      throw new PartialFailure("can't add to " + folder + ": " + failure, failure);
+      throw failureOf(folder, failure);
     }
   }
 
-  private static void publish(Path partial, Path folder, Path file) throws PartialFailure {
+  private void publish(Path partial, Path file, Runnable onAppeared) throws PartialFailure {
+    Path folder = file.resolveSibling("");
     try {
-      Files.createDirectories(Volumes.realPath(folder));
+      Files.createDirectories(Volumes.realPath(folder), accessIn(folder).ofFolder());
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
-      throw new PartialFailure("can't add to " + folder + ": " + failure, failure);
+      throw failureOf(folder, failure);
+    } finally {
+      // Over a network, a rename may fail and yet have happened.
+      if (!Files.exists(partial)) {
+        onAppeared.run();
+      }
     }
   }
 
@@ -205,7 +284,7 @@ final class ArchiveFolder {
 
   /** Before every file too, as whoever moves the files away may take the folders along. */
   private synchronized void createFolders() throws IOException {
-    volumes.require(root);
+    volumes.requireNoted(root);
     Path partials = root.resolve(PARTIAL);
     List<Path> made = new ArrayList<>(List.of(partials));
     Path existing = root;
@@ -213,7 +292,9 @@ final class ArchiveFolder {
       made.add(existing);
       existing = existing.getParent();
     }
-    Files.createDirectories(partials);
+    // Who else may read is for an operator to say, by making the folder.
+    Access access = existing.equals(root) ? accessIn(root) : Access.OWNER;
+    Files.createDirectories(partials, access.ofFolder());
     if (!existing.equals(root)) {
       try {
         syncUpTo(root, existing);
@@ -224,30 +305,32 @@ final class ArchiveFolder {
     }
   }
 
-  /**
-   * Linux promises to report a failed write-back only to descriptors that were open at the time.
-   */
-  private static void writeAndSync(Content content, Path file) throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      content.write(channel, file);
-      channel.force(true);
+  private static void write(Content content, Path partial, Access access) throws IOException {
+    try (Draft draft = new Draft(partial, access)) {
+      // The clock that stamps the files may be another machine's.
+      removeAbandoned(partial.resolveSibling(""), Files.getLastModifiedTime(partial).toInstant());
+      content.writeTo(draft);
+      draft.makeDurable();
     }
   }
 
   /** Safe even if the file's archiver is only paused: its rename fails, and it deletes nothing. */
-  private static void removeAbandoned(Path partials) throws IOException {
-    Instant cutoff = Instant.now().minus(ABANDONED_AFTER);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(partials, "*.partial")) {
+  private static void removeAbandoned(Path partials, Instant now) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(partials, "*" + PARTIAL)) {
       for (Path file : files) {
+        Matcher shipTime = SHIP_TIME.matcher(file.toString());
+        Duration patience =
+            ABANDONED_AFTER.plusSeconds(shipTime.find() ? Long.parseLong(shipTime.group(1)) : 0);
         try {
-          if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
+          if (Files.getLastModifiedTime(file).toInstant().plus(patience).isBefore(now)) {
             Files.delete(file);
           }
         } catch (NoSuchFileException justRenamed) {
           // Another archiver has finished with it.
         }
       }
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
     }
   }
 
@@ -257,7 +340,7 @@ final class ArchiveFolder {
     }
   }
 
-  private static void force(Path folder) throws IOException {
+  static void force(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
     }

@@ -65,7 +65,7 @@ public record ArchiveOptions(
   }
 
   public ArchiveOptions withLeaseMs(int ms) {
-    return new ArchiveOptions(out, fileBytes, fileMs, ms, runs);
+    return new ArchiveOptions(out, fileBytes, fileMs, ms, runs, shipper);
   }
 
   public ArchiveOptions withRuns(Runs only) {

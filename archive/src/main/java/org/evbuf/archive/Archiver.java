@@ -69,7 +69,6 @@ public final class Archiver {
   private final BlockFiles files;
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
-  private final StoredStreams stored = new StoredStreams();
   private final FileCounts counts = new FileCounts();
   private final BatchWriter writer;
   private final BatchWriter giantsWriter;
@@ -112,6 +111,7 @@ public final class Archiver {
     ArchiveFolder folder = new ArchiveFolder(options.out());
     options.shipper().ifPresent(folder::shipWith);
     files = new BlockFiles(client.admin(), folder);
+    StoredStreams stored = new StoredStreams();
     writer = new BatchWriter(files, stored, counts, options, () -> {});
     giantsWriter = new BatchWriter(files, stored, counts, options, answered::release);
     giants = new Giants(giantsWriter);
@@ -165,9 +165,12 @@ public final class Archiver {
     return counts.totals();
   }
 
-  /** Whether its last file could not be written, or hangs. Any thread may call it. */
+  /**
+   * Whether a stream's last file or a manifest could not be written, or hangs. Any thread may call
+   * it.
+   */
   public boolean failing() {
-    return counts.lastFailed() || writer.hung() || giantsWriter.hung();
+    return counts.failing() || writer.hung() || giantsWriter.hung() || files.failing();
   }
 
   private void claimMore() {
@@ -189,6 +192,7 @@ public final class Archiver {
   }
 
   private void takeAnswered() {
+    files.forgetRuns();
     for (var calls = claiming.iterator(); calls.hasNext(); ) {
       CompletableFuture<List<Claim>> call = calls.next();
       if (call.isDone()) {
@@ -238,16 +242,12 @@ public final class Archiver {
           claim.run(),
           claim.grant().failedWorkers());
     }
-    List<Batch.Key> streams = stored.lacking(claim.grant());
-    event.setFiles(streams);
-    if (streams.isEmpty()) {
-      var unused = writer.delete(event);
-      return;
-    } else if (event.isGiant()) {
+    event.setBlock(block);
+    if (event.isGiant()) {
       giants.add(event, nowMs() + options.fileMs());
       return;
     }
-    for (Batch.Key key : streams) {
+    for (Batch.Key key : event.files()) {
       batches
           .computeIfAbsent(
               new Place(key, block), absent -> new Batch(key, nowMs() + options.fileMs()))

@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,19 +33,24 @@ final class BatchWriter implements AutoCloseable {
    */
   private static final int LEASES_PER_FILE = 2;
 
-  private static final long SLOWEST_BYTES_PER_MS = 4 << 10;
+  private static final long MOST_SET_ASIDE_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long POLL_MS = 100;
 
   private final BlockFiles files;
   private final long leastMs;
   private final StoredStreams stored;
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("evbuf-archive-writer", true));
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-archive-writer", true));
   private final Queue<CompletableFuture<?>> unanswered = new ConcurrentLinkedQueue<>();
   private final FileCounts counts;
   private final Runnable onFileEnded;
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
-  private List<Event> beingWritten = List.of();
+  private Optional<Batch> beingWritten = Optional.empty();
+  private CompletableFuture<Boolean> diskWorks = CompletableFuture.completedFuture(false);
+
+  /** The files that hang though the folder's disk works. Their streams are left out meanwhile. */
+  private final Map<Batch.Key, Batch> setAside = new ConcurrentHashMap<>();
+
   private long beganNanos;
   private volatile boolean hung;
 
@@ -68,10 +76,13 @@ final class BatchWriter implements AutoCloseable {
     if (!awaitFile()) {
       release(batch.events());
       return;
+    } else if (setAside.containsKey(batch.key())) {
+      var unused = settle(batch.events(), false);
+      return;
     }
-    beingWritten = batch.events();
+    beingWritten = Optional.of(batch);
     beganNanos = System.nanoTime();
-    writing = CompletableFuture.runAsync(() -> store(batch), thread);
+    writing = CompletableFuture.runAsync(() -> store(batch), threads);
     var unused = writing.whenComplete((done, failure) -> onFileEnded.run());
   }
 
@@ -79,33 +90,52 @@ final class BatchWriter implements AutoCloseable {
     return writing.isDone();
   }
 
-  /** Whether the present file has taken too long. Its events then go back, for other archivers. */
+  /**
+   * Whether the present file has taken too long, and no other can be expected to fare better. Its
+   * events go back either way, for other archivers.
+   */
   boolean hangs() {
+    if (hung && diskWorks.getNow(false)) {
+      beingWritten.ifPresent(this::setAside);
+    }
     if (writing.isDone()) {
-      beingWritten = List.of();
+      beingWritten = Optional.empty();
       hung = false;
-      return false;
-    }
-    long nowNanos = System.nanoTime();
-
-    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - beganNanos) <= leastMs) {
-      return hung;
-    }
-    long idleNanos =
-        beingWritten.stream()
-            .mapToLong(event -> nowNanos - event.lastReadNanos())
-            .reduce(nowNanos - beganNanos, Math::min);
-    long tookMs = TimeUnit.NANOSECONDS.toMillis(idleNanos);
-    long overMs = tookMs - leastMs;
-    if (!hung && overMs > 0 && overMs > bytesOf(beingWritten) / SLOWEST_BYTES_PER_MS) {
+    } else if (!hung && beingWritten.filter(this::isOverdue).isPresent()) {
+      Batch batch = beingWritten.orElseThrow();
       LOG.error(
-          "A file has hung for {} s; its {} events stay in the buffer, and no more are claimed meanwhile",
-          tookMs / 1000,
-          beingWritten.size());
+          "A file of the stream {} of run {} has hung; its {} events stay in the buffer",
+          batch.key().stream(),
+          batch.key().run(),
+          batch.events().size());
       hung = true;
-      release(beingWritten);
+      release(batch.events());
+      diskWorks = CompletableFuture.supplyAsync(files::diskWorks, threads);
     }
     return hung;
+  }
+
+  private boolean isOverdue(Batch batch) {
+    long nowNanos = System.nanoTime();
+    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - beganNanos) <= leastMs) {
+      return false;
+    }
+    long idleNanos =
+        batch.events().stream()
+            .mapToLong(event -> nowNanos - event.lastReadNanos())
+            .reduce(nowNanos - beganNanos, Math::min);
+    return TimeUnit.NANOSECONDS.toMillis(idleNanos) - leastMs
+        > bytesOf(batch.events()) / HangWatch.SLOWEST_BYTES_PER_MS;
+  }
+
+  /** Leaves the file to its thread, if the heap has room for its events. */
+  private void setAside(Batch batch) {
+    long heldBytes = setAside.values().stream().mapToLong(Batch::weightBytes).sum();
+    if (heldBytes + batch.weightBytes() <= MOST_SET_ASIDE_BYTES) {
+      setAside.put(batch.key(), batch);
+      var unused = writing.whenComplete((done, failure) -> setAside.remove(batch.key()));
+      writing = CompletableFuture.completedFuture(null);
+    }
   }
 
   /** Returns false if it hangs. */
@@ -128,13 +158,13 @@ final class BatchWriter implements AutoCloseable {
     return events.stream().mapToLong(Event::payloadBytes).sum();
   }
 
-  /** As {@link #hangs} last said. Any thread may ask. */
+  /** Whether any file hangs. Any thread may ask. */
   boolean hung() {
-    return hung;
+    return hung || !setAside.isEmpty();
   }
 
   /** For an event that all its streams have. */
-  CompletableFuture<Outcome> delete(Event event) {
+  private CompletableFuture<Outcome> delete(Event event) {
     Claim claim = event.claim();
     CompletableFuture<Outcome> answer =
         claim
@@ -153,38 +183,54 @@ final class BatchWriter implements AutoCloseable {
 
   private void store(Batch batch) {
     List<Event> events = batch.events();
-    Path file;
     try {
-      file = files.store(batch);
-    } catch (IOException failure) {
+      storeLacking(batch);
+    } catch (IOException | RuntimeException | Error failure) {
       LOG.error(
           "Can't write a file of run {} ({}); its {} events stay in the buffer",
           batch.key().run(),
           failure.toString(),
           events.size());
-      counts.onFailed(!(failure instanceof PartialFailure));
-      var unused = settle(events);
+      counts.onFailed(batch.key(), !(failure instanceof PartialFailure));
+      var unused = settle(events, false);
       return;
     }
-    counts.onStored(events.size(), bytesOf(events));
-    LOG.info("Wrote {} with {} events", file, events.size());
-    events.forEach(event -> stored.add(batch.key(), event.grant().event()));
     // Not waited for, so that a group without a majority holds up no other group's events.
-    List<CompletableFuture<Outcome>> deletes = settle(events);
-    track(all(deletes).thenRun(() -> reportRepeats(file, deletes)));
+    List<CompletableFuture<Outcome>> deletes = settle(events, true);
+    Batch.Key stream = batch.key();
+    track(all(deletes).thenRun(() -> reportRepeats(stream, deletes)));
+  }
+
+  /** Returns once the batch's stream has all its events. */
+  private void storeLacking(Batch batch) throws IOException {
+    Batch lacking = new Batch(batch.key(), batch.dueMs());
+    for (Event event : batch.events()) {
+      if (!stored.has(batch.key(), event)) {
+        lacking.add(event);
+      }
+    }
+    List<Event> events = lacking.events();
+    if (!events.isEmpty()) {
+      Path file = files.store(lacking);
+      counts.onStored(batch.key(), events.size(), bytesOf(events));
+      LOG.info("Wrote {} with {} events", file, events.size());
+      for (Event event : events) {
+        stored.add(batch.key(), event);
+      }
+    }
   }
 
   /**
    * Ends the claims of the events whose last file this was, and returns the deletes. Until then a
    * very large event needs its token, to be read for its other streams.
    */
-  private List<CompletableFuture<Outcome>> settle(List<Event> events) {
+  private List<CompletableFuture<Outcome>> settle(List<Event> events, boolean inFile) {
     List<CompletableFuture<Outcome>> deletes = new ArrayList<>();
     for (Event event : events) {
-      if (!event.onFileEnded()) {
+      if (!event.onFileEnded(inFile)) {
         continue;
       }
-      if (stored.lacking(event.grant()).isEmpty()) {
+      if (event.isInAllFiles()) {
         deletes.add(delete(event));
       } else {
         track(event.claim().release());
@@ -197,14 +243,15 @@ final class BatchWriter implements AutoCloseable {
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
   }
 
-  private static void reportRepeats(Path file, List<CompletableFuture<Outcome>> deletes) {
+  private static void reportRepeats(Batch.Key stream, List<CompletableFuture<Outcome>> deletes) {
     List<Outcome> failed =
         deletes.stream().map(CompletableFuture::join).filter(outcome -> !outcome.ok()).toList();
     if (!failed.isEmpty()) {
       LOG.warn(
-          "{} events of {} were not deleted ({}), so another file may repeat them",
+          "{} events of the stream {} of run {} were not deleted ({}), so another file may repeat them",
           failed.size(),
-          file,
+          stream.stream(),
+          stream.run(),
           failed.get(0).answer());
     }
   }
@@ -220,8 +267,8 @@ final class BatchWriter implements AutoCloseable {
   /** Waits for the last file, unless it hangs, and for the answers to its deletes. */
   @Override
   public void close() {
-    thread.shutdown();
     awaitFile();
+    threads.shutdown();
     unanswered.forEach(CompletableFuture::join);
   }
 }

@@ -4,13 +4,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +37,10 @@ final class BlockFiles implements AutoCloseable {
   private final Admin admin;
   private final ArchiveFolder folder;
   private final BlockNotes notes;
-  private final Map<Long, Blocks> blocksByRun = new ConcurrentHashMap<>();
+  private final Map<Long, Blocks> blocksByRun = new HashMap<>();
+  private final HangWatch watch;
+  private boolean passFailed;
+  private volatile boolean failed;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("evbuf-archive-manifests", true));
@@ -46,6 +49,7 @@ final class BlockFiles implements AutoCloseable {
     this.admin = admin;
     this.folder = folder;
     notes = new BlockNotes(folder);
+    watch = new HangWatch(HangWatch.PATIENCE.plus(folder.shipTime()));
   }
 
   void start() {
@@ -54,7 +58,8 @@ final class BlockFiles implements AutoCloseable {
   }
 
   /**
-   * The event's block, if its run has any. The first call for a run waits for a node.
+   * The event's block, if its run has any. It may wait for a node. Only the archiver's thread may
+   * call it.
    *
    * @throws CompletionException if none answers
    */
@@ -64,9 +69,14 @@ final class BlockFiles implements AutoCloseable {
     return blocks.exist() ? OptionalLong.of(blocks.of(event.event())) : OptionalLong.empty();
   }
 
-  /** As {@link ArchiveFolder#store(Batch)}, for events that have been through {@link #blockOf}. */
+  /** After a salvage, a run's number may be opened again with other blocks. */
+  void forgetRuns() {
+    blocksByRun.clear();
+  }
+
+  /** As {@link ArchiveFolder#store(Batch)}, for events of one block. */
   Path store(Batch batch) throws IOException {
-    OptionalLong block = blockOf(batch.events().get(0).grant());
+    OptionalLong block = batch.events().get(0).block();
     if (block.isEmpty()) {
       return folder.store(batch);
     }
@@ -74,20 +84,48 @@ final class BlockFiles implements AutoCloseable {
         batch.key(),
         batch.events(),
         Map.of(),
-        (name, draft) -> {
-          FileNote note = FileNote.of(name, batch, draft);
-          return () -> notes.add(batch.key().run(), block.getAsLong(), note);
-        });
+        (name, draft) ->
+            List.of(
+                notes.noteOf(
+                    batch.key().run(), block.getAsLong(), FileNote.of(name, batch, draft))));
+  }
+
+  /** Whether the folder's own disk takes a write. It hangs if that does. */
+  boolean diskWorks() {
+    try {
+      folder.probe();
+      return true;
+    } catch (IOException failure) {
+      return false;
+    }
+  }
+
+  /** Whether a manifest can't be written, or hangs. Any thread may ask. */
+  boolean failing() {
+    return failed || watch.hangs();
   }
 
   private void writeManifests() {
+    passFailed = false;
     try {
+      watch.begin("Listing the blocks' notes", 0);
       List<BlockNotes.Pending> pending = notes.pending();
-      ClusterMap map = pending.isEmpty() ? ClusterMap.NONE : admin.map().join();
-      pending.stream().filter(block -> isClosed(block, map)).forEach(this::writeIfFinal);
-    } catch (IOException | RuntimeException failure) {
+      ClusterMap map = ClusterMap.NONE;
+      if (!pending.isEmpty()) {
+        notes.attend();
+        map = admin.map().join();
+      }
+      for (BlockNotes.Pending block : pending) {
+        if (isClosed(block, map)) {
+          watch.begin("A manifest of run " + block.run(), 0);
+          writeIfFinal(block);
+        }
+      }
+    } catch (IOException | RuntimeException | Error failure) {
       report(failure);
     }
+    watch.end();
+    failed = passFailed;
   }
 
   private static boolean isClosed(BlockNotes.Pending block, ClusterMap map) {
@@ -105,7 +143,7 @@ final class BlockFiles implements AutoCloseable {
       if (ledger.map(BlockLedger::isFinal).orElse(true)) {
         LOG.info("Wrote {}", notes.turnIntoManifest(block, ledger));
       }
-    } catch (IOException | CompletionException failure) {
+    } catch (IOException | RuntimeException failure) {
       report(failure);
     }
   }
@@ -123,8 +161,10 @@ final class BlockFiles implements AutoCloseable {
   }
 
   /** Notes that have gone were taken by another archiver. */
-  private static void report(Exception failure) {
+  private void report(Throwable failure) {
     if (!(failure instanceof NoSuchFileException)) {
+      passFailed = true;
+      failed = true;
       LOG.warn("Can't write a manifest, and will try again: {}", failure.toString());
     }
   }

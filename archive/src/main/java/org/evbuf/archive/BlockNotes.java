@@ -1,10 +1,10 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +21,12 @@ import org.evbuf.protocol.BlockLedger;
  * its manifest, and is renamed again before it is removed.
  */
 final class BlockNotes {
+  static final String FOLDER = ".blocks";
+
+  /** Several of an archiver's passes. */
+  private static final int ATTENDED_WITHIN_MS = 5_000;
+
+  private static final int POLL_MS = 100;
   private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)(-[-0-9a-f]+)?");
   private static final String DONE = ".done";
 
@@ -32,12 +38,43 @@ final class BlockNotes {
 
   BlockNotes(ArchiveFolder folder) {
     this.folder = folder;
-    all = folder.resolve(Path.of(".blocks"));
+    all = folder.resolve(Path.of(FOLDER));
   }
 
-  void add(long run, long block, FileNote note) throws IOException {
-    folder.add(
+  ArchiveFolder.Note noteOf(long run, long block, FileNote note) {
+    return new ArchiveFolder.Note(
         pathOf(new Pending(run, block, "")).resolve(UUID.randomUUID() + ".note"), contentOf(note));
+  }
+
+  /**
+   * Shows that an archiver will turn the pending notes into manifests, by changing their folder.
+   */
+  void attend() throws IOException {
+    Files.delete(Files.createTempFile(all, "attended", ""));
+  }
+
+  /** The blocks that have notes in an archive, if no archiver attends to them for some seconds. */
+  static List<String> unattended(Path root) throws IOException, InterruptedException {
+    Path all = root.resolve(FOLDER);
+    if (Files.notExists(all)) {
+      return List.of();
+    }
+    FileTime before = Files.getLastModifiedTime(all);
+    List<String> blocks =
+        list(all).stream()
+            .map(each -> NAME.matcher(String.valueOf(each.getFileName())))
+            .filter(Matcher::matches)
+            .map(name -> "block %s of run %s".formatted(name.group(2), name.group(1)))
+            .distinct()
+            .sorted()
+            .toList();
+    for (int ms = 0; ms < ATTENDED_WITHIN_MS && !blocks.isEmpty(); ms += POLL_MS) {
+      Thread.sleep(POLL_MS);
+      if (!Files.getLastModifiedTime(all).equals(before)) {
+        return List.of();
+      }
+    }
+    return blocks;
   }
 
   /** The lowest blocks come first. */
@@ -78,8 +115,13 @@ final class BlockNotes {
             "run-" + notes.run,
             Manifest.FOLDER,
             "block-" + Long.toUnsignedString(notes.block) + sealed.seal + ".json");
-    if (!files.isEmpty()) {
-      folder.deliver(name, contentOf(Manifest.of(notes.run, notes.block, ledger, files)));
+    Manifest manifest = Manifest.of(notes.run, notes.block, ledger, files);
+    if (folder.ships() && manifest.hasFilesIn(folder.resolve(name.getName(0)), folder.mounts())) {
+      // An archiver that didn't ship has left them, and a mover will take it after them.
+      name = folder.resolve(name);
+      folder.add(name, contentOf(manifest));
+    } else if (!files.isEmpty()) {
+      folder.deliver(name, contentOf(manifest));
     }
     remove(
         Files.move(pathOf(sealed), Path.of(pathOf(sealed) + DONE), StandardCopyOption.ATOMIC_MOVE));
@@ -91,9 +133,8 @@ final class BlockNotes {
   }
 
   private static ArchiveFolder.Content contentOf(Object value) {
-    return (channel, draft) ->
-        Channels.newOutputStream(channel)
-            .write(Manifest.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+    return draft ->
+        draft.write(Manifest.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
   }
 
   private static void remove(Path notes) throws IOException {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +65,7 @@ public final class Dump {
   /** Makes the folder if need be. It may hold other dumps. */
   public Dump(Path out) throws IOException {
     folder = new ArchiveFolder(out);
+    folder.keepPrivate();
   }
 
   /** Returns once they are durable. Each run's must be in the order of their numbers. */
@@ -115,8 +115,8 @@ public final class Dump {
     CRC32 crc = new CRC32();
     folder.add(
         file,
-        (channel, draft) -> {
-          OutputStream bytes = new CheckedOutputStream(Channels.newOutputStream(channel), crc);
+        draft -> {
+          OutputStream bytes = new CheckedOutputStream(draft, crc);
           Writer text = new BufferedWriter(new OutputStreamWriter(bytes, US_ASCII));
           account.writeTo(text);
           text.flush();
@@ -129,12 +129,13 @@ public final class Dump {
     return files.size();
   }
 
-  /** Reads all that it has written, and fails unless that is there and intact. */
+  /**
+   * Fails unless all its files, which were read back from the disk as they were added, are still
+   * there and intact.
+   */
   public void readBack() throws IOException {
     for (Path path : files) {
-      try (ArchiveFile file = ArchiveFile.open(path)) {
-        file.checkValues();
-      }
+      ArchiveFile.requireIntact(path);
     }
     for (Map.Entry<Path, Long> account : accountCrcs.entrySet()) {
       try (var in = new CheckedInputStream(Files.newInputStream(account.getKey()), new CRC32())) {

@@ -1,7 +1,9 @@
 package org.evbuf.archive;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -9,6 +11,7 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
+import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Grant;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +25,11 @@ final class Event implements Row {
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private final AtomicLong payloadBytes = new AtomicLong();
   private volatile long lastReadNanos = System.nanoTime();
-  private List<Batch.Key> files = List.of();
-  private int filesLeft;
+  private volatile OptionalLong contentHash = OptionalLong.empty();
+  private OptionalLong block = OptionalLong.empty();
+  private final List<Batch.Key> files;
+  private int filesEnded;
+  private int filesStored;
 
   /**
    * An event with all its fragments at hand.
@@ -40,6 +46,7 @@ final class Event implements Row {
     this.claim = claim;
     this.held = held;
     this.pageFrom = pageFrom;
+    files = Batch.Key.allOf(claim.grant());
     payloadBytes.set(bytesOf(held.fragments()));
   }
 
@@ -59,7 +66,7 @@ final class Event implements Row {
   /** The same giant, with none of its pages held. */
   Event unread() {
     Event bare = new Event(claim, new FragmentPage(List.of(), true), pageFrom);
-    bare.setFiles(files);
+    bare.setBlock(block);
     return bare;
   }
 
@@ -68,19 +75,36 @@ final class Event implements Row {
     return lastReadNanos;
   }
 
-  /** The streams that it is to be written to under this claim. */
-  void setFiles(List<Batch.Key> streams) {
-    files = streams;
-    filesLeft = streams.size();
+  void setBlock(OptionalLong number) {
+    block = number;
   }
 
+  /** Nothing if its run has no blocks. */
+  OptionalLong block() {
+    return block;
+  }
+
+  /** The streams that must have it before it is deleted. */
   List<Batch.Key> files() {
     return files;
   }
 
   /** One of its files is durable, or has failed. Returns whether that was the last. */
-  boolean onFileEnded() {
-    return --filesLeft == 0;
+  synchronized boolean onFileEnded(boolean stored) {
+    filesStored += stored ? 1 : 0;
+    return ++filesEnded == files.size();
+  }
+
+  synchronized boolean isInAllFiles() {
+    return filesStored == files.size();
+  }
+
+  /** A hash of its fragments and its result. It reads them, unless it has been written. */
+  long contentHash() throws IOException {
+    if (contentHash.isEmpty()) {
+      writeTo((subdetector, state, value) -> {});
+    }
+    return contentHash.orElseThrow();
   }
 
   @Override
@@ -88,13 +112,17 @@ final class Event implements Row {
     payloadBytes.set(bytesOf(held.fragments()));
     try {
       int count = 0;
+      HashStream64 hash = FragmentHasher.stream();
+      hash.putInt(grant().subdetectors()).putByteArray(grant().result());
       for (FragmentPage page = held; page != null; page = after(page)) {
         for (Fragment fragment : page.fragments()) {
           sink.accept(fragment.subdetector(), Hdf5Layout.PRESENT, fragment.value());
+          hash.putInt(fragment.subdetector()).putByteArray(fragment.value());
           count++;
         }
       }
       checkWhole(count);
+      contentHash = OptionalLong.of(hash.getAsLong());
     } catch (CompletionException | IllegalArgumentException | EvbufException failure) {
       String number = Long.toUnsignedString(grant().event());
       throw new PartialFailure("can't read event " + number + ": " + failure.getMessage(), failure);

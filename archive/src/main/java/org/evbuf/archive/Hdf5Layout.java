@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,10 +55,9 @@ final class Hdf5Layout {
   }
 
   /** {@code flags} are further datasets by name, with a byte for each row. */
-  static void write(
-      Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, FileChannel channel)
+  static void write(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, Draft draft)
       throws IOException {
-    Hdf5Writer file = new Hdf5Writer(channel);
+    Hdf5Writer file = new Hdf5Writer(draft);
     file.intAttribute("format_version", FORMAT_VERSION, true);
     file.intAttribute("run", (int) key.run(), false);
     file.textAttribute("stream", key.stream());

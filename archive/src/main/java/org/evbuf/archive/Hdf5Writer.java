@@ -8,9 +8,8 @@ import io.netty.buffer.Unpooled;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.util.Arrays;
+import java.util.zip.CRC32;
 
 /**
  * Writes, front to back, an HDF5 file whose root group holds scalar attributes and contiguous
@@ -40,37 +39,46 @@ final class Hdf5Writer {
 
   private static final int CONTIGUOUS = 1;
 
-  private final FileChannel channel;
+  /** Each dataset has this attribute, with the CRC-32 of its bytes. */
+  static final String DATASET_CHECK = "crc32";
+
+  private final Draft draft;
+  private final CRC32 datasetCrc = new CRC32();
   private final OutputStream out;
   private final ByteBuf rootMessages = Unpooled.buffer();
   private long position;
   private long datasetStart;
 
-  /** The channel must be an empty file's, and stays the caller's to sync and close. */
-  Hdf5Writer(FileChannel channel) throws IOException {
-    this.channel = channel;
-    out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
-    write(new byte[SUPERBLOCK_BYTES]);
+  /** The draft must be empty, and stays the caller's to sync and close. */
+  Hdf5Writer(Draft draft) throws IOException {
+    this.draft = draft;
+    out = new BufferedOutputStream(draft, 1 << 20);
+    draft.skipHead(SUPERBLOCK_BYTES);
+    position = SUPERBLOCK_BYTES;
     datasetStart = position;
-    // Links and attributes are all in the header, so there is no heap or index of either.
-    for (int type : new int[] {LINK_INFO, ATTRIBUTE_INFO}) {
-      add(rootMessages, type, bytes(0, 0).writeLongLE(NO_ADDRESS).writeLongLE(NO_ADDRESS));
-    }
+    add(rootMessages, LINK_INFO, allInHeader());
+    add(rootMessages, ATTRIBUTE_INFO, allInHeader());
     add(rootMessages, GROUP_INFO, bytes(0, 0));
   }
 
+  /** Says of links or attributes that there is no heap or index of them. */
+  private static ByteBuf allInHeader() {
+    return bytes(0, 0).writeLongLE(NO_ADDRESS).writeLongLE(NO_ADDRESS);
+  }
+
   void intAttribute(String name, int value, boolean signed) {
-    attribute(name, integerType(Integer.BYTES, signed), bytes().writeIntLE(value));
+    attribute(rootMessages, name, integerType(Integer.BYTES, signed), bytes().writeIntLE(value));
   }
 
   void textAttribute(String name, String ascii) {
     ByteBuf value = terminated(ascii);
-    attribute(name, bytes(0x13, 0, 0, 0).writeIntLE(value.readableBytes()), value);
+    attribute(rootMessages, name, bytes(0x13, 0, 0, 0).writeIntLE(value.readableBytes()), value);
   }
 
   /** Adds to the dataset that the next {@link #endDataset} names. Integers are little-endian. */
   void write(byte[] data) throws IOException {
     out.write(data);
+    datasetCrc.update(data);
     position += data.length;
   }
 
@@ -84,9 +92,13 @@ final class Hdf5Writer {
     add(messages, DATATYPE, integerType(elementBytes, false));
     add(messages, FILL_VALUE, bytes(3, ALLOCATE_LATE_AND_FILL_IF_SET));
     add(messages, LAYOUT, bytes(3, CONTIGUOUS).writeLongLE(datasetStart).writeLongLE(size));
+    add(messages, ATTRIBUTE_INFO, allInHeader());
+    ByteBuf crc = bytes().writeIntLE((int) datasetCrc.getValue());
+    attribute(messages, DATASET_CHECK, integerType(Integer.BYTES, false), crc);
     ByteBuf link = bytes(1, 0, name.length()).writeBytes(name.getBytes(US_ASCII));
     add(rootMessages, LINK, link.writeLongLE(position));
     writeObjectHeader(messages);
+    datasetCrc.reset();
     datasetStart = position;
   }
 
@@ -97,17 +109,15 @@ final class Hdf5Writer {
     // Version 2, with addresses and lengths of 8 bytes, from a base of 0, and no extension.
     ByteBuf superblock = bytes().writeBytes(SIGNATURE).writeBytes(bytes(2, 8, 8, 0));
     superblock.writeLongLE(0).writeLongLE(NO_ADDRESS).writeLongLE(position).writeLongLE(root);
-    channel.position(0);
-    out.write(withChecksum(superblock));
-    out.flush();
+    draft.writeHead(withChecksum(superblock));
   }
 
-  private void attribute(String name, ByteBuf type, ByteBuf value) {
+  private static void attribute(ByteBuf messages, String name, ByteBuf type, ByteBuf value) {
     ByteBuf space = dataspace();
     ByteBuf message = bytes(3, 0).writeShortLE(name.length() + 1);
     message.writeShortLE(type.readableBytes()).writeShortLE(space.readableBytes());
     message.writeByte(0).writeBytes(terminated(name)); // The name is in ASCII.
-    add(rootMessages, ATTRIBUTE, message.writeBytes(type).writeBytes(space).writeBytes(value));
+    add(messages, ATTRIBUTE, message.writeBytes(type).writeBytes(space).writeBytes(value));
   }
 
   private void writeObjectHeader(ByteBuf messages) throws IOException {

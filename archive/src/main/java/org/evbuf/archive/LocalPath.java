@@ -24,11 +24,27 @@ public final class LocalPath {
 
   /** Where evbuf keeps what this user's commands remember between starts. */
   public static Path stateFolder() {
-    String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    return parse(state.isEmpty() ? "~/.local/state" : state).resolve("evbuf");
+    return parse(isStateFolderChosen() ? chosenState() : "~/.local/state").resolve("evbuf");
+  }
+
+  static boolean isStateFolderChosen() {
+    return !chosenState().isEmpty();
+  }
+
+  private static String chosenState() {
+    return System.getenv().getOrDefault("XDG_STATE_HOME", "");
+  }
+
+  /** Java replaces the bytes that it can't decode, which would turn one name into another. */
+  static void requireDecoded(String text) {
+    if (text.indexOf(0xfffd) >= 0) {
+      throw new IllegalArgumentException(
+          text + " has bytes that are no letters in this locale: set LC_ALL to one that has them");
+    }
   }
 
   static void check(String text) {
+    requireDecoded(text);
     if (REMOTE.matcher(text).lookingAt()) {
       throw new IllegalArgumentException(
           "%s is an address, and evbuf takes only local paths. Mount it, or write ./%s for a local one of that name"

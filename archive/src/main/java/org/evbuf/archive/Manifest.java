@@ -6,10 +6,13 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -17,7 +20,8 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
 /**
  * A final block's ledger, and the files of it that one folder got.
  *
- * @param complete whether these files have all the events that the ledger counts, in every stream
+ * @param complete whether the ledger is final and unsalvaged, and these files have all the events
+ *     that it counts, in every stream
  * @param ledger as {@link BlockLedger#fields}, or empty if the buffer had forgotten it
  */
 record Manifest(
@@ -43,7 +47,10 @@ record Manifest(
     return new Manifest(
         run,
         new BigInteger(Long.toUnsignedString(block)),
-        ledger.filter(known -> known.counts().streams().equals(streams)).isPresent(),
+        ledger
+            .filter(known -> known.isFinal() && !known.salvaged())
+            .filter(known -> known.counts().streams().equals(streams))
+            .isPresent(),
         ledger.map(BlockLedger::fields).orElse(Map.of()),
         notes.stream()
             .sorted(Comparator.comparing(FileNote::path))
@@ -59,13 +66,36 @@ record Manifest(
   }
 
   static boolean isAt(Path file) {
-    return file.toString().endsWith(".json") && file.resolveSibling("").endsWith(FOLDER);
+    return Leaving.nameOf(file).endsWith(".json") && file.resolveSibling("").endsWith(FOLDER);
   }
 
-  /** Whether any file that the manifest lists is still in its archive. */
-  static boolean hasFilesBeside(Path manifest) throws IOException {
-    Path root = manifest.resolveSibling("../..").normalize();
-    return JSON.readValue(Files.readAllBytes(manifest), Manifest.class).files.stream()
-        .anyMatch(file -> Files.exists(root.resolve(file.path)));
+  static Manifest read(Path file) throws IOException {
+    return JSON.readValue(Files.readAllBytes(file), Manifest.class);
+  }
+
+  /**
+   * Whether any file that it lists is still in the run's folder.
+   *
+   * @throws IOException if one may be there, out of sight
+   */
+  boolean hasFilesIn(Path runFolder, Volumes.Mounts mounts) throws IOException {
+    Map<Path, Set<String>> namesByFolder = new TreeMap<>();
+    for (Listed file : files) {
+      namesByFolder
+          .computeIfAbsent(runFolder.resolve(file.stream), first -> new HashSet<>())
+          .add(Leaving.nameOf(Path.of(file.path)));
+    }
+    for (Map.Entry<Path, Set<String>> folder : namesByFolder.entrySet()) {
+      mounts.require(folder.getKey());
+      // A listing may miss a file that another mover renames meanwhile, so it takes two.
+      for (int look = 0; look < 2 && !Files.notExists(folder.getKey()); look++) {
+        try (Stream<Path> present = Files.list(folder.getKey())) {
+          if (present.map(Leaving::nameOf).anyMatch(folder.getValue()::contains)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 }

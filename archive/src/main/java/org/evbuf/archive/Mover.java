@@ -1,40 +1,29 @@
 package org.evbuf.archive;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves an archive's files to another folder, or to a {@link Shipper}, while archivers add to it.
- * It removes a file only once its copy is durable and has been compared with it, and it never
- * removes a folder.
+ * It removes a file only if it is intact and its {@link Destination} has it, and it never removes a
+ * folder.
  */
 public final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
   private static final long PAUSE_MS = 1_000;
   private static final long PAUSE_AFTER_FAILURE_MS = 10_000;
-
-  /** A file's name just before it is removed. */
-  private static final Pattern LEAVING =
-      Pattern.compile("(.*\\.(?:h5|json))\\.[-0-9a-f]+\\.leaving");
+  private static final long POLL_MS = 100;
 
   /**
    * What a mover has done.
@@ -43,35 +32,26 @@ public final class Mover {
    */
   public record Totals(long files, long bytes, long failures) {}
 
-  /** Removes a file once it is safe elsewhere, and says whether no other mover was first. */
-  private interface Destination {
-    boolean take(Path file) throws IOException;
-  }
-
   private final Path from;
   private final Destination destination;
+  private final Volumes volumes;
+  private final HangWatch watch;
   private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run, "evbuf-archive-mover");
   private Totals totals = new Totals(0, 0, 0);
 
-  Mover(Path from, ArchiveFolder to) {
-    this(from, (Destination) file -> remove(file, copy(file, from.relativize(file), to)));
-  }
-
-  private Mover(Path from, Destination destination) {
+  Mover(Path from, Destination destination, Volumes volumes, Duration patience) {
     this.from = from;
     this.destination = destination;
+    this.volumes = volumes;
+    watch = new HangWatch(patience);
   }
 
   /** Removes each file once the shipper has succeeded with it. */
   public static Mover shipping(Path from, Shipper shipper) throws IOException {
     requireFolder(from);
-    return new Mover(
-        from,
-        file -> {
-          shipper.ship(file, from.relativize(file));
-          return Files.deleteIfExists(file);
-        });
+    Duration patience = HangWatch.PATIENCE.plus(shipper.timeout());
+    return new Mover(from, new Destination.Remote(shipper), Volumes.local(), patience);
   }
 
   private static void requireFolder(Path from) throws IOException {
@@ -91,7 +71,8 @@ public final class Mover {
       throw new IllegalArgumentException(
           "can't move files from %s to %s, as one folder holds the other".formatted(from, to));
     }
-    return new Mover(from, new ArchiveFolder(to));
+    Destination folder = new Destination.Folder(new ArchiveFolder(to));
+    return new Mover(from, folder, Volumes.local(), HangWatch.PATIENCE);
   }
 
   /** Moves files as they come, on a thread of its own. Call it once. */
@@ -100,11 +81,13 @@ public final class Mover {
     thread.start();
   }
 
-  /** Waits for one more pass, and ends the thread. */
+  /** Waits for one more pass, unless that hangs, and ends the thread. */
   public Totals finish() throws InterruptedException {
     stopping.complete(true);
-    thread.join();
-    return totals();
+    while (thread.isAlive() && !watch.hangs()) {
+      thread.join(POLL_MS);
+    }
+    return totals(thread.isAlive());
   }
 
   private void run() {
@@ -115,86 +98,99 @@ public final class Mover {
     moveAll();
   }
 
-  /** Any thread may call it. */
-  public synchronized Totals totals() {
-    return totals;
+  /** A move that hangs counts as a failure. Any thread may call it. */
+  public Totals totals() {
+    return totals(watch.hangs());
+  }
+
+  private synchronized Totals totals(boolean hung) {
+    return new Totals(totals.files, totals.bytes, totals.failures + (hung ? 1 : 0));
+  }
+
+  /**
+   * Fails if the folder owes manifests that no archiver is there to write. It may take some
+   * seconds.
+   */
+  public void requireNoManifestsOwed() throws IOException, InterruptedException {
+    List<String> blocks = BlockNotes.unattended(from);
+    if (!blocks.isEmpty()) {
+      throw new IOException(
+          "%s has yet to get the manifest of %s%s. Keep the folder, and run an archiver in it until that is final"
+              .formatted(
+                  from,
+                  blocks.get(0),
+                  blocks.size() > 1 ? ", and " + (blocks.size() - 1) + " more" : ""));
+    }
   }
 
   /** Makes one pass. A file that can't be moved stays, and holds up no other. */
   public Totals moveAll() {
     Pass pass = new Pass();
     try {
-      Files.walkFileTree(from, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, pass);
-      pass.moveManifests();
-    } catch (IOException failure) {
-      pass.visitFileFailed(from, failure);
+      pass.run();
+    } catch (IOException | RuntimeException | Error failure) {
+      pass.leave(from, failure);
     }
+    watch.end();
     synchronized (this) {
       totals = new Totals(totals.files, totals.bytes, pass.failures);
       return totals;
     }
   }
 
-  private final class Pass extends SimpleFileVisitor<Path> {
+  private final class Pass {
     long failures;
 
-    /** They go last, so that one that has arrived vouches for its files. */
-    final List<Path> manifests = new ArrayList<>();
-
-    void moveManifests() {
-      for (Path manifest : manifests) {
+    void run() throws IOException {
+      watch.begin("Listing " + from, 0);
+      ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
+      listing.unread().forEach(this::leave);
+      List<List<Path>> files = new ArrayList<>(listing.files());
+      // Manifests go last, so that one that has arrived vouches for its files.
+      files.sort(Comparator.comparing(paths -> Manifest.isAt(paths.get(0))));
+      for (List<Path> paths : files) {
         try {
-          move(manifest);
-        } catch (IOException failure) {
-          visitFileFailed(manifest, failure);
+          move(paths);
+        } catch (IOException | RuntimeException failure) {
+          leave(paths.get(0), failure);
         }
       }
     }
 
-    @Override
-    public FileVisitResult visitFile(Path found, BasicFileAttributes attributes) {
-      String name = found.toString();
-      Matcher leaving = LEAVING.matcher(name);
-      try {
-        if (name.endsWith(".h5")) {
-          move(found);
-        } else if (Manifest.isAt(found)) {
-          manifests.add(found);
-        } else if (leaving.matches()) {
-          move(Files.move(found, Path.of(leaving.group(1)), ATOMIC_MOVE));
-        }
-      } catch (IOException failure) {
-        return visitFileFailed(found, failure);
-      }
-      return FileVisitResult.CONTINUE;
-    }
-
-    @Override
-    public FileVisitResult visitFileFailed(Path file, IOException failure) {
-      boolean takenByAnother =
-          failure instanceof NoSuchFileException gone && file.toString().equals(gone.getFile());
-      if (!takenByAnother && failures++ == 0) {
+    void leave(Path file, Throwable failure) {
+      if (!wasTakenByAnother(file, failure) && failures++ == 0) {
         LOG.error("Can't move {}, which stays where it is: {}", file, failure.toString());
       }
-      return FileVisitResult.CONTINUE;
-    }
-
-    @Override
-    public FileVisitResult postVisitDirectory(Path folder, IOException failure) {
-      return failure == null ? FileVisitResult.CONTINUE : visitFileFailed(folder, failure);
     }
   }
 
-  private void move(Path file) throws IOException {
+  private static boolean wasTakenByAnother(Path file, Throwable failure) {
+    Throwable cause = failure instanceof PartialFailure ? failure.getCause() : failure;
+    return cause instanceof NoSuchFileException gone
+        && String.valueOf(gone.getFile()).contains(Leaving.nameOf(file))
+        && Files.notExists(file);
+  }
 
-    // Only an archiver's files appear whole. Whoever still writes to another would lose the rest.
-    if (!Manifest.isAt(file)) {
-      ArchiveFile.requireFullLength(file);
-    } else if (Manifest.hasFilesBeside(file)) {
-      return;
+  /** Moves the file to which all these paths lead. */
+  private void move(List<Path> paths) throws IOException {
+    Path any = paths.get(0);
+    long bytes = Files.size(any);
+    watch.begin("Moving " + any, bytes);
+    Path file;
+    if (Manifest.isAt(any)) {
+      Manifest manifest = Manifest.read(any);
+      file = ownPath(paths, manifest.run(), Manifest.FOLDER);
+      Path runFolder = file.toAbsolutePath().resolveSibling("..").normalize();
+      if (manifest.hasFilesIn(runFolder, volumes.mounts())) {
+        return;
+      }
+    } else {
+      // Only an archiver's files appear whole. Whoever still writes to another would lose the rest.
+      Batch.Key stream = ArchiveFile.requireIntact(any);
+      file = ownPath(paths, stream.run(), stream.stream());
     }
-    long bytes = Files.size(file);
-    if (destination.take(file)) {
+    file = Leaving.undo(file);
+    if (destination.take(file, from.relativize(file))) {
       LOG.info("Moved {}", file);
       synchronized (this) {
         totals = new Totals(totals.files + 1, totals.bytes + bytes, totals.failures);
@@ -202,38 +198,14 @@ public final class Mover {
     }
   }
 
-  /** An equal file that is already there is written again, since its sync may have failed. */
-  private static Path copy(Path file, Path name, ArchiveFolder to) throws IOException {
-    if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) {
-      throw new IOException("a link leads to it, and it is in the other folder already");
-    }
-    Path copy = to.resolve(name);
-    if (Files.exists(copy) && Files.mismatch(file, copy) >= 0) {
-      throw new IOException(copy + " is there already, with other bytes");
-    }
-    to.add(
-        copy,
-        (channel, draft) -> {
-          Files.copy(file, Channels.newOutputStream(channel));
-          channel.force(true);
-          if (Files.mismatch(file, draft) >= 0) {
-            throw new IOException("its copy reads back wrong");
-          }
-        });
-    return copy;
-  }
-
-  /**
-   * The copy may be the file itself, through a link or a second mount, or another mover may be
-   * taking it back. So the file first gives up its name, and the copy must outlast that.
-   */
-  private static boolean remove(Path file, Path copy) throws IOException {
-    String suffix = "." + UUID.randomUUID() + ".leaving";
-    Path leaving = Files.move(file, Path.of(file + suffix), ATOMIC_MOVE);
-    if (!Files.exists(copy) || Files.exists(Path.of(copy + suffix))) {
-      Files.move(leaving, file, ATOMIC_MOVE);
-      throw new IOException(copy + " is the same file, or has been taken away");
-    }
-    return Files.deleteIfExists(leaving);
+  /** Of the paths that links give a file, the one that is most like its path in a manifest. */
+  private static Path ownPath(List<Path> paths, long run, String folder) {
+    Comparator<Path> order =
+        Comparator.<Path, Boolean>comparing(Files::isSymbolicLink)
+            .thenComparing(path -> !path.resolveSibling("").endsWith("run-" + run + "/" + folder))
+            .thenComparing(path -> !path.resolveSibling("").endsWith(folder))
+            .thenComparing(Path::getNameCount)
+            .thenComparing(Comparator.naturalOrder());
+    return Collections.min(paths, order);
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -12,21 +11,21 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunRecord;
-import org.evbuf.protocol.SpanLedger;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts archived events into an open run, under their own numbers, for filters to take again. Keys
- * are write-once, so a replay that was cut short can simply be repeated.
+ * Puts archived events into an open run, under their own numbers, for filters to take again. It
+ * succeeds only if every fragment in its files gets {@code SAVED}. Keys are write-once, so a repeat
+ * of one that was cut short puts the rest.
  */
 public final class Replay {
   private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
@@ -41,17 +40,18 @@ public final class Replay {
   /** A larger event goes in parts. */
   private static final int MOST_HELD_BYTES = 4 * MOST_BYTES;
 
+  private static final int MOST_NAMED = 10;
   private static final Duration BUSY_WAIT = Duration.ofSeconds(30);
   private static final long FULL_PAUSE_MS = 500;
 
   /**
    * What a replay has done.
    *
-   * @param events each once, however many files have it
+   * @param events those that were put: each once, however many files have it
    * @param incomplete those of them that lack fragments
-   * @param finished those of them that the run had finished long ago, and so didn't take
+   * @param empty the files' other events, which have no fragment and so can't begin in any run
    */
-  public record Totals(long files, long events, long incomplete, long finished, long bytes) {}
+  public record Totals(long files, long events, long incomplete, long empty, long bytes) {}
 
   private record Put(long event, int subdetector, byte[] value) {}
 
@@ -59,16 +59,9 @@ public final class Replay {
   private final long run;
   private final ReplaySource source;
 
-  /** All of an archiver's copies of an event have the same fragments. A dump's may have others. */
-  private final boolean copiesAgree;
-
   private final Roaring64Bitmap notInFiles = new Roaring64Bitmap();
-  private final Set<Long> saidFinished = new HashSet<>();
   private final Roaring64Bitmap closed = new Roaring64Bitmap();
   private final Roaring64Bitmap tooLate = new Roaring64Bitmap();
-
-  /** The events that the run is known to count as incomplete, and that it hadn't finished. */
-  private final Roaring64Bitmap seenIncomplete = new Roaring64Bitmap();
 
   private final List<Put> unsent = new ArrayList<>();
   private final List<Long> unmarked = new ArrayList<>();
@@ -76,14 +69,13 @@ public final class Replay {
   private boolean sentSinceLook = true;
   private long unsentBytes;
   private long incomplete;
-  private long finished;
+  private long empty;
   private long bytes;
 
   private Replay(EvbufClient client, long run, ReplaySource source) {
     this.client = client;
     this.run = run;
     this.source = source;
-    copiesAgree = source.files.stream().noneMatch(ReplaySource.Entry::dump);
   }
 
   /**
@@ -110,7 +102,11 @@ public final class Replay {
     }
     replay.requireAllTaken(source.events());
     return new Totals(
-        source.files.size(), source.events(), replay.incomplete, replay.finished, replay.bytes);
+        source.files.size(),
+        source.events() - replay.empty,
+        replay.incomplete,
+        replay.empty,
+        replay.bytes);
   }
 
   private void put(NavigableSet<Long> slice) throws IOException, InterruptedException {
@@ -118,27 +114,6 @@ public final class Replay {
       add(event);
     }
     send();
-    if (!saidFinished.isEmpty()) {
-      countFinished(slice);
-    }
-  }
-
-  /**
-   * An event that got TOO_LATE may have finished, or never have come. The run's ledger can often
-   * tell.
-   */
-  private void countFinished(NavigableSet<Long> slice) {
-    SpanLedger whole = client.admin().ledger(run, slice.first(), slice.last()).join();
-    boolean allBegan = whole.uncertain() == 0 && whole.begun() == slice.size();
-    for (long event : saidFinished) {
-      seenIncomplete.removeLong(event);
-      if (allBegan || client.admin().ledger(run, event, event).join().finished() > 0) {
-        finished++;
-      } else {
-        tooLate.addLong(event);
-      }
-    }
-    saidFinished.clear();
   }
 
   private void requireAllTaken(long events) throws IOException {
@@ -147,19 +122,14 @@ public final class Replay {
       losses.add(describe(closed, "were marked incomplete before all their fragments were put"));
     }
     if (!tooLate.isEmpty()) {
-      losses.add(describe(tooLate, "are too old for it to tell whether it has had them"));
+      losses.add(
+          describe(tooLate, "are too old for it to tell whether it has had these fragments"));
     }
     if (!notInFiles.isEmpty()) {
       losses.add(
           describe(
               notInFiles,
               "have fragments that are lacking or damaged in these dumps, and that another node's may have"));
-    }
-    long unexplained = finished == 0 ? 0 : unexplainedIncomplete();
-    if (unexplained > 0) {
-      losses.add(
-          "up to %d may have been finished without all their fragments, as it no longer knows what its earlier incomplete events lacked"
-              .formatted(Math.min(unexplained, finished)));
     }
     if (!losses.isEmpty()) {
       throw new IOException(
@@ -168,19 +138,19 @@ public final class Replay {
     }
   }
 
-  /**
-   * A finished event leaves only the run's counts. An incomplete one may have been marked half put,
-   * unless this replay has seen it, or a replay has marked it. Those two sets may overlap.
-   */
-  private long unexplainedIncomplete() {
-    Ledger ledger = client.admin().ledger(run).join();
-    return ledger.incomplete()
-        - Math.max(seenIncomplete.getLongCardinality(), copiesAgree ? ledger.replayed() : 0);
-  }
-
   private static String describe(Roaring64Bitmap events, String fate) {
-    return "%d, from event %s on, %s"
-        .formatted(events.getLongCardinality(), Long.toUnsignedString(events.first()), fate);
+    return "%d, from event %s on, %s (%s%s)"
+        .formatted(
+            events.getLongCardinality(),
+            Long.toUnsignedString(events.first()),
+            fate,
+            events.stream()
+                .limit(MOST_NAMED)
+                .mapToObj(Long::toUnsignedString)
+                .collect(Collectors.joining(", ")),
+            events.getLongCardinality() > MOST_NAMED
+                ? " and more, up to " + Long.toUnsignedString(events.last())
+                : "");
   }
 
   private void check(List<ReplaySource.Entry> files) {
@@ -237,11 +207,10 @@ public final class Replay {
         }
       }
     }
-    if (!event.isWhole()) {
+    if (event.parts.isEmpty()) {
+      empty++;
+    } else if (!event.isWhole()) {
       unmarked.add(event.number);
-      if (!event.parts.isEmpty()) {
-        seenIncomplete.addLong(event.number);
-      }
     }
     if (event.lacksSavedFragment()) {
       notInFiles.addLong(event.number);
@@ -253,7 +222,7 @@ public final class Replay {
   }
 
   private void send() throws InterruptedException {
-    while (!unsent.isEmpty()) {
+    do {
       List<Put> puts = List.copyOf(unsent);
       unsent.clear();
       List<CompletableFuture<PutResult>> results =
@@ -265,35 +234,37 @@ public final class Replay {
       for (int i = 0; i < puts.size(); i++) {
         settle(puts.get(i), results.get(i).join());
       }
+      markThosePut();
       Thread.sleep(unsent.isEmpty() ? 0 : FULL_PAUSE_MS);
-    }
-    for (int from = 0; from < unmarked.size(); from += MOST_MARKS) {
-      unmarked.stream()
+    } while (!unsent.isEmpty());
+    bytes += unsentBytes;
+    unsentBytes = 0;
+    sentSinceLook = true;
+  }
+
+  /** No filter takes such an event before its mark, and the others may be waiting for its room. */
+  private void markThosePut() {
+    Set<Long> waiting = unsent.stream().map(Put::event).collect(Collectors.toSet());
+    List<Long> due = unmarked.stream().filter(event -> !waiting.contains(event)).toList();
+    for (int from = 0; from < due.size(); from += MOST_MARKS) {
+      due.stream()
           .skip(from)
           .limit(MOST_MARKS)
-          .map(
-              event ->
-                  copiesAgree
-                      ? client.admin().markReplayed(run, event)
-                      : client.admin().markIncomplete(run, event, event))
+          .map(event -> client.admin().markReplayed(run, event))
           .toList()
           .forEach(CompletableFuture::join);
     }
-    incomplete += unmarked.size();
-    bytes += unsentBytes;
-    unmarked.clear();
-    unsentBytes = 0;
-    sentSinceLook = true;
+    incomplete += due.size();
+    unmarked.retainAll(waiting);
   }
 
   private void settle(Put put, PutResult result) {
     if (result.answer() == Answer.FULL) {
       unsent.add(put);
     } else if (result.answer() == Answer.FINISHED || result.answer() == Answer.TOO_LATE) {
-      saidFinished.add(put.event);
+      tooLate.addLong(put.event);
     } else if (result.answer() == Answer.EVENT_CLOSED) {
       closed.addLong(put.event);
-      seenIncomplete.addLong(put.event);
     } else if (!result.saved()) {
       throw new EvbufException(
           result.answer(),

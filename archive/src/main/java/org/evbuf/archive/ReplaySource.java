@@ -1,7 +1,6 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
@@ -30,49 +28,54 @@ final class ReplaySource implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 5;
 
   /** What is known of a file without opening it again. */
-  record Entry(
-      Path path, long run, int subdetectors, long firstEvent, long lastEvent, boolean dump) {}
+  record Entry(Path path, long run, int subdetectors, long firstEvent, long lastEvent) {}
 
   final List<Entry> files = new ArrayList<>();
   private final Roaring64Bitmap events = new Roaring64Bitmap();
   private final Map<Path, ArchiveFile> opened = new LinkedHashMap<>();
   private final LongIterator unsliced;
 
-  /** Opens each file once, so that a damaged table shows before anything is put. */
   ReplaySource(List<Path> paths) throws IOException {
-    for (Path path : filesIn(paths)) {
+    this(paths, Volumes.local());
+  }
+
+  /** Opens each file once, so that a damaged table shows before anything is put. */
+  ReplaySource(List<Path> paths, Volumes volumes) throws IOException {
+    for (Path path : filesIn(paths, volumes)) {
       try (ArchiveFile file = ArchiveFile.open(path)) {
         for (int row = 0; row < file.events; row++) {
           events.addLong(file.event(row));
         }
         files.add(
             new Entry(
-                path,
-                file.run,
-                file.subdetectors,
-                file.event(0),
-                file.event(file.events - 1),
-                file.isDump()));
+                path, file.run, file.subdetectors, file.event(0), file.event(file.events - 1)));
       }
     }
     unsliced = events.getLongIterator();
   }
 
-  private static SortedSet<Path> filesIn(List<Path> paths) throws IOException {
+  private static SortedSet<Path> filesIn(List<Path> paths, Volumes volumes) throws IOException {
     SortedSet<Path> files = new TreeSet<>();
     for (Path path : paths) {
-      try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-        List<Path> found =
-            all.filter(file -> file.equals(path) || file.toString().endsWith(".h5"))
-                .filter(Files::isRegularFile)
-                .toList();
-        if (found.isEmpty()) {
-          throw new NoSuchFileException(path.toString(), null, "there is no .h5 file here");
-        }
-        files.addAll(found);
-      }
+      files.addAll(Files.isRegularFile(path) ? List.of(path) : filesIn(path, volumes.mounts()));
     }
     return files;
+  }
+
+  private static List<Path> filesIn(Path folder, Volumes.Mounts mounts) throws IOException {
+    ArchiveListing listing = ArchiveListing.of(folder, mounts);
+    if (!listing.unread().isEmpty()) {
+      throw listing.unread().values().iterator().next();
+    }
+    List<Path> found =
+        listing.files().stream()
+            .map(paths -> paths.get(0))
+            .filter(file -> !Manifest.isAt(file))
+            .toList();
+    if (found.isEmpty()) {
+      throw new NoSuchFileException(folder.toString(), null, "there is no .h5 file here");
+    }
+    return found;
   }
 
   /** Each counts once, however many files have it. */

@@ -1,6 +1,7 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +22,30 @@ public record Shipper(String command, Duration timeout) {
 
   private static final Pattern QUOTED = Pattern.compile("'[^']*'|\"[^\"]*\"");
 
+  /**
+   * Runs the command, which is $1, in a session that the terminal's signals don't reach. A service
+   * manager may signal it all the same, and some tools then exit with 0, so any signal fails it.
+   * The whole session is killed when its input ends, as it does with the archiver. Any step of a
+   * list or a pipe may be the one that fails.
+   */
+  private static final String GUARD =
+      """
+      (trap '' HUP INT QUIT TERM; read -r; kill -KILL 0) <&0 >/dev/null 2>&1 &
+      watcher=$!
+      disown
+      signal=
+      trap 'signal=1' HUP INT QUIT TERM
+      bash -e -o pipefail -c "$1" </dev/null
+      code=$?
+      [ -z "$signal" ] || exit 143
+      kill -KILL $watcher
+      exit $code
+      """;
+
+  private static final long LAST_OUTPUT_MS = 100;
+
   public Shipper {
+    LocalPath.requireDecoded(command);
     // Events would be deleted on the word of a command that never saw them, or that sends every
     // file to one place.
     if (!command.contains("{file}") || !command.contains("{name}")) {
@@ -39,19 +63,23 @@ public record Shipper(String command, Duration timeout) {
   }
 
   void ship(Path file, Path name) throws IOException {
+    LocalPath.requireDecoded(file.toAbsolutePath().toString());
     String script =
         command.replace("{file}", "\"$EVBUF_FILE\"").replace("{name}", "\"$EVBUF_NAME\"");
-    // Any step of a list or a pipe may be the one that fails. Standard output is kept for results.
     ProcessBuilder builder =
-        new ProcessBuilder("bash", "-e", "-o", "pipefail", "-c", "exec >&2 </dev/null\n" + script)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
+        new ProcessBuilder("setsid", "bash", "-c", GUARD, "ship", script).redirectErrorStream(true);
     builder.environment().put("EVBUF_FILE", file.toAbsolutePath().toString());
     builder.environment().put("EVBUF_NAME", name.toString());
     Process process = builder.start();
+    Thread output = new Thread(() -> passOn(process.getInputStream()), "evbuf-ship-output");
+    output.setDaemon(true);
     try {
+      output.start();
       if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
         throw new IOException("shipping " + name + " took over " + timeout.toMillis() + " ms");
-      } else if (process.exitValue() != 0) {
+      }
+      output.join(LAST_OUTPUT_MS);
+      if (process.exitValue() != 0) {
         throw new IOException("shipping " + name + " ended with exit code " + process.exitValue());
       }
     } catch (InterruptedException interrupted) {
@@ -63,6 +91,18 @@ public record Shipper(String command, Duration timeout) {
         process.destroyForcibly();
         children.forEach(ProcessHandle::destroyForcibly);
       }
+    }
+  }
+
+  /**
+   * Through this process's own log, which never waits for its reader. Standard output is kept for
+   * results.
+   */
+  private static void passOn(InputStream output) {
+    try (output) {
+      output.transferTo(System.err);
+    } catch (IOException closed) {
+      // The command has been killed.
     }
   }
 }

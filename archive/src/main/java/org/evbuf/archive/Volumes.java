@@ -1,136 +1,211 @@
 package org.evbuf.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps files from being written beneath a volume that is not mounted, where the next mount would
- * hide them. An empty mount point looks like any folder, so this goes by the machine's fstab and by
- * a list of the volumes that this user has written to.
+ * hide them, and such a volume from passing for empty. An empty mount point looks like any folder,
+ * so this goes by the machine's fstab and by lists of the volumes that this user has written to.
+ * Any thread may call it.
  */
 public final class Volumes {
   private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
-  private static final Pattern ESCAPED = Pattern.compile("\\\\([0-7]{3})");
-  private static final Pattern TO_ESCAPE = Pattern.compile("[\\s\\\\]");
+
+  /** A look at another volume's path hangs if that is a dead network mount. */
+  private static final long LOOKUP_MS = 5_000;
+
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-fstab", true));
 
   /** A file can be renamed only within one. */
   public record Volume(String mountPoint, Object device) {}
 
-  // All three have the layout of fstab(5).
-  private final Path mounts;
-  private final Path fstab;
-  private final Path used;
+  /**
+   * The mount points at one moment.
+   *
+   * @param absent each that should be mounted and isn't, with the files that say so
+   */
+  record Mounts(List<String> mounted, Map<String, String> absent) {
+    /** The mount points above a folder, which needn't exist. It fails if any is absent. */
+    List<String> require(Path folder) throws IOException {
+      String real = realPath(folder) + "/";
+      for (Map.Entry<String, String> each : absent.entrySet()) {
+        if (real.startsWith(each.getKey() + "/")) {
+          throw new IOException(
+              "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
+                  .formatted(each.getKey(), each.getValue()));
+        }
+      }
+      return mounted.stream().filter(point -> real.startsWith(point + "/")).toList();
+    }
+  }
 
-  /** Each mount point that has to be mounted, and the file that says so. */
-  private final Map<String, Path> expected = new ConcurrentHashMap<>();
+  private final MountTable mounts;
+  private final MountTable fstab;
+  private final List<MountTable> used;
 
-  Volumes(Path mounts, Path fstab, Path used) {
-    this.mounts = mounts;
-    this.fstab = fstab;
-    this.used = used;
+  /** Each mount point that has to be mounted, and the files that say so. */
+  private final Map<String, String> expected = new ConcurrentHashMap<>();
+
+  /** The mount points that a later start is sure to know of. */
+  private final Set<String> noted = ConcurrentHashMap.newKeySet();
+
+  /** Where the paths in fstab lead, as they may pass through links. */
+  private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
+
+  Volumes(Path mounts, Path fstab, List<Path> used) {
+    this.mounts = new MountTable(mounts);
+    this.fstab = new MountTable(fstab);
+    this.used = used.stream().map(MountTable::new).toList();
   }
 
   /** This machine's, as this user knows them. */
   public static Volumes local() {
-    return new Volumes(
-        Path.of("/proc/self/mounts"),
-        Path.of("/etc/fstab"),
-        LocalPath.stateFolder().resolve("volumes"));
+    List<Path> lists = new ArrayList<>(List.of(LocalPath.stateFolder().resolve("volumes")));
+    if (!LocalPath.isStateFolderChosen()) {
+      // Java gives a user without an account the home "?".
+      lists.removeIf(list -> !list.isAbsolute());
+      listOutsideHome(Path.of("/var/tmp")).ifPresent(lists::add);
+    }
+    return new Volumes(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), lists);
+  }
+
+  /** A home may be absent, or new at each start. Nothing if another user has taken the place. */
+  static Optional<Path> listOutsideHome(Path shared) {
+    try {
+      Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+      Path folder = shared.resolve("evbuf-volumes-" + user);
+      Files.createDirectories(folder, Access.OWNER.ofFolder());
+      return Files.getAttribute(folder, "unix:uid", NOFOLLOW_LINKS).equals(user)
+          ? Optional.of(folder.resolve("volumes"))
+          : Optional.empty();
+    } catch (IOException failure) {
+      LOG.debug("There is no place for a list of volumes in {}", shared, failure);
+      return Optional.empty();
+    }
   }
 
   /**
-   * The volume of a folder, which needn't exist yet. Any thread may call it.
+   * The volume of a folder that is about to be written to, and needn't exist yet.
    *
    * @throws IOException if it belongs on one that is not mounted
    */
   public Volume require(Path folder) throws IOException {
-    Path whole = folder.toAbsolutePath();
-    Path existing = existingPart(whole);
-    Path real = realPath(whole);
-    for (Path table : List.of(used, fstab)) {
-      if (Files.exists(table)) {
-        pointsAbove(real, table).forEach(point -> expected.put(point, table));
-      }
-    }
-    List<String> mounted = pointsAbove(real, mounts);
-    for (Map.Entry<String, Path> each : expected.entrySet()) {
-      if (isAbove(each.getKey(), real) && !mounted.contains(each.getKey())) {
-        throw new IOException(
-            "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
-                .formatted(each.getKey(), each.getValue()));
-      }
-    }
-    mounted.forEach(this::remember);
+    List<String> above = mounts().require(folder);
+    above.forEach(this::note);
     return new Volume(
-        mounted.stream().max(Comparator.comparingInt(String::length)).orElse("/"),
-        Files.getAttribute(existing, "unix:dev"));
+        above.stream().max(Comparator.comparingInt(String::length)).orElse("/"),
+        Files.getAttribute(existingPart(folder.toAbsolutePath()), "unix:dev"));
   }
 
-  /** Where a folder is, or would be made, once links are followed. */
+  /** Likewise, for the only copies of data: it also fails if a later start wouldn't know of it. */
+  Volume requireNoted(Path folder) throws IOException {
+    Volume volume = require(folder);
+    if (!volume.mountPoint.equals("/") && !noted.contains(volume.mountPoint)) {
+      throw new IOException(
+          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder that this user may write to"
+              .formatted(volume.mountPoint, fstab.file()));
+    }
+    return volume;
+  }
+
+  Mounts mounts() throws IOException {
+    // A volume is listed only after it has been mounted, so the lists are read first.
+    Map<String, String> listed = new HashMap<>();
+    for (MountTable list : used) {
+      list.points().forEach(point -> listed.merge(point, list.file().toString(), Volumes::both));
+    }
+    expected.putAll(listed);
+    Map<String, String> absent = new HashMap<>(expected);
+    List<String> mounted = mounts.points();
+    for (String point : fstab.points()) {
+      String real = mounted.contains(point) ? point : realPoint(point);
+      absent.put(real, listed.merge(real, fstab.file().toString(), Volumes::both));
+      noted.add(real);
+    }
+    expected.putAll(listed);
+    mounted.forEach(absent::remove);
+    return new Mounts(mounted, absent);
+  }
+
+  private static String both(String file, String other) {
+    return file + " and " + other;
+  }
+
+  /** Only the first call for a path waits for it. */
+  private String realPoint(String point) {
+    return realPoints.computeIfAbsent(point, Volumes::lookUp).getNow(point);
+  }
+
+  private static CompletableFuture<String> lookUp(String point) {
+    CompletableFuture<String> real =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    return realPath(Path.of(point)).toString();
+                  } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                  }
+                },
+                LOOKUPS)
+            .exceptionally(leadsNowhere -> point);
+    real.copy().completeOnTimeout(point, LOOKUP_MS, TimeUnit.MILLISECONDS).join();
+    return real;
+  }
+
+  /**
+   * Where a folder is, or would be made, once links are followed.
+   *
+   * @throws IOException if a link on the way leads nowhere
+   */
   public static Path realPath(Path folder) throws IOException {
     Path whole = folder.toAbsolutePath();
     Path existing = existingPart(whole);
+    if (Files.isSymbolicLink(existing) && !Files.exists(existing)) {
+      throw new IOException(
+          "the link %s leads to %s, which is not there"
+              .formatted(existing, Files.readSymbolicLink(existing)));
+    }
     return existing.toRealPath().resolve(existing.relativize(whole)).normalize();
   }
 
-  private static Path existingPart(Path path) {
-    return Files.exists(path) || path.getParent() == null ? path : existingPart(path.getParent());
+  static Path existingPart(Path path) {
+    Path parent = path.getParent();
+    return Files.exists(path, NOFOLLOW_LINKS) || parent == null ? path : existingPart(parent);
   }
 
-  private void remember(String point) {
-    if (expected.putIfAbsent(point, used) != null) {
+  private synchronized void note(String point) {
+    if (noted.contains(point)) {
       return;
     }
-    String escaped =
-        TO_ESCAPE
-            .matcher(point)
-            .replaceAll(found -> "\\\\%03o".formatted((int) found.group().charAt(0)));
-    try {
-      Files.createDirectories(used.resolveSibling(""));
-      Files.writeString(used, "volume " + escaped + "\n", CREATE, APPEND, SYNC);
-    } catch (IOException failure) {
-      LOG.warn(
-          "Can't note the volume at {} ({}). Unless {} lists it, a later start won't miss it",
-          point,
-          failure.toString(),
-          fstab);
+    for (MountTable list : used) {
+      try {
+        list.add(point);
+        expected.putIfAbsent(point, list.file().toString());
+        noted.add(point);
+      } catch (IOException failure) {
+        LOG.debug("Can't note the volume at {} in {}", point, list.file(), failure);
+      }
     }
-  }
-
-  /** But for the root, which is always there. */
-  private static List<String> pointsAbove(Path real, Path table) throws IOException {
-    return new String(Files.readAllBytes(table), UTF_8)
-        .lines()
-        .map(line -> line.strip().split("\\s+", -1))
-        .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
-        .map(fields -> unescape(fields[1]).replaceFirst("/+$", ""))
-        .filter(point -> !point.isEmpty() && isAbove(point, real))
-        .toList();
-  }
-
-  private static boolean isAbove(String point, Path real) {
-    return (real + "/").startsWith(point + "/");
-  }
-
-  private static String unescape(String field) {
-    return ESCAPED
-        .matcher(field)
-        .replaceAll(
-            code ->
-                Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 8))));
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
@@ -194,6 +195,30 @@ class ArchiveFolderTest {
     Files.setLastModifiedTime(old, FileTime.fromMillis(0));
     store(List.of(emptyEvent()));
     assertThat(partials.toFile().listFiles()).containsExactly(young.toFile());
+  }
+
+  @Test
+  void aDraftStaysForAsLongAsItsShippingMayTake() throws IOException {
+    Path draft =
+        Files.createFile(Files.createDirectory(out.resolve(".partial")).resolve("a.3600s.partial"));
+    Files.setLastModifiedTime(
+        draft, FileTime.from(Files.getLastModifiedTime(draft).toInstant().minusSeconds(3000)));
+    store(List.of(emptyEvent()));
+    assertThat(draft).exists();
+  }
+
+  @Test
+  void thePrintedReaderFollowsLinksOnceAndMissesAnAbsentFolder(@TempDir Path disk)
+      throws Exception {
+    H5py.require();
+    Path there = Files.createDirectory(disk.resolve("there"));
+    Files.createSymbolicLink(out.resolve("run-7"), there);
+    Files.createSymbolicLink(out.resolve("latest"), Path.of("run-7/muons"));
+    Events.store(out, "muons", LongStream.of(1), 1);
+    assertThat(H5py.fragments(out)).containsExactly("7 muons 1 0 00");
+    assertThat(H5py.run(out, "print(len(list(read_decisions(folder))))")).containsExactly("1");
+    Files.move(there, disk.resolve("away"));
+    assertThatThrownBy(() -> H5py.fragments(out)).hasMessageContaining("FileNotFoundError");
   }
 
   @Test

@@ -52,6 +52,13 @@ final class Events {
     return new Event((Claim) onlyGrant, fragments);
   }
 
+  /** Of event 1 alone. */
+  static Batch batch(String stream) {
+    Batch batch = new Batch(new Batch.Key(7, stream), 0);
+    batch.add(event(whole(1, 1), List.of(new Fragment(1, 0, new byte[1]))));
+    return batch;
+  }
+
   /** An unconfirmed event on a node's disk, with one condition for each subdetector. */
   static StoredEvent stored(long event, String value, Condition... conditions) {
     return new StoredEvent() {

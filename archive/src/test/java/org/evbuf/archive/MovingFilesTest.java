@@ -1,18 +1,23 @@
 package org.evbuf.archive;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.evbuf.protocol.StoredEvent.Condition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -157,8 +162,89 @@ class MovingFilesTest {
     assertThat(eventsOnTape()).containsExactly(1L);
   }
 
+  /** Several streams of a copier fill it, and one has yet to write a fragment, or a table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"payload", "\1\0\0\0OHDR"})
+  void aFileWithAHoleStays(String unwritten) throws Exception {
+    new Dump(kept).add(List.of(Events.stored(5, "payload", Condition.INTACT)));
+    Path file = new ReplaySource(List.of(kept)).files.get(0).path();
+    String whole = Files.readString(file, ISO_8859_1);
+    Files.writeString(file, whole.replace(unwritten, "\0" + unwritten.substring(1)), ISO_8859_1);
+    assertThat(Mover.between(kept, tape).moveAll()).isEqualTo(new Mover.Totals(0, 0, 1));
+    Files.writeString(file, whole, ISO_8859_1);
+    assertThat(Mover.between(kept, tape).moveAll().files()).isOne();
+  }
+
+  @Test
+  void aCompressedFileIsMoved(@TempDir Path first) throws Exception {
+    H5py.require();
+    Path file = Events.store(first, "muons", LongStream.range(0, 5_000), 2);
+    String packed = kept.resolve("packed.h5").toString();
+    assertThat(
+            new ProcessBuilder("h5repack", "-f", "GZIP=1", file.toString(), packed)
+                .start()
+                .waitFor())
+        .isZero();
+    assertThat(Mover.between(kept, tape).moveAll().files()).isOne();
+  }
+
+  @Test
+  void aFileArrivesUnderItsOwnPathWhateverLinksLeadToIt() throws Exception {
+    Path name = kept.relativize(Events.store(kept, "muons", LongStream.of(1), 1));
+    Files.move(kept.resolve("run-7"), kept.resolve("disk"));
+    for (int link = 0; link < 100; link++) {
+      Files.createSymbolicLink(kept.resolve("run-" + link), Path.of("disk"));
+    }
+    Files.createSymbolicLink(kept.resolve("previous"), Path.of("removed"));
+    Files.createSymbolicLink(kept.resolve("all"), kept);
+    assertThat(Mover.between(kept, tape).moveAll().failures()).isZero();
+    assertThat(tape.resolve(name)).exists();
+  }
+
+  @Test
+  void anUncheckedFailureHoldsUpNoOtherFile() throws Exception {
+    Events.store(kept, "muons", LongStream.of(1), 1);
+    Files.writeString(
+        Files.createDirectory(kept.resolve("run-7/_manifests")).resolve("a.json"), "{}");
+    Mover mover = Mover.between(kept, tape);
+    mover.start();
+    assertThat(mover.finish()).matches(totals -> totals.files() == 1 && totals.failures() == 1);
+  }
+
+  @Test
+  void aMoveThatHangsIsAFailureAndHoldsUpNoStop() throws Exception {
+    Events.store(kept, "muons", LongStream.of(1), 1);
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    Destination frozen = new Destination.Folder(new ArchiveFolder(tape, folder -> thaw.join()));
+    Mover mover = new Mover(kept, frozen, Volumes.local(), Duration.ofMillis(200));
+    mover.start();
+    FutureTask<Mover.Totals> stop = new FutureTask<>(mover::finish);
+    new Thread(stop).start();
+    try {
+      assertThat(stop).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(new Mover.Totals(0, 0, 1));
+    } finally {
+      thaw.complete(null);
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> mover.totals().files() == 1);
+  }
+
+  @Test
+  void aStreamsOwnFullVolumeFailsThatStreamAlone() throws Exception {
+    Path stream = Files.createSymbolicLink(kept.resolve("run-7"), tape);
+    ArchiveFolder.Content tooMuch =
+        draft -> {
+          throw new IOException("No space left on device");
+        };
+    assertThatThrownBy(() -> new ArchiveFolder(kept).add(stream.resolve("file"), tooMuch))
+        .isInstanceOf(PartialFailure.class);
+  }
+
   private Mover moverThatSyncsBy(ArchiveFolder.Sync sync) throws IOException {
-    return new Mover(kept, new ArchiveFolder(tape, sync));
+    return new Mover(
+        kept,
+        new Destination.Folder(new ArchiveFolder(tape, sync)),
+        Volumes.local(),
+        HangWatch.PATIENCE);
   }
 
   private List<Long> eventsOnTape() throws IOException {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.evbuf.client.ClaimOptions;
@@ -103,7 +104,7 @@ class ReplayTest {
     Events.store(out, "jets", LongStream.range(0, 10), 2);
     finishAfterFirstFragment(3);
     assertThatThrownBy(() -> Replay.into(finishing(event -> event == 3), run, List.of(out)))
-        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+        .hasMessageContaining("too old for it to tell");
   }
 
   @Test
@@ -112,25 +113,56 @@ class ReplayTest {
     Events.store(out, "jets", LongStream.range(0, 10), 3, 2);
     finishAfterFirstFragment(3);
     assertThatThrownBy(() -> Replay.into(finishing(event -> event == 3), run, List.of(out)))
-        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+        .hasMessageContaining("too old for it to tell");
   }
 
   @Test
-  void theEventsThatARepeatMarksItselfRaiseNoDoubt() throws Exception {
+  void aRepeatPutsTheRestAndNamesTheEventsThatItCouldNotPut() throws Exception {
     Events.store(out, "jets", LongStream.range(0, 10), 2, 1);
     Events.store(out, "jets", LongStream.of(10), 2);
-    assertThat(client.put(run, 10, 1, new byte[1]).join().saved()).isTrue();
+    assertThat(client.put(run, 10, 1, new byte[77]).join().saved()).isTrue();
     finishAfterFirstFragment(10);
-    assertThat(Replay.into(finishing(event -> event == 10), run, List.of(out)))
-        .isEqualTo(new Replay.Totals(2, 11, 10, 1, 12));
+    assertThatThrownBy(() -> Replay.into(finishing(event -> event == 10), run, List.of(out)))
+        .hasMessageContaining("1, from event 10 on, are too old");
+    assertThat(client.admin().ledger(run).join().ready()).isEqualTo(10);
   }
 
   @Test
-  void aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived() throws Exception {
-    Events.store(out, "jets", LongStream.of(3), 2, 1);
+  void aPartialStreamDoesNotVouchForAWholeOne() throws Exception {
+    Events.store(out, "calib", LongStream.of(3), 2, 1);
     Replay.into(client, run, List.of(out));
     assertThat(finish(3)).isEqualTo(Incomplete.REPLAYED);
-    assertThat(Replay.into(finishing(event -> event == 3), run, List.of(out)).finished()).isOne();
+    Events.store(out, "jets", LongStream.of(3), 2);
+    assertThatThrownBy(() -> Replay.into(finishing(event -> event == 3), run, List.of(out)))
+        .hasMessageContaining("1, from event 3 on, are too old");
+  }
+
+  @Test
+  void eventsWithoutAFragmentAreCountedApart() throws Exception {
+    Events.store(out, "jets", LongStream.of(1), 2);
+    Events.store(out, "tla", LongStream.of(1, 2, 3), 2, 0);
+    assertThat(Replay.into(client, run, List.of(out))).isEqualTo(new Replay.Totals(2, 1, 0, 2, 2));
+  }
+
+  @Test
+  void aStreamWhoseLinkLeadsNowhereFailsIt() throws Exception {
+    Events.store(out, "jets", LongStream.of(1), 2);
+    Files.createSymbolicLink(out.resolve("run-7/muons"), out.resolve("volume/muons"));
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("run-7/muons leads to");
+  }
+
+  @Test
+  void itNeverWaitsForRoomThatItsOwnUnmarkedEventsHold() throws Exception {
+    Events.store(out, "calib", LongStream.of(1, 2), 2, 1);
+    AtomicInteger refusals = new AtomicInteger();
+    LongPredicate lacksRoom =
+        event ->
+            event == 2
+                && client.admin().ledger(run).join().ready() == 0
+                && refusals.incrementAndGet() < 3;
+    Replay.into(answering(Answer.FULL, lacksRoom), run, List.of(out));
+    assertThat(refusals).hasValue(1);
   }
 
   @Test
@@ -141,7 +173,7 @@ class ReplayTest {
     Events.store(out, "jets", LongStream.of(3), 2);
     finishAfterFirstFragment(3);
     assertThatThrownBy(() -> Replay.into(finishing(event -> event != 2), run, List.of(out)))
-        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+        .hasMessageContaining("too old for it to tell");
   }
 
   /** Either may have a fragment that the other lacks. */
@@ -160,7 +192,7 @@ class ReplayTest {
     finish(3);
     assertThatThrownBy(
             () -> Replay.into(finishing(event -> true), run, List.of(archived == 1 ? dump : out)))
-        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+        .hasMessageContaining("too old for it to tell");
   }
 
   @Test
@@ -189,7 +221,7 @@ class ReplayTest {
               client.admin().ledger(run, 0, 0).join(),
               client.admin().ledger(run, 1, 1).join()));
       assertThatThrownBy(() -> Replay.into(finishing(event -> true), run, List.of(out)))
-          .hasMessageContaining("up to 1 may have been finished without all their fragments");
+          .hasMessageContaining("too old for it to tell");
     }
     assertThat(answers.get(0)).isEqualTo(answers.get(1));
   }
@@ -243,13 +275,17 @@ class ReplayTest {
 
   /** The client, but for the puts of some events, which get TOO_LATE. */
   private static EvbufClient finishing(LongPredicate events) {
+    return answering(Answer.TOO_LATE, events);
+  }
+
+  private static EvbufClient answering(Answer answer, LongPredicate events) {
     return (EvbufClient)
         Proxy.newProxyInstance(
             EvbufClient.class.getClassLoader(),
             new Class<?>[] {EvbufClient.class},
             (proxy, method, arguments) ->
                 method.getName().equals("put") && events.test((long) arguments[1])
-                    ? CompletableFuture.completedFuture(new PutResult(Answer.TOO_LATE, 0, ""))
+                    ? CompletableFuture.completedFuture(new PutResult(answer, 0, ""))
                     : method.invoke(client, arguments));
   }
 }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.evbuf.client.Fragment;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,12 +16,14 @@ class VolumesTest {
   private Path top;
   private Path point;
   private Path kept;
+  private List<Path> lists;
 
   @BeforeEach
   void mountAVolume(@TempDir Path folder) throws IOException {
     top = folder.toRealPath();
     point = Files.createDirectory(top.resolve("my data"));
     kept = point.resolve("kept");
+    lists = List.of(top.resolve("state/used"));
     list("mounts", point);
   }
 
@@ -41,16 +42,15 @@ class VolumesTest {
   }
 
   private ArchiveFolder start(Path out, ArchiveFolder.Sync sync) throws IOException {
-    return new ArchiveFolder(
-        out,
-        sync,
-        new Volumes(top.resolve("mounts"), top.resolve("fstab"), top.resolve("state/used")));
+    return new ArchiveFolder(out, sync, volumes());
+  }
+
+  private Volumes volumes() {
+    return new Volumes(top.resolve("mounts"), top.resolve("fstab"), lists);
   }
 
   private static Path storeIn(ArchiveFolder folder) throws IOException {
-    Batch batch = new Batch(new Batch.Key(7, "muons"), 0);
-    batch.add(Events.event(Events.whole(1, 1), List.of(new Fragment(1, 0, new byte[1]))));
-    return folder.store(batch);
+    return folder.store(Events.batch("muons"));
   }
 
   @Test
@@ -89,11 +89,47 @@ class VolumesTest {
   }
 
   @Test
-  void aRunningArchiverNeedsNoPlaceForItsList() throws IOException {
+  void fstabMayNameTheVolumeThroughALink() throws IOException {
+    unmount();
+    list("fstab", Files.createSymbolicLink(top.resolve("mnt"), top).resolve("my data"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+    list("mounts", point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aVolumeThatNoLaterStartWouldKnowOfIsRefused() throws IOException {
     Files.createFile(top.resolve("state"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("XDG_STATE_HOME");
+    list("fstab", point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aRunningArchiverOutlastsItsList() throws IOException {
     ArchiveFolder folder = start(kept);
+    Files.delete(top.resolve("state/used"));
     unmount();
     assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aUserWithoutAHomeHasAListElsewhere() throws IOException {
+    Files.createFile(top.resolve("state"));
+    lists = List.of(top.resolve("state/used"), Volumes.listOutsideHome(top).orElseThrow());
+    start(kept);
+    unmount();
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void neitherAMoverNorAReplayTakesAStreamsAbsentVolumeForEmpty() throws IOException {
+    storeIn(start(kept));
+    list("fstab", Files.createDirectory(kept.resolve("run-7/jets")));
+    assertThatThrownBy(() -> new ReplaySource(List.of(kept), volumes()))
+        .hasMessageContaining("jets is not mounted");
+    Destination tape = new Destination.Folder(start(top.resolve("tape")));
+    assertThat(new Mover(kept, tape, volumes(), HangWatch.PATIENCE).moveAll().failures()).isOne();
   }
 
   @Test

@@ -110,7 +110,7 @@ final class ArchiveCommand extends ClientCommand {
 
   private Optional<String> trouble(Archiver archiver) {
     if (archiver.failing()) {
-      return Optional.of("the last file could not be written");
+      return Optional.of("the last file of a stream, or a manifest, could not be written");
     }
     return mover != null && mover.totals().failures() > 0
         ? Optional.of("some files could not be moved")
@@ -128,8 +128,10 @@ final class ArchiveCommand extends ClientCommand {
       throw new IllegalArgumentException(
           "--move-only takes all files: for one run or stream, name its folder in --out and --move-to");
     }
-    Mover.Totals moved = loneMover().moveAll();
+    Mover lone = loneMover();
+    Mover.Totals moved = lone.moveAll();
     output.print(describe(moved), moved);
+    lone.requireNoManifestsOwed();
     return moved.failures() == 0 ? Exit.OK : Exit.FAILED;
   }
 

@@ -36,9 +36,11 @@ final class ReplayCommand extends ClientCommand {
                 Values.size(totals.bytes()),
                 totals.incomplete(),
                 Values.count(totals.files(), "file"),
-                totals.finished() == 0
+                totals.empty() == 0
                     ? ""
-                    : "; the run had already finished " + totals.finished()),
+                    : "; left out "
+                        + Values.count(totals.empty(), "event")
+                        + " without any fragment"),
         totals);
     return Exit.OK;
   }

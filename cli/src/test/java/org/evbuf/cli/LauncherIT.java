@@ -38,6 +38,16 @@ class LauncherIT {
   }
 
   @Test
+  void argumentsKeepTheirLettersWithoutAUsableLocale() throws Exception {
+    for (String locale : List.of("", "C", "xx_XX.UTF-8")) {
+      String command =
+          "LANG= LC_CTYPE= LC_ALL=$0 top/bin/evbuf archive --move-only --out top"
+              + " --move-to \"$(printf 'donn\\303\\251es')\" && rm -r \"$(printf 'donn\\303\\251es')\"";
+      shell.run("sh", "-c", command, locale).ok();
+    }
+  }
+
+  @Test
   void aRecordOfClassesThatCantBeWrittenOrIsDamagedSpoilsNoCommand() throws Exception {
     assumeTrue(shell.run("java", "-Xshare:on", "-version").code() == 0, "this JVM shares classes");
     try (LocalCluster cluster = LocalCluster.start(folder.resolve("cluster"), 1)) {

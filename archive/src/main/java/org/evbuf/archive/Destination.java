@@ -1,0 +1,69 @@
+package org.evbuf.archive;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Where a {@link Mover} takes files. */
+sealed interface Destination {
+  /**
+   * Removes a file once it is safe here, and says whether no other mover was first.
+   *
+   * @param name its path within the archive
+   */
+  boolean take(Path file, Path name) throws IOException;
+
+  /** Another archive's folder. */
+  record Folder(ArchiveFolder to) implements Destination {
+    @Override
+    public boolean take(Path file, Path name) throws IOException {
+      Path copy = copy(file, name);
+      // Another mover may also be taking the copy back.
+      Path leaving = Leaving.begin(file);
+      if (!Files.exists(copy) || Files.exists(copy.resolveSibling(leaving.getFileName()))) {
+        Leaving.undo(leaving);
+        throw new IOException(copy + " is the same file, or has been taken away");
+      }
+      return Files.deleteIfExists(leaving);
+    }
+
+    /** An equal file that is already there is written again, since its sync may have failed. */
+    private Path copy(Path file, Path name) throws IOException {
+      if (file.toRealPath().startsWith(Volumes.realPath(to.resolve(Path.of(""))))) {
+        throw new IOException("a link leads to it, and it is in the other folder already");
+      }
+      Path copy = to.resolve(name);
+      if (Files.exists(copy) && Files.mismatch(file, copy) >= 0) {
+        throw new IOException(copy + " is there already, with other bytes");
+      }
+      to.addCopy(copy, file);
+      return copy;
+    }
+  }
+
+  /** Storage that only a command knows, and that may hold the very folder that is being emptied. */
+  record Remote(Shipper shipper) implements Destination {
+    @Override
+    public boolean take(Path file, Path name) throws IOException {
+      if (Files.isSymbolicLink(file) || (int) Files.getAttribute(file, "unix:nlink") > 1) {
+        // The command may be about to overwrite the file's other name, and so the file itself.
+        Path whole = file.toAbsolutePath();
+        new ArchiveFolder(whole.resolveSibling("")).addCopy(whole, whole);
+      }
+      Path leaving = Leaving.begin(file);
+      try {
+        shipper.ship(leaving, name);
+        if (Files.exists(file, NOFOLLOW_LINKS)) {
+          throw new IOException("its place in the storage is this one, or another mover has it");
+        }
+        return Files.deleteIfExists(leaving);
+      } finally {
+        if (Files.exists(leaving)) {
+          Leaving.undo(leaving);
+        }
+      }
+    }
+  }
+}

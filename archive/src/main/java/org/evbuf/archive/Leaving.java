@@ -1,0 +1,37 @@
+package org.evbuf.archive;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * A file gives up its name before a mover removes it. Its supposed copy may be the file itself,
+ * through a link or a second mount, and only a real one outlasts that.
+ */
+final class Leaving {
+  private static final Pattern SUFFIX = Pattern.compile("\\.[-0-9a-f]+\\.leaving$");
+
+  private Leaving() {}
+
+  /** Returns where the file is now. */
+  static Path begin(Path file) throws IOException {
+    String name = nameOf(file) + "." + UUID.randomUUID() + ".leaving";
+    return Files.move(file, file.resolveSibling(name), ATOMIC_MOVE);
+  }
+
+  /** Gives the file its name back, if it was leaving, and returns where it is now. */
+  static Path undo(Path file) throws IOException {
+    return SUFFIX.matcher(file.toString()).find()
+        ? Files.move(file, file.resolveSibling(nameOf(file)), ATOMIC_MOVE)
+        : file;
+  }
+
+  /** The file's own name, whether it is leaving or not. */
+  static String nameOf(Path file) {
+    return SUFFIX.matcher(String.valueOf(file.getFileName())).replaceFirst("");
+  }
+}

@@ -1,0 +1,132 @@
+package org.evbuf.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Fragment;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever goes wrong with a file, its events go back, and other streams go on. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BatchWriterTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static LocalCluster cluster;
+  private static EvbufClient client;
+  private static long run;
+
+  @TempDir Path out;
+  private final FileCounts counts = new FileCounts();
+  private final StoredStreams stored = new StoredStreams();
+
+  @BeforeAll
+  static void startCluster(@TempDir Path folder) throws Exception {
+    cluster = LocalCluster.start(folder, 1);
+    client = EvbufClient.connect(ClientOptions.of(cluster.addresses()));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void openRun() {
+    client.admin().openRun(++run, RunSettings.of(1)).join();
+  }
+
+  private static Optional<Claim> claim(long event, Queue queue) {
+    return client.claim(run, event, ClaimOptions.of(queue)).join();
+  }
+
+  private static Batch kept(long event, String stream) {
+    assertThat(client.put(run, event, 0, new byte[] {1}).join().saved()).isTrue();
+    claim(event, Queue.READY).orElseThrow().keep(stream).join();
+    Claim claim = claim(event, Queue.KEPT).orElseThrow();
+    Batch batch = new Batch(new Batch.Key(run, stream), 0);
+    batch.add(new Event(claim, claim.fragments().join()));
+    return batch;
+  }
+
+  private BatchWriter writer(ArchiveFolder.Sync sync, int leaseMs) throws IOException {
+    BlockFiles files = new BlockFiles(client.admin(), new ArchiveFolder(out, sync));
+    return new BatchWriter(
+        files, stored, counts, ArchiveOptions.of(out).withLeaseMs(leaseMs), () -> {});
+  }
+
+  @Test
+  void anUncheckedFailureGivesTheEventsBackAndShowsBesideAHealthyStream() throws IOException {
+    ArchiveFolder.Sync sync =
+        folder -> {
+          if (folder.endsWith("jets")) {
+            throw new IllegalStateException("unforeseen");
+          }
+        };
+    try (BatchWriter writer = writer(sync, 60_000)) {
+      writer.write(kept(1, "jets"));
+      writer.write(kept(2, "muons"));
+    }
+    assertThat(counts.failing()).isTrue();
+    assertThat(client.admin().ledger(run).join().archived()).isOne();
+    await().atMost(PATIENCE).until(() -> claim(1, Queue.KEPT).isPresent());
+  }
+
+  @Test
+  void aStreamWhoseVolumeHangsIsLeftOutWhileOthersGoOn() throws IOException {
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    ArchiveFolder.Sync sync =
+        folder -> {
+          if (folder.endsWith("jets")) {
+            thaw.join();
+          }
+        };
+    BatchWriter writer = writer(sync, 500);
+    try (writer) {
+      writer.write(kept(1, "jets"));
+      await().atMost(PATIENCE).until(() -> !writer.hangs() && writer.hung());
+      writer.write(kept(2, "jets"));
+      writer.write(kept(3, "muons"));
+      await().atMost(PATIENCE).until(() -> counts.totals().files() == 1);
+      await().atMost(PATIENCE).until(() -> claim(2, Queue.KEPT).isPresent());
+    } finally {
+      thaw.complete(null);
+    }
+    await().atMost(PATIENCE).until(() -> counts.totals().files() == 2);
+  }
+
+  /** After a salvage, a run's number may be opened again. */
+  @ParameterizedTest
+  @ValueSource(bytes = {1, 2})
+  void anEventIsWrittenAgainUnlessItsStreamHasTheseVeryBytes(byte earlier) throws IOException {
+    Batch batch = kept(1, "muons");
+    stored.add(
+        batch.key(),
+        Events.event(
+            batch.events().get(0).grant(), List.of(new Fragment(1, 0, new byte[] {earlier}))));
+    try (BatchWriter writer = writer(folder -> {}, 60_000)) {
+      writer.write(batch);
+    }
+    assertThat(client.admin().ledger(run).join().archived()).isOne();
+    assertThat(counts.totals().files()).isEqualTo(earlier == 1 ? 0 : 1);
+  }
+}

@@ -1,0 +1,117 @@
+package org.evbuf.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import org.evbuf.protocol.BlockCounts;
+import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.EventSpans;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A manifest says no more than is so, and follows its files. */
+class ManifestTest {
+  @TempDir Path out;
+  @TempDir Path tape;
+
+  private static Optional<BlockLedger> ledger(boolean closed, boolean salvaged) {
+    BlockCounts.Events none = BlockCounts.Events.NONE;
+    BlockCounts counts =
+        new BlockCounts(
+            none, none, 0, 0, 0, 1, 0, List.of(new BlockCounts.StreamCount("muons", 1)));
+    return Optional.of(new BlockLedger(new EventSpans.Span(0, 9), closed, salvaged, counts));
+  }
+
+  private static Path storeWithNote(ArchiveFolder folder) throws IOException {
+    Batch batch = Events.batch("muons");
+    return folder.store(
+        batch.key(),
+        batch.events(),
+        Map.of(),
+        (name, draft) ->
+            List.of(new BlockNotes(folder).noteOf(7, 0, FileNote.of(name, batch, draft))));
+  }
+
+  private static Path writeManifest(ArchiveFolder folder) throws IOException {
+    BlockNotes notes = new BlockNotes(folder);
+    return folder.resolve(notes.turnIntoManifest(notes.pending().get(0), ledger(true, false)));
+  }
+
+  @Test
+  void itIsCompleteOnlyIfItsLedgerIsFinalAndUnsalvaged() {
+    List<FileNote> notes = List.of(new FileNote("run-7/muons/1.h5", "muons", 1, "", List.of(1L)));
+    assertThat(List.of(ledger(true, false), ledger(true, true), ledger(false, false)))
+        .map(ledger -> Manifest.of(7, 0, ledger, notes).complete())
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void aFileStaysOnceItsNoteHasAppeared() throws IOException {
+    ArchiveFolder folder =
+        new ArchiveFolder(
+            out,
+            synced -> {
+              if (synced.endsWith("7-0")) {
+                throw new IOException("Input/output error");
+              }
+            });
+    assertThatThrownBy(() -> storeWithNote(folder)).hasMessageContaining("Input/output error");
+    assertThat(out.resolve(Manifest.read(writeManifest(folder)).files().get(0).path())).exists();
+  }
+
+  @Test
+  void filesWhoseNotesCannotBeWrittenDoNotPileUp() throws IOException {
+    Files.createFile(out.resolve(".blocks"));
+    assertThatThrownBy(() -> storeWithNote(new ArchiveFolder(out))).hasMessageContaining(".blocks");
+    assertThat(out.resolve("run-7/muons")).isEmptyDirectory();
+  }
+
+  @Test
+  void itIsShippedOnlyAfterFilesThatAnEarlierArchiverLeft() throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(out);
+    Leaving.begin(storeWithNote(folder));
+    Path log = tape.resolve("log");
+    Shipper shipper = new Shipper(": {file}; echo {name} >>" + log, Shipper.DEFAULT_TIMEOUT);
+    folder.shipWith(shipper);
+    writeManifest(folder);
+    assertThat(log).doesNotExist();
+    assertThat(Mover.shipping(out, shipper).moveAll().files()).isEqualTo(2);
+    assertThat(Files.readAllLines(log).get(1)).endsWith(".json");
+  }
+
+  @Test
+  void itStaysWhileAStreamsFolderIsAway(@TempDir Path volume) throws IOException {
+    Path there = Files.createDirectory(volume.resolve("there"));
+    Files.createSymbolicLink(Files.createDirectory(out.resolve("run-7")).resolve("muons"), there);
+    ArchiveFolder folder = new ArchiveFolder(out);
+    storeWithNote(folder);
+    writeManifest(folder);
+    Path away = Files.move(there, volume.resolve("away"));
+    assertThat(Mover.between(out, tape).moveAll())
+        .matches(totals -> totals.files() == 0 && totals.failures() > 0);
+    Files.move(away, there);
+    assertThat(Mover.between(out, tape).moveAll().files()).isEqualTo(2);
+  }
+
+  @Test
+  void aFolderIsNotEmptyWhileItOwesAManifestThatNoArchiverAttendsTo() throws Exception {
+    ArchiveFolder folder = new ArchiveFolder(out);
+    storeWithNote(folder);
+    Mover mover = Mover.between(out, tape);
+    assertThatThrownBy(mover::requireNoManifestsOwed).hasMessageContaining("block 0 of run 7");
+
+    FutureTask<List<String>> owed = new FutureTask<>(() -> BlockNotes.unattended(out));
+    new Thread(owed).start();
+    while (!owed.isDone()) {
+      new BlockNotes(folder).attend();
+    }
+    assertThat(owed.get()).isEmpty();
+  }
+}
