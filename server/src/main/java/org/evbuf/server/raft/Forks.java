@@ -8,21 +8,27 @@ import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.Invariant;
 
 /**
- * The places where a group's log may have parted from that of an absent voter. A replica that gives
- * up on a {@link Witness} skips to a later <em>era</em> of terms, so the log shows each such place
- * as a change of era. They are remembered after their entries have been trimmed.
+ * The places where a group's log may have parted from that of an absent voter. Any change of term
+ * is one, since a machine's snapshot forgets entries and can't tell. A replica that knowingly gives
+ * up on a {@link Witness} skips to a later <em>era</em> of terms, and no number of ordinary
+ * elections displaces such a place. They are remembered after their entries have been trimmed.
  */
 public final class Forks {
   private static final int ERA_SHIFT = 8;
   private static final int MOST_ERAS_SKIPPED = 64;
-  private static final int KEPT = 32;
+  private static final int KEPT_ERAS = 32;
+  private static final int KEPT_TERMS = 8;
 
-  /** The entry after {@code last} began a new era, with this {@code term}. */
+  /** The entry after {@code last} began this {@code term}. */
   public record Fork(Position last, long term) {
     /** Whether a log with this fork lacks an entry that is committed elsewhere. */
-    boolean leftOut(Position committed) {
+    public boolean leftOut(Position committed) {
       return committed.term() < term
           && (committed.index() > last.index() || committed.term() > last.term());
+    }
+
+    public boolean beginsEra() {
+      return !sameEra(last.term(), term);
     }
   }
 
@@ -55,7 +61,11 @@ public final class Forks {
     if (!known.contains(fork)) {
       known.add(fork);
       known.sort(Comparator.comparingLong(Fork::term));
-      known.subList(0, Math.max(0, known.size() - KEPT)).clear();
+      List<Fork> alike =
+          known.stream().filter(each -> each.beginsEra() == fork.beginsEra()).toList();
+      if (alike.size() > (fork.beginsEra() ? KEPT_ERAS : KEPT_TERMS)) {
+        known.remove(alike.get(0));
+      }
     }
   }
 }

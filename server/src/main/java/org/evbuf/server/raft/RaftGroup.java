@@ -160,6 +160,8 @@ public final class RaftGroup<E extends LogEntry> {
       if (!leadership.hasMajority()) {
         CoverageMark.OWNER_LOST_MAJORITY.reached();
         stepDown();
+      } else if (guard.contested()) {
+        stepDown();
       }
     } else if (phase == Phase.PRE_CANDIDATE) {
       if (timeout.preVoteDue()) {
@@ -219,6 +221,8 @@ public final class RaftGroup<E extends LogEntry> {
       guard.step(from, step, leadership);
       takesPart();
     } else if (!takesPart() || !guard.admits(message.term(), message instanceof Heartbeat)) {
+      // A leader's term counts even before its log has been compared.
+      inTerm(from, message.term(), false);
       guard.turnAway(from);
     } else if (message instanceof VoteRequest request && request.pre()) {
       onPreVote(from, request);
@@ -230,7 +234,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
       return;
     } else if (message instanceof VoteRequest request) {
-      election.onVoteRequest(from, request, this::awaitCandidate);
+      election.onVoteRequest(from, request, () -> awaitCandidate(request));
     } else if (message instanceof VoteReply reply && reply.granted()) {
       election.count(from, reply);
       countVotes();
@@ -261,6 +265,7 @@ public final class RaftGroup<E extends LogEntry> {
    * @param write writes the entry at that place in {@code terms}, or gives null if there is no room
    */
   public void onAppend(long from, Append append, long[] terms, IntFunction<@Nullable E> write) {
+    guard.onLeadersEntry(append.term(), new Position(append.prevIndex(), append.prevTerm()));
     if (!inTerm(from, append.term(), true)) {
       return;
     }
@@ -449,11 +454,13 @@ public final class RaftGroup<E extends LogEntry> {
         && log.members().voters().contains(self)
         && policy.fitToLead(log.members().voters())
         && log.members().isQuorum(voter -> voter == self || !policy.getsNoEntries(voter))
-        && !wait.isAbove(log.lastPosition());
+        && !wait.isAbove(log.lastPosition())
+        && !guard.contested();
   }
 
   /** The winner's first heartbeat takes a round trip from now, and its own sync. */
-  private void awaitCandidate() {
+  private void awaitCandidate(VoteRequest request) {
+    guard.onLeadersEntry(request.term(), new Position(request.lastIndex(), request.lastTerm()));
     follow(leader);
     timeout.extend(1);
   }

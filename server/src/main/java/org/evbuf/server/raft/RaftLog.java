@@ -80,7 +80,7 @@ public final class RaftLog<E extends LogEntry> {
   }
 
   private void ifForkAt(long index, Consumer<Forks.Fork> then) {
-    if (!Forks.sameEra(termAt(index - 1), termAt(index))) {
+    if (termAt(index - 1) != termAt(index)) {
       then.accept(new Forks.Fork(positionAt(index - 1), termAt(index)));
     }
   }
@@ -97,6 +97,11 @@ public final class RaftLog<E extends LogEntry> {
   /** Whether the log has this entry. Whatever is committed here agrees with every leader. */
   boolean has(long index, long term) {
     return index <= commit || (index <= lastIndex() && termAt(index) == term);
+  }
+
+  /** Whether a log that has this entry has all that is committed here. */
+  boolean isContinuedBy(Position entry) {
+    return entry.index() >= commit && entry.term() == termAt(Math.min(entry.index(), lastIndex()));
   }
 
   E get(long index) {

@@ -29,6 +29,9 @@ public final class RollbackGuard {
   /** A blank replica stops asking once its group has not needed it for this long. */
   private static final int UNWANTED_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** A diverged replica that has been silent for this long has been stopped. */
+  private static final int CONTESTED_TICKS = 2 * Ticks.PER_SECOND;
+
   private final long self;
   private final RaftLog<?> log;
   private final HardState hardState;
@@ -46,6 +49,8 @@ public final class RollbackGuard {
   private long agreedTerm;
   private long agreedMembersIndex;
   private int ticks;
+  private int contestedTicks;
+  private long comparedTerm;
   private int ticksUnwanted = UNWANTED_TICKS;
 
   /** An uncommitted entry that can no longer be read. */
@@ -81,9 +86,23 @@ public final class RollbackGuard {
     return divergedPeers.contains(peer);
   }
 
+  /**
+   * Whether a running peer has committed entries that this log lacks. No answer from this log can
+   * be trusted then, so it must not lead until an operator has chosen.
+   */
+  boolean contested() {
+    return contestedTicks > 0;
+  }
+
+  /** Whether the owner of this term, or of a later one, was seen to have all that this one has. */
+  public boolean agreesWithOwnerOf(long term) {
+    return !diverged && term <= comparedTerm;
+  }
+
   /** Whether a log that has committed the membership at this index holds all that this one has. */
   public boolean agreesThrough(long membersIndex) {
-    return !diverged && membersIndex <= Math.max(agreedMembersIndex, log.commit());
+    return !diverged
+        && membersIndex <= Math.max(agreedMembersIndex, log.committedMembers().index());
   }
 
   /** Asks for a peer's summary. */
@@ -110,14 +129,26 @@ public final class RollbackGuard {
     return new Compare(hardState.term(), nonce, wait.waiting());
   }
 
-  /** Whether a message may be acted on. A leader of another era is compared with first. */
+  /**
+   * The leader of this term has that entry. As a rule that shows it to lack nothing that is
+   * committed here, and spares a comparison. One of another era has forks to tell of.
+   */
+  void onLeadersEntry(long term, Position entry) {
+    if (!syncState.blank()
+        && Forks.sameEra(term, log.termAt(log.commit()))
+        && log.isContinuedBy(entry)) {
+      agreedTerm = Math.max(agreedTerm, term);
+    }
+  }
+
+  /** Whether a message may be acted on. A new leader must first be seen to agree with this log. */
   boolean admits(long term, boolean fromLeader) {
     ticksUnwanted = 0;
     return trust() == Trust.FULL
         && (!fromLeader
             || term < hardState.term()
             || term <= agreedTerm
-            || Forks.sameEra(term, log.termAt(log.commit())));
+            || term == log.termAt(log.lastIndex()));
   }
 
   /** Asks the sender of a message that wasn't admitted for its summary. */
@@ -128,6 +159,10 @@ public final class RollbackGuard {
 
   void tick(boolean hasLeader) {
     ticksUnwanted = Math.min(ticksUnwanted + 1, UNWANTED_TICKS);
+    contestedTicks = Math.max(contestedTicks - 1, 0);
+    if (diverged && ticks++ % ASK_TICKS == 0) {
+      restart.mapsMembers().votersWithout(self).forEach(this::turnAway);
+    }
     if (wait.over() || diverged || (syncState.blank() && ticksUnwanted == UNWANTED_TICKS)) {
       return;
     }
@@ -218,6 +253,9 @@ public final class RollbackGuard {
       return;
     } else if (summary.trust() == Trust.DIVERGED) {
       divergedPeers.add(from);
+      if (Generation.ofTerm(summary.term()) == Generation.ofTerm(hardState.term())) {
+        contestedTicks = CONTESTED_TICKS;
+      }
     } else if (summary.nonce() == nonce) {
       divergedPeers.remove(from);
       check(from, summary);
@@ -238,6 +276,7 @@ public final class RollbackGuard {
       return;
     }
     agreedMembersIndex = Math.max(agreedMembersIndex, summary.committedMembers().index());
+    comparedTerm = Math.max(comparedTerm, summary.owner() ? summary.term() : 0);
     if (leads) {
       agreedTerm = summary.term();
       summary.forks().forEach(log.forks()::add);
@@ -266,5 +305,6 @@ public final class RollbackGuard {
   void onStateReplaced() {
     diverged = false;
     divergedPeers.clear();
+    contestedTicks = 0;
   }
 }

@@ -377,7 +377,7 @@ public final class Replicas {
     if (replica != null
         && !replica.blank()
         && !replica.installing()
-        && replica.rollbackGuard().trust() != NodeReport.Trust.DIVERGED
+        && replica.rollbackGuard().agreesWithOwnerOf(verdict.term())
         && replica.log().termAt(replica.log().lastIndex()) < verdict.term()) {
       replica.discard(Generation.ofTerm(verdict.term()));
       relist();

@@ -62,6 +62,7 @@ class RaftGroupTest {
   @Test
   void anOverwrittenEntrysSyncDoesNotVouchForItsReplacement() {
     host.follow(2, after(1, 1, 0), 1, 1);
+    host.follow(3, after(2, 1, 0));
     raft.step(3, new Heartbeat(2, 1, 1, 0, false, CopyDemand.LATE, true));
     host.sync();
     host.take(Ack.class);
@@ -75,6 +76,7 @@ class RaftGroupTest {
   @Test
   void aNewLeadersHeartbeatCommitsNoEntryThatItHasNotMatched() {
     host.follow(2, after(1, 1, 0), 1);
+    host.follow(3, after(2, 1, 0));
     raft.step(3, new Heartbeat(2, 1, 2, 0, false, CopyDemand.LATE, true));
     assertThat(host.applied).isEmpty();
   }

@@ -215,6 +215,17 @@ public final class SimNode {
     disk.restore(backup);
   }
 
+  /** Copies the machine's disk and markers. Run the result while it is stopped, to restore both. */
+  public Runnable snapshot() {
+    SimDisk.Backup backup = disk.backUp();
+    Map<Long, byte[]> memory = new HashMap<>();
+    markers.forEach((id, marker) -> memory.put(id, marker.array().clone()));
+    return () -> {
+      restore(backup);
+      memory.forEach((id, marker) -> markers.put(id, ByteBuffer.wrap(marker.clone())));
+    };
+  }
+
   /** Ends the process. The machine keeps its markers. */
   public void kill() {
     timeline.trace("%s is killed", this);
