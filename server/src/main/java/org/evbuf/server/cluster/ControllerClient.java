@@ -220,7 +220,9 @@ public final class ControllerClient {
           controller,
           controllerAddress,
           false,
-          List.of(new PeerMessage.AskToRejoin(ask.node(), ask.address(), ask.hops() + 1)));
+          List.of(
+              new PeerMessage.AskToRejoin(
+                  ask.node(), ask.address(), ask.groupsOnDisk(), ask.hops() + 1)));
     }
   }
 

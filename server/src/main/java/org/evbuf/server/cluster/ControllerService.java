@@ -17,15 +17,18 @@ import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.controller.AdminCommands;
+import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.NodeLiveness;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.controller.RecentOrders;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Forks;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.ControllerReplica;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
@@ -179,13 +182,17 @@ public final class ControllerService {
     if (current != null && !records().isLost(ask.node())) {
       current.distrust(ask.node());
       List<ClusterMap.Group> needing =
-          current.neededDisks.groupsNeeding(records().map(), ask.node());
+          current.neededDisks.groupsNeeding(records().map(), ask.node(), ask.groupsOnDisk());
       needing.forEach(group -> askOwner(group, ask.node()));
       if (needing.isEmpty()) {
         List<Long> generations =
             records().map().groups().stream().map(ControllerService::generationOf).toList();
         peers.sendNow(
-            ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin(generations)));
+            ask.node(),
+            ask.address(),
+            false,
+            List.of(
+                new PeerMessage.Rejoin(generations, current.neededDisks.lossesFor(ask.node()))));
       }
     }
     return current != null;
@@ -213,20 +220,42 @@ public final class ControllerService {
         replica == null || Generation.ofTerm(replica.term()) != ask.generation()
             ? null
             : replica.leadership();
-    if (leadership != null) {
+    if (replica != null && leadership != null) {
       leadership.confirmRead(
           confirmed -> {
             if (confirmed && leadership.holders().canDoWithout(ask.node())) {
-              answer.accept(new PeerMessage.NotNeeded(ask.group(), ask.node()));
+              GroupLosses losses = lossesOf(replica, leadership);
+              if (losses.fragments().size() <= GroupLosses.MOST_FRAGMENTS) {
+                answer.accept(new PeerMessage.NotNeeded(ask.node(), losses));
+              }
             }
           });
     }
   }
 
+  private static GroupLosses lossesOf(Replica replica, Leadership<StoredEntry> leadership) {
+    if (!(replica instanceof EventReplica events)) {
+      return new GroupLosses(replica.group, List.of(), List.of());
+    }
+    List<GroupLosses.Fragment> lost =
+        leadership.holders().foundOutOfReach() || events.lacksLost()
+            ? events
+                .payloads()
+                .lackingKeys()
+                .limit(GroupLosses.MOST_FRAGMENTS + 1)
+                .map(key -> new GroupLosses.Fragment(key.run(), key.event(), key.subdetector()))
+                .toList()
+            : List.of();
+    return new GroupLosses(
+        replica.group,
+        lost,
+        replica.log().forks().list().stream().filter(Forks.Fork::beginsEra).toList());
+  }
+
   void onNotNeeded(PeerMessage.NotNeeded answer) {
     NodeLiveness current = liveness();
     if (current != null) {
-      current.neededDisks.onNotNeeded(answer.group(), answer.node());
+      current.neededDisks.onNotNeeded(answer.node(), answer.losses());
     }
   }
 

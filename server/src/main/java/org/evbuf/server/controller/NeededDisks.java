@@ -12,24 +12,36 @@ import org.evbuf.protocol.ClusterMap;
 public final class NeededDisks {
   private record Copy(int group, long node) {}
 
+  private record Finding(GroupLosses losses, long atMs) {}
+
   private final NodeLiveness liveness;
-  private final Map<Copy, Long> notNeededAtMs = new HashMap<>();
+  private final Map<Copy, Finding> notNeeded = new HashMap<>();
 
   NeededDisks(NodeLiveness liveness) {
     this.liveness = liveness;
   }
 
   /** The group's owner has found that a majority holds all that the untrusted node held. */
-  public void onNotNeeded(int group, long node) {
-    notNeededAtMs.put(new Copy(group, node), liveness.nowMs());
+  public void onNotNeeded(long node, GroupLosses losses) {
+    notNeeded.put(new Copy(losses.group(), node), new Finding(losses, liveness.nowMs()));
+  }
+
+  /** What the node must look for on its disk all the same. */
+  public List<GroupLosses> lossesFor(long node) {
+    return notNeeded.entrySet().stream()
+        .filter(each -> each.getKey().node == node)
+        .map(each -> each.getValue().losses)
+        .filter(GroupLosses::any)
+        .toList();
   }
 
   /** The node's groups whose owners have not lately said that they can do without it. */
-  public List<ClusterMap.Group> groupsNeeding(ClusterMap map, long node) {
-    notNeededAtMs.values().removeIf(atMs -> liveness.nowMs() - atMs > NodeLiveness.QUIET_MS);
+  public List<ClusterMap.Group> groupsNeeding(
+      ClusterMap map, long node, List<Integer> groupsOnDisk) {
+    notNeeded.values().removeIf(found -> liveness.nowMs() - found.atMs > NodeLiveness.QUIET_MS);
     return map.groups().stream()
-        .filter(group -> group.mayInclude(node))
-        .filter(group -> !notNeededAtMs.containsKey(new Copy(group.id(), node)))
+        .filter(group -> group.mayInclude(node) || groupsOnDisk.contains(group.id()))
+        .filter(group -> !notNeeded.containsKey(new Copy(group.id(), node)))
         .toList();
   }
 }

@@ -67,6 +67,10 @@ final class PacketFilter {
     }
     if (packet.to() != 0 && packet.to() != self.id()) {
       // Having its address says nothing of that node: it may have moved, or its disk may return.
+      if (restart.hasErased(packet.to()) && packet.asksToCompare()) {
+        peers.sendNow(
+            from, packet.from().address(), false, List.of(new PeerMessage.Gone(packet.to())));
+      }
       return;
     }
     if (cachedMap.isLost(from)) {
@@ -82,8 +86,8 @@ final class PacketFilter {
         }
         controllerClient.onAskToRejoin(ask);
         return;
-      } else if (message instanceof PeerMessage.Gone) {
-        restart.onGone(from);
+      } else if (message instanceof PeerMessage.Gone gone) {
+        restart.onGone(gone.node());
         return;
       }
       declaredLost |= message instanceof PeerMessage.DeclaredLost;

@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
@@ -15,6 +16,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Marker;
@@ -48,10 +50,12 @@ final class UntrustedNode implements NodeState {
   private final Packet.Sender self;
   private final long sequence;
   private final ClusterMap map;
+  private final StoredGroups stored;
   private final List<String> addresses;
   private long ticks;
   private boolean mayRejoin;
   private boolean keepsEvents;
+  private Optional<GroupLosses> keptFor = Optional.empty();
   private boolean declaredLost;
 
   /**
@@ -62,6 +66,7 @@ final class UntrustedNode implements NodeState {
     this.sequence = sequence;
     this.environment = environment;
     this.map = map;
+    stored = new StoredGroups(environment.disk(), environment.settings().sizes());
     self = new Packet.Sender(id, environment.settings().address(), 0, 0);
     addresses =
         Stream.concat(
@@ -93,22 +98,32 @@ final class UntrustedNode implements NodeState {
       onDeclaredLost();
     } else {
       for (PeerMessage message : packet.messages()) {
-        if (message instanceof PeerMessage.Rejoin leave && !keepsEvents) {
-          keepsEvents = mayHoldMoreThan(leave.generations());
-          mayRejoin = !keepsEvents;
-          if (keepsEvents) {
-            LOG.error(
-                "{}. Stop it, save them with evbuf dump, and start it on an empty folder",
-                SalvageState.DISK_KEPT);
-          }
+        if (message instanceof PeerMessage.Rejoin leave && !mayRejoin && !stillKeeps(leave)) {
+          onLeave(leave);
         }
       }
       if (!addresses.contains(packet.from().address())) {
         addresses.add(packet.from().address());
       }
       if (packet.asksToCompare()) {
-        send(packet.from().address(), new PeerMessage.Gone());
+        send(packet.from().address(), new PeerMessage.Gone(self.id()));
       }
+    }
+  }
+
+  /** A group's losses end with their events, so the disk is read again once they have changed. */
+  private boolean stillKeeps(PeerMessage.Rejoin leave) {
+    return keepsEvents && keptFor.map(leave.losses()::contains).orElse(true);
+  }
+
+  private void onLeave(PeerMessage.Rejoin leave) {
+    keptFor = leave.losses().stream().filter(stored::makesUpFor).findFirst();
+    keepsEvents = keptFor.isPresent() || mayHoldMoreThan(leave.generations());
+    mayRejoin = !keepsEvents;
+    if (keepsEvents) {
+      LOG.error(
+          "{}. Stop it, save them with evbuf dump, and start it on an empty folder",
+          SalvageState.DISK_KEPT);
     }
   }
 
@@ -146,7 +161,7 @@ final class UntrustedNode implements NodeState {
     if (ticks++ % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
       send(
           addresses.get(environment.random().nextInt(addresses.size())),
-          new PeerMessage.AskToRejoin(self.id(), self.address(), 0));
+          new PeerMessage.AskToRejoin(self.id(), self.address(), List.copyOf(stored.groups()), 0));
     }
   }
 

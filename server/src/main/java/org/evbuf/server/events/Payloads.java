@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
@@ -136,13 +137,20 @@ public final class Payloads {
 
   /** Its lacking payloads that have no mark. It looks at each event as it gets there. */
   public Iterator<PayloadKey> unmarkedKeys() {
+    return keysThat(Payloads::unmarked).iterator();
+  }
+
+  public Stream<PayloadKey> lackingKeys() {
+    return keysThat(Event::lacks);
+  }
+
+  private Stream<PayloadKey> keysThat(BiPredicate<Event, Integer> test) {
     return lacking.events().toList().stream()
         .flatMap(
             event ->
                 IntStream.range(0, event.subdetectors)
-                    .filter(subdetector -> unmarked(event, subdetector))
-                    .mapToObj(subdetector -> PayloadKey.of(event, subdetector)))
-        .iterator();
+                    .filter(subdetector -> test.test(event, subdetector))
+                    .mapToObj(subdetector -> PayloadKey.of(event, subdetector)));
   }
 
   /** How long the oldest payload has been lacking. */

@@ -37,6 +37,14 @@ public final class StoredEvents {
     return held.values();
   }
 
+  /** Reads the fragment, if the replica has it. */
+  public boolean hasIntact(long run, long event, int subdetector) {
+    Held found = held.get(new Command.Key(run, event));
+    return found != null
+        && found.event.stores(subdetector)
+        && found.read(subdetector).condition() == StoredEvent.Condition.INTACT;
+  }
+
   /** Takes note of the next unapplied entry. A verdict in it may have been acknowledged. */
   public void noteUnapplied(byte[] entry) {
     for (PayloadKey key : PayloadKey.ofEntry(entry)) {

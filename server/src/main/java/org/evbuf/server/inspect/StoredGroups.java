@@ -9,9 +9,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.config.DumpReceipt;
+import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.StoredEvents;
 import org.evbuf.server.raft.Generation;
+import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Disk;
@@ -30,8 +32,14 @@ public final class StoredGroups {
    * @param events those that the intact parts of its checkpoint and of the log have
    * @param damage why the events are not all there, or empty
    * @param receipt what a dump of them earns
+   * @param committed how far its log is known to have committed
    */
-  public record Group(Optional<StoredEvents> events, String damage, DumpReceipt receipt) {}
+  public record Group(
+      Optional<StoredEvents> events, String damage, DumpReceipt receipt, Position committed) {
+    private static Group unreadable(String damage) {
+      return new Group(Optional.empty(), damage, DumpReceipt.NONE, Position.NONE);
+    }
+  }
 
   private record Loaded(RecoveredState state, boolean hasCheckpoint, String damage) {}
 
@@ -81,15 +89,14 @@ public final class StoredGroups {
           load(each -> each == group, state -> state.loadIntactChunks(common.state.map.map())));
     } catch (RuntimeException e) {
       // What is left of an index need not hold together, and that must cost no other group.
-      return new Group(
-          Optional.empty(), whole.damage + ", and its rest is of no use: " + e, DumpReceipt.NONE);
+      return Group.unreadable(whole.damage + ", and its rest is of no use: " + e);
     }
   }
 
   private Group read(int group, Loaded loaded) {
     RecoveredState.Replica<EventMachine> replica = loaded.state.eventReplicas.get(group);
     if (!loaded.hasCheckpoint || replica == null) {
-      return new Group(Optional.empty(), loaded.damage, DumpReceipt.NONE);
+      return Group.unreadable(loaded.damage);
     }
     DumpReceipt receipt = loaded.state.prepareDump();
     EventMachine machine = replica.replicaState().machine();
@@ -97,7 +104,22 @@ public final class StoredGroups {
     StoredEvents events = new StoredEvents(machine, loaded.state.recovery);
     loaded.state.unapplied(group).forEach(entry -> events.noteUnapplied(entry.command));
     return new Group(
-        Optional.of(events), loaded.damage, loaded.damage.isEmpty() ? receipt : DumpReceipt.NONE);
+        Optional.of(events),
+        loaded.damage,
+        loaded.damage.isEmpty() ? receipt : DumpReceipt.NONE,
+        loaded.state.committed(group));
+  }
+
+  /**
+   * Whether the disk, as it reads now, has a fragment or a committed entry that its group lacks.
+   */
+  public boolean makesUpFor(GroupLosses losses) {
+    Group own = read(losses.group());
+    StoredEvents events = own.events.orElse(null);
+    return events != null
+        && (losses.forks().stream().anyMatch(fork -> fork.leftOut(own.committed))
+            || losses.fragments().stream()
+                .anyMatch(lost -> events.hasIntact(lost.run(), lost.event(), lost.subdetector())));
   }
 
   /**

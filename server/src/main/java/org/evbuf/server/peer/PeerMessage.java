@@ -8,6 +8,7 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
+import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
@@ -182,11 +183,15 @@ public sealed interface PeerMessage {
    * twice.
    */
   @Tag(12)
-  record AskToRejoin(long node, String address, int hops) implements PeerMessage {}
+  record AskToRejoin(long node, String address, List<Integer> groupsOnDisk, int hops)
+      implements PeerMessage {}
 
-  /** Gives that leave, for what the disk holds of these generations. They are listed by group. */
+  /**
+   * Gives that leave, for what the disk holds of these generations. They are listed by group. It
+   * holds only if the disk makes up for none of the losses.
+   */
   @Tag(13)
-  record Rejoin(List<Long> generations) implements PeerMessage {}
+  record Rejoin(List<Long> generations, List<GroupLosses> losses) implements PeerMessage {}
 
   /** The controller asks the group's owner whether it can do without a node's untrusted disk. */
   @Tag(24)
@@ -194,7 +199,7 @@ public sealed interface PeerMessage {
 
   /** The owner's answer, if it can. */
   @Tag(25)
-  record NotNeeded(int group, long node) implements PeerMessage {}
+  record NotNeeded(long node, GroupLosses losses) implements PeerMessage {}
 
   /** The map leaves the sender out of a group that its own log has it in. */
   @Tag(14)
@@ -204,9 +209,12 @@ public sealed interface PeerMessage {
   @Tag(15)
   record NotMember(int group, long term) implements PeerMessage {}
 
-  /** Answers a comparison. The sender's disk is untrusted, so it has nothing to testify to. */
+  /**
+   * Answers a comparison. The sender distrusts that node's disk, which is its own, or has emptied
+   * it.
+   */
   @Tag(16)
-  record Gone() implements PeerMessage {}
+  record Gone(long node) implements PeerMessage {}
 
   /** Asks the controller's owner how many groups there are. */
   @Tag(80)

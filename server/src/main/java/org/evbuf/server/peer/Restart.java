@@ -68,6 +68,11 @@ public final class Restart {
     gone.add(node);
   }
 
+  /** Whether this node had that identity until it emptied its disk, and so may speak for it. */
+  public boolean hasErased(long node) {
+    return log.hasReplaced(node);
+  }
+
   /** It may have started again, on a disk that it trusts. */
   public void onHeard(long node) {
     if (!gone.isEmpty()) {

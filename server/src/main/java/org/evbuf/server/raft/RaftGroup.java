@@ -328,6 +328,8 @@ public final class RaftGroup<E extends LogEntry> {
     onSavedOutsideLog();
     if (leader != 0) {
       acknowledge();
+      // The answer has the forks of the entries that the state has skipped.
+      guard.ask(leader);
     } else {
       timeout.awaitPreferredLeader();
     }

@@ -148,7 +148,7 @@ public final class RollbackGuard {
         && (!fromLeader
             || term < hardState.term()
             || term <= agreedTerm
-            || term == log.termAt(log.lastIndex()));
+            || (syncState.blank() ? Forks.sameEra(term, 0) : term == log.termAt(log.lastIndex())));
   }
 
   /** Asks the sender of a message that wasn't admitted for its summary. */

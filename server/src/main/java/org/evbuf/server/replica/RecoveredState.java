@@ -15,6 +15,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Remains;
 import org.evbuf.server.peer.RollbackDetector;
+import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.DamagedDiskException;
@@ -146,7 +147,7 @@ public final class RecoveredState {
             replica.replicaState::apply,
             replica.replicaState::abandon);
       } else if (replica.raft.log().lastIndex() > 0) {
-        straysOf(head.group()).add(head.index(), entry);
+        straysOf(head.group()).add(head, entry);
       }
     } else if (record instanceof LogRecord.Vote vote && wanted.test(vote.group())) {
       replicaOf(vote.group(), RaftState.BLANK).raft.vote(vote.term(), vote.votedFor());
@@ -157,6 +158,13 @@ public final class RecoveredState {
 
   private StrayEntries straysOf(int group) {
     return strays.computeIfAbsent(group, first -> new StrayEntries());
+  }
+
+  /** How far a group is known to have committed. After damage the true term may be later. */
+  public RaftState.Position committed(int group) {
+    RaftLog<StoredEntry> log = replicaOf(group, RaftState.BLANK).raft.log();
+    return new RaftState.Position(
+        Math.max(log.commit(), straysOf(group).commit()), log.termAt(log.commit()));
   }
 
   /** Once the log is replayed: a group's entries that the disk has and that are not applied. */

@@ -11,13 +11,24 @@ import org.evbuf.server.raft.RaftLog;
  */
 final class StrayEntries {
   private final NavigableMap<Long, StoredEntry> byIndex = new TreeMap<>();
+  private long commit;
 
   /** Whether the damage can have hidden nothing between the log's last entry and this one. */
   static boolean continues(RaftLog<?> log, LogRecord.AnyEntry head) {
     return head.index() == log.lastIndex() + 1 && head.term() == log.termAt(log.lastIndex());
   }
 
-  void add(long index, StoredEntry entry) {
+  void add(LogRecord.AnyEntry head, StoredEntry entry) {
+    add(head.index(), entry);
+    commit = Math.max(commit, head.commit());
+  }
+
+  /** The highest index that any of them knew to be committed. */
+  long commit() {
+    return commit;
+  }
+
+  private void add(long index, StoredEntry entry) {
     byIndex.merge(index, entry, (one, other) -> one.term() >= other.term() ? one : other);
   }
 

@@ -103,6 +103,11 @@ public final class LogWriter {
     return durable.sequence();
   }
 
+  /** Whether this log was begun over that node's, whose promises are therefore gone for good. */
+  public boolean hasReplaced(long node) {
+    return superblocks.erased().contains(node);
+  }
+
   /** Where the last sealed batch ends. */
   LogPosition sealed() {
     return sealed;

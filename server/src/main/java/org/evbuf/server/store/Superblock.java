@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * "evbuflog" | format version u32 | length u32 | this record | synced position
- *     | a byte of 1, only if diverged | CRC of all before
+ *     | diverged u8 | erased identities | CRC of all before
  * </pre>
  *
  * @param revision the greater is the newer
@@ -53,8 +54,10 @@ public record Superblock(
    *
    * @param synced how far the log was synced
    * @param diverged see {@link Store#setDiverged}
+   * @param erased the identities that this file had before, the latest first
    */
-  record Content(Superblock root, int format, LogPosition synced, boolean diverged) {
+  record Content(
+      Superblock root, int format, LogPosition synced, boolean diverged, List<Long> erased) {
     boolean hasPosition() {
       return format >= FIRST_FORMAT_WITH_POSITION;
     }
@@ -64,11 +67,11 @@ public record Superblock(
     }
 
     Content withRevision(long revision) {
-      return new Content(root.withRevision(revision), format, synced, diverged);
+      return new Content(root.withRevision(revision), format, synced, diverged, erased);
     }
 
     Content withSynced(LogPosition position) {
-      return new Content(root, format, position, diverged);
+      return new Content(root, format, position, diverged, erased);
     }
 
     void write(ByteBuf block) {
@@ -77,8 +80,9 @@ public record Superblock(
       if (hasPosition()) {
         POSITION.write(block, synced);
       }
-      if (diverged) {
-        block.writeBoolean(true);
+      if (diverged || !erased.isEmpty()) {
+        block.writeBoolean(diverged);
+        erased.forEach(block::writeLong);
       }
       block.setInt(12, block.writerIndex() - HEADER_BYTES);
       block.writeInt(Checksums.of(block, 0, block.writerIndex()));
@@ -100,13 +104,14 @@ public record Superblock(
       }
       ByteBuf fields = block.slice(HEADER_BYTES, length);
       Superblock root = CODEC.read(fields);
-      return new Content(
-          root,
-          format,
+      LogPosition synced =
           format < FIRST_FORMAT_WITH_POSITION
               ? new LogPosition(root.tail.lsn, root.tail.sequence)
-              : POSITION.read(fields),
-          fields.isReadable() && fields.readBoolean());
+              : POSITION.read(fields);
+      boolean diverged = fields.isReadable() && fields.readBoolean();
+      List<Long> erased =
+          Stream.generate(fields::readLong).limit(fields.readableBytes() / Long.BYTES).toList();
+      return new Content(root, format, synced, diverged, erased);
     }
   }
 

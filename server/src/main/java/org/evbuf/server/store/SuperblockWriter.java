@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * last. So whatever a crash tears, a copy still covers every promise that has been acknowledged.
  */
 final class SuperblockWriter {
+  private static final int MOST_ERASED = 4;
+
   private final Segment.Memory block;
   private final long[] rotation;
   private @Nullable Superblock root;
@@ -22,6 +25,7 @@ final class SuperblockWriter {
   private int copiesDue;
   private boolean promisesDue;
   private boolean diverged;
+  private List<Long> erased = List.of();
   private Runnable onAllDurable = () -> {};
 
   /** Its first write repeats what a start has found, which is null on a blank disk. */
@@ -33,6 +37,7 @@ final class SuperblockWriter {
       format = found.format();
       synced = found.synced();
       diverged = found.diverged();
+      erased = found.erased();
       revision = root.revision();
       copiesDue = 1;
     }
@@ -47,11 +52,18 @@ final class SuperblockWriter {
   /** Puts a checkpoint, whose data must be durable, into every copy. */
   void publish(Superblock checkpoint, LogPosition end, Runnable onDurable) {
     Invariant.check(checkpoint.tail().lsn() <= end.lsn(), "a checkpoint lies beyond the log's end");
+    if (root != null && root.nodeId() != checkpoint.nodeId()) {
+      erased = Stream.concat(Stream.of(root.nodeId()), erased.stream()).limit(MOST_ERASED).toList();
+    }
     root = checkpoint;
     format = Superblock.FORMAT_VERSION;
     synced = end;
     copiesDue = SuperblockCopies.COUNT;
     onAllDurable = onDurable;
+  }
+
+  List<Long> erased() {
+    return erased;
   }
 
   boolean diverged() {
@@ -75,7 +87,7 @@ final class SuperblockWriter {
   /** The writes that are due. They may start only once every sealed batch has been synced. */
   List<WriteQueue.Job> takeDue() {
     Objects.requireNonNull(root, "a promise before the first checkpoint");
-    new Superblock.Content(root.withRevision(++revision), format, synced, diverged)
+    new Superblock.Content(root.withRevision(++revision), format, synced, diverged, erased)
         .write(block.bytes());
     recordedSequence = synced.sequence();
     List<WriteQueue.Job> jobs = promisesDue ? List.of(next(), next()) : List.of(next());

@@ -26,7 +26,7 @@ class NeededDisksTest {
     cluster.changeController();
 
     assertThat(returned.settled()).isTrue();
-    assertThat(cluster.liveness.neededDisks.groupsNeeding(cluster.map, 4))
+    assertThat(cluster.liveness.neededDisks.groupsNeeding(cluster.map, 4, List.of()))
         .containsExactly(returned);
   }
 
@@ -41,11 +41,11 @@ class NeededDisksTest {
 
     cluster.up.removeAll(voters.subList(1, 3));
     cluster.settle();
-    assertThat(disks.groupsNeeding(cluster.map, 4)).hasSize(1);
+    assertThat(disks.groupsNeeding(cluster.map, 4, List.of())).hasSize(1);
 
     cluster.up.add(voters.get(1));
     cluster.settle();
-    assertThat(disks.groupsNeeding(cluster.map, 4)).isEmpty();
+    assertThat(disks.groupsNeeding(cluster.map, 4, List.of())).isEmpty();
   }
 
   @Test
@@ -57,10 +57,10 @@ class NeededDisksTest {
     machine.adopt(cluster.map);
     machine.salvage(1);
     cluster.map = machine.map();
-    assertThat(disks.groupsNeeding(cluster.map, 4)).isEqualTo(cluster.map.groups());
+    assertThat(disks.groupsNeeding(cluster.map, 4, List.of())).isEqualTo(cluster.map.groups());
 
     cluster.settle();
-    assertThat(disks.groupsNeeding(cluster.map, 4)).isEmpty();
+    assertThat(disks.groupsNeeding(cluster.map, 4, List.of())).isEmpty();
   }
 
   @Test
@@ -76,7 +76,7 @@ class NeededDisksTest {
     seven.changeController();
     seven.pass(11);
 
-    assertThat(seven.liveness.neededDisks.groupsNeeding(seven.map, outsider))
+    assertThat(seven.liveness.neededDisks.groupsNeeding(seven.map, outsider, List.of()))
         .doesNotContain(stopped);
   }
 
@@ -98,13 +98,15 @@ class NeededDisksTest {
   void anUntrustedDiskIsKeptUntilEachOfItsGroupsHasLatelyDoneWithoutIt() {
     cluster.liveness.distrust(3);
     List<Group> groups = cluster.map.groups();
-    assertThat(disks.groupsNeeding(cluster.map, 3)).isEqualTo(groups);
-    groups.stream().skip(1).forEach(group -> disks.onNotNeeded(group.id(), 3));
-    disks.onNotNeeded(0, 2);
-    assertThat(disks.groupsNeeding(cluster.map, 3)).containsExactly(groups.get(0));
-    disks.onNotNeeded(0, 3);
-    assertThat(disks.groupsNeeding(cluster.map, 3)).isEmpty();
+    assertThat(disks.groupsNeeding(cluster.map, 3, List.of())).isEqualTo(groups);
+    groups.stream()
+        .skip(1)
+        .forEach(group -> disks.onNotNeeded(3, new GroupLosses(group.id(), List.of(), List.of())));
+    disks.onNotNeeded(2, new GroupLosses(0, List.of(), List.of()));
+    assertThat(disks.groupsNeeding(cluster.map, 3, List.of())).containsExactly(groups.get(0));
+    disks.onNotNeeded(3, new GroupLosses(0, List.of(), List.of()));
+    assertThat(disks.groupsNeeding(cluster.map, 3, List.of())).isEmpty();
     cluster.pass(4);
-    assertThat(disks.groupsNeeding(cluster.map, 3)).isEqualTo(groups);
+    assertThat(disks.groupsNeeding(cluster.map, 3, List.of())).isEqualTo(groups);
   }
 }

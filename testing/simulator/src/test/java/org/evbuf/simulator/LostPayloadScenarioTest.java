@@ -333,6 +333,32 @@ public class LostPayloadScenarioTest {
   }
 
   @Test
+  void aDiskThatWasKnownToLackItIsKeptIfItsCopyNowReadsRight() {
+    saveEvents(3, 3);
+    scenario.pass(10_000);
+    SimNode older = scenario.followersOf(0).get(0);
+    long id = older.report().id();
+    older.kill();
+    Runnable mend = older.disk().failReadsOf(VALUE);
+    damageEveryCopy();
+    older.start();
+    scenario.pass(30_000);
+    SimDisk.Backup backup = older.disk().backUp();
+    scenario.save(EVENTS);
+    scenario.pass(10_000);
+
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.simulation.rollBack(older, backup);
+    mend.run();
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(30_000);
+    assertThat(older.report().id()).isEqualTo(id);
+
+    assertThat(scenario.act(claimAll(Queue.READY).get(0), Action.Kind.DELETE)).isEqualTo(Answer.OK);
+    scenario.awaitThat("it rejoins", () -> older.report().id() != id);
+  }
+
+  @Test
   void anUntrustedDiskWithTheLastCopyIsEmptiedOnlyOnceItsEventIsDeleted() {
     saveEvents(3, 3);
     scenario.pass(10_000);

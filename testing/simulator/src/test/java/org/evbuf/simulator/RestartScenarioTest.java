@@ -270,6 +270,44 @@ class RestartScenarioTest {
     assertThat(fault.witness.report().id()).as("its identity").isEqualTo(identity);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWitnessThatIsDamagedBeforeItHasComparedKeepsItsHistory(boolean replacedMeanwhile) {
+    RolledBack fault = new RolledBack(replacedMeanwhile ? 5 : 3, EVENTS, 500);
+    long identity = fault.witness.report().id();
+    fault.goOnWithoutTheWitness();
+    fault.scenario.pass(replacedMeanwhile ? 30_000 : 0);
+    fault.witness.disk().failReadsOf(bytes(fault.older.host().address()));
+
+    fault.witness.start();
+    assertThat(fault.witness.report().replicas()).as("it distrusts its disk").isEmpty();
+    fault.scenario.pass(20_000);
+
+    assertThat(fault.witness.report().id()).as("its identity").isEqualTo(identity);
+  }
+
+  @Test
+  void afterAPowerCutNobodyWaitsForAnIdentityThatWasErasedJustBefore() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    List<SimNode> nodes = scenario.cluster.nodes();
+    scenario.save(0);
+    SimNode damaged = scenario.ownerOf(0);
+    long erased = damaged.report().id();
+    damaged.cutPower();
+    damaged.disk().damageFrom(bytes("the fragment of event 0"), 1);
+    damaged.start();
+    scenario.passUntil(() -> damaged.report().id() != erased);
+    Runnable heal = scenario.simulation.network().isolate(List.of(damaged.host()));
+    scenario.pass(100);
+
+    nodes.forEach(SimNode::cutPower);
+    heal.run();
+    nodes.forEach(SimNode::start);
+
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.OK);
+    scenario.simulation.awaitFullCopies();
+  }
+
   @Test
   void alsoAfterARestartWithNobodyToCompareWith() {
     RolledBack fault = assertKeepsItsHistoryOnceReplaced();
