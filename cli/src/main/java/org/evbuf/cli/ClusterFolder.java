@@ -14,6 +14,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap.Shape;
+import org.evbuf.server.inspect.StoredGroups;
+import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.FileDisk;
 
 /**
  * The folder of a one-machine cluster, locked against other starts and stops while it is open.
@@ -84,7 +87,23 @@ final class ClusterFolder implements AutoCloseable {
     setupIn(path).write(layout);
   }
 
-  /** Undoes {@link #create} and what the nodes wrote. Only for a cluster that was never ready. */
+  /** Whether the stopped nodes' disks show that nothing can have been saved on them. */
+  boolean holdsNoGroup(Layout layout) throws IOException {
+    for (int node = 0; node < layout.nodes; node++) {
+      if (Files.exists(DataFolder.fileIn(dataOf(node)))) {
+        try (FileDisk disk = DataFolder.openReadOnly(dataOf(node))) {
+          StoredGroups stored =
+              new StoredGroups(disk, DataFolder.sizesOf(dataOf(node), disk.sizeBytes()));
+          if (!stored.groups().isEmpty() || !stored.damage().isEmpty()) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Undoes {@link #create} and what the nodes wrote. Only if it {@link #holdsNoGroup}. */
   void erase(Layout layout) throws IOException {
     for (int node = 0; node < layout.nodes; node++) {
       if (Files.exists(dataOf(node))) {

@@ -72,8 +72,10 @@ final class Launch implements AutoCloseable {
     settled = true;
     try {
       NodeProcesses.stop(started().values());
-      if (newCluster) {
+      if (newCluster && folder.holdsNoGroup(layout)) {
         folder.erase(layout);
+      } else if (newCluster) {
+        Output.note("the nodes are stopped, and keep their data. The same command resumes them");
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -83,6 +83,30 @@ class SetupIT {
   }
 
   @Test
+  void aFirstStartThatIsInterruptedKeepsWhatWasSavedMeanwhile() throws Exception {
+    String start = "cluster start --dir c --nodes 1 --capacity 128M --port " + port;
+    Shell.Job interrupted = shell.background(start);
+    String pid = String.valueOf(interrupted.process().pid());
+    await()
+        .atMost(Shell.PATIENCE)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> Files.exists(folder.resolve("c/node0/lock")));
+    shell.run("kill", "-STOP", pid).ok();
+    shell.environment.put("EVBUF_CONNECT", address(0));
+    shell.evbuf("cluster init --replicas 1").ok();
+    shell.evbuf("run open 1 --subdetectors 1").ok();
+    shell.evbuf("put 1 42 0 -", new byte[] {7}).ok();
+
+    interrupted.process().destroy();
+    shell.run("kill", "-CONT", pid).ok();
+    interrupted.finish();
+
+    shell.evbuf(start).ok();
+    assertThat(shell.evbuf("get 1 42 0").ok().bytes()).containsExactly(7);
+    shell.evbuf("cluster stop --dir c").ok();
+  }
+
+  @Test
   void stopSignalsOnlyItsOwnNodesAndKeepsTheirData() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 1")) {
       cluster.evbuf("run open 1 --subdetectors 1").ok();
