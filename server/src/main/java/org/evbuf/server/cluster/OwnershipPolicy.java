@@ -301,8 +301,12 @@ public final class OwnershipPolicy {
           && reachesAsMany(member);
     }
 
+    /** The controller has no late copies, so only a change of its members needs them all. */
     boolean isOutreached() {
-      return unreachedBy(own) > 0 && members().anyMatch(this::reachesMore);
+      ClusterMap.Group record = cachedMap.group(replica.group);
+      boolean needsAll =
+          replica.group != ClusterMap.CONTROLLER || (record != null && !record.settled());
+      return needsAll && unreachedBy(own) > 0 && members().anyMatch(this::reachesMore);
     }
 
     boolean reachesMore(Member member) {

@@ -106,6 +106,7 @@ final class ActiveNode implements NodeState {
   private final MembershipReconciler reconciler;
   private final ControllerService controller;
   private final Reporter reporter;
+  private final ReportRelay reportRelay;
   private final ControllerClient controllerClient;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
@@ -204,6 +205,7 @@ final class ActiveNode implements NodeState {
             replicas,
             capacity,
             gossip);
+    reportRelay = new ReportRelay(clockMs, cachedMap, peers, replicas, controller);
     GroupCensus census = new GroupCensus(boot, peers, restart, replicas);
     controllerClient =
         new ControllerClient(
@@ -214,7 +216,7 @@ final class ActiveNode implements NodeState {
             peers,
             controller,
             census,
-            new ReportRelay(clockMs, peers, replicas, controller),
+            reportRelay,
             reporter::report);
     SeedAddresses seedAddresses = new SeedAddresses(peers);
     requests = newRequestDispatcher(boot, seedAddresses);
@@ -350,7 +352,7 @@ final class ActiveNode implements NodeState {
     controllerClient.tick();
     if (number % (2 * Ticks.PER_HEARTBEAT) == 0) {
       Set<Long> neighbours = replicas.neighbours();
-      peers.keepInTouch(neighbours);
+      peers.keepInTouch(reportRelay.inTouch());
       fitness.setNeighbours(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
