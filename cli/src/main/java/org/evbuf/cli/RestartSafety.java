@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.monitor.Unreadable;
@@ -20,21 +19,12 @@ final class RestartSafety {
   /** Nodes report once a second. */
   private static final long FRESH_MS = 2_500;
 
-  /** A late copy's age comes from its node's clock, which is rounded and may drift. */
-  private static final long AGE_ERROR_MS = 1_000;
-
   private record Copy(int group, long node) {}
 
-  /** By group, how long its owner's log was when first seen. Under load none ever matches it. */
+  /** By group, how long its longest log was when first seen. Under load none ever matches it. */
   private final Map<Integer, Long> indexesToReach = new HashMap<>();
 
-  /** When each copy was first seen to have that much of the log. */
-  private final Map<Copy, Long> reachedMs = new HashMap<>();
-
-  private final SavedCopies<Copy> saved = new SavedCopies<>();
-
   private final Admin admin;
-  private final long startNs = System.nanoTime();
 
   RestartSafety(Admin admin) {
     this.admin = admin;
@@ -49,16 +39,9 @@ final class RestartSafety {
     Map<Copy, NodeReport.Replica> copies = new HashMap<>();
     Map<Integer, NodeReport.Replica> owners = new HashMap<>();
     Map<Long, String> zones = new HashMap<>();
-    Map<Long, Long> oldestLateCopyMs = new HashMap<>();
-    // Each report was made between these two times. Every use takes the one that is less hopeful.
-    long askedMs = elapsedMs();
     List<NodeReport> fresh = askNodes(status);
-    long answeredMs = elapsedMs();
     for (NodeReport report : fresh) {
       zones.put(report.id(), report.zone());
-      if (report.gauges().lateCopyBytes() > 0) {
-        oldestLateCopyMs.put(report.id(), askedMs - report.gauges().lateCopyAgeMs());
-      }
       for (NodeReport.Replica replica : report.replicas()) {
         copies.put(new Copy(replica.group(), report.id()), replica);
         if (replica.owner()) {
@@ -66,24 +49,8 @@ final class RestartSafety {
         }
       }
     }
-    owners.forEach((group, owner) -> indexesToReach.putIfAbsent(group, owner.lastIndex()));
-    copies.forEach(
-        (copy, replica) -> {
-          if (replica.lastIndex() >= indexesToReach.getOrDefault(copy.group, Long.MAX_VALUE)) {
-            reachedMs.putIfAbsent(copy, answeredMs);
-          }
-          // Under load some copies are always late. Those of the entries up to then must be made.
-          Long lateSinceMs = oldestLateCopyMs.get(copy.node);
-          if (replica.lackingBytes() > 0
-              && lateSinceMs != null
-              && lateSinceMs <= reachedMs.getOrDefault(copy, answeredMs) + AGE_ERROR_MS) {
-            saved.onBehind(copy);
-          } else if (replica.complete() || replica.lackingBytes() > 0) {
-            saved.onSaved(copy);
-          } else {
-            saved.onFetched(copy, answeredMs);
-          }
-        });
+    owners.values().forEach(owner -> noteLogs(owner, copies));
+
     List<Unreadable> unreadable =
         Unreadable.in(fresh).stream().filter(group -> holdsADrainUp(map, group)).toList();
     if (!unreadable.isEmpty()) {
@@ -94,12 +61,11 @@ final class RestartSafety {
       if (owner == null) {
         return Optional.of("no owner of group " + group.id() + " has reported");
       }
-      // A deposed owner's last entries may have been dropped.
-      long index = indexesToReach.merge(group.id(), owner.lastIndex(), Math::min);
+      long index = indexesToReach.getOrDefault(group.id(), 0L);
       // What none can read is lacking everywhere. The owner's count of copies allows for that.
       boolean mayLack = !owner.unreadable().isEmpty();
       for (long voter : owner.members().voters()) {
-        String name = map.node(voter).map(ClusterMap.Node::address).orElse(Values.id(voter));
+        String name = nameOf(map, voter);
         NodeReport.Replica copy = copies.get(new Copy(group.id(), voter));
         if (copy == null) {
           return Optional.of(name + " has not reported its copy of group " + group.id());
@@ -107,7 +73,7 @@ final class RestartSafety {
             || copy.trust() != NodeReport.Trust.FULL
             || copy.lastIndex() < index) {
           return Optional.of(name + " has not caught up with group " + group.id());
-        } else if (!saved.has(new Copy(group.id(), voter), askedMs)) {
+        } else if (copy.completeThrough() < index) {
           return Optional.of(name + " is still fetching late copies of group " + group.id());
         }
       }
@@ -120,8 +86,21 @@ final class RestartSafety {
         return Optional.of("group " + group.id() + " is short of a copy");
       }
     }
+    // Groups work round a cut link, but only while the member between its ends is up.
+    for (NodeReport report : fresh) {
+      for (long other : report.gauges().unreached()) {
+        if (owners.values().stream()
+            .anyMatch(owner -> owner.members().voters().containsAll(List.of(report.id(), other)))) {
+          return Optional.of(report.address() + " can't reach " + nameOf(map, other));
+        }
+      }
+    }
     // It would have to take over some of the next node's groups.
     return Formation.warming(fresh.stream());
+  }
+
+  private static String nameOf(ClusterMap map, long node) {
+    return map.node(node).map(ClusterMap.Node::address).orElse(Values.id(node));
   }
 
   /** New reports from those nodes that the controller hears, and that answer. */
@@ -136,8 +115,20 @@ final class RestartSafety {
     return answers.stream().flatMap(answer -> answer.join().stream()).toList();
   }
 
-  private long elapsedMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+  /**
+   * All that was saved is in the longest of the voters' logs, whichever of them takes itself for
+   * the owner. That log may get shorter, as a deposed owner's last entries are dropped.
+   */
+  private void noteLogs(NodeReport.Replica owner, Map<Copy, NodeReport.Replica> copies) {
+    List<Copy> voters =
+        owner.members().voters().stream().map(voter -> new Copy(owner.group(), voter)).toList();
+    if (copies.keySet().containsAll(voters)) {
+      voters.stream()
+          .map(copies::get)
+          .mapToLong(NodeReport.Replica::lastIndex)
+          .max()
+          .ifPresent(longest -> indexesToReach.merge(owner.group(), longest, Math::min));
+    }
   }
 
   /** A restart keeps a damaged copy, but a node that is drained is about to go for good. */

@@ -2,15 +2,26 @@ package org.evbuf.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.StoredEvent;
+import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -46,10 +57,39 @@ class RestartSafetyTest {
         assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
         for (String address : cluster.addresses()) {
           NodeReport report = client.admin().describe(address).join();
-          assertThat(report.gauges().storedBytes()).isEqualTo(1000L * (event + 1));
-          assertThat(report.replicas()).allMatch(NodeReport.Replica::complete, "is on its disk");
+          assertThat(storedBytes(report)).isEqualTo(1000L * (event + 1));
+          assertThat(report.replicas()).allMatch(copy -> copy.whole() && copy.lackingBytes() == 0);
         }
+        assertThat(bytesOnEachDisk(cluster)).containsOnly(1000L * (event + 1));
       }
+    }
+  }
+
+  @Test
+  void underLoadTheWaitOutlastsThoseCopiesToo(@TempDir Path folder) throws Exception {
+    ScheduledExecutorService readout = Executors.newSingleThreadScheduledExecutor();
+    try (LocalCluster cluster = LocalCluster.start(folder, 3);
+        EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
+      client.admin().openRun(1, RunSettings.of(1).withRangeWidth(4096)).join();
+      AtomicLong events = new AtomicLong();
+      Future<?> load =
+          readout.scheduleWithFixedDelay(
+              () -> client.put(1, events.getAndIncrement(), 0, new byte[1]).join(),
+              0,
+              50,
+              TimeUnit.MILLISECONDS);
+
+      for (long large = 1; large <= 3; large++) {
+        assertThat(client.put(1, events.getAndIncrement(), 0, new byte[100_000]).join().saved())
+            .isTrue();
+        assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+
+        assertThat(Collections.min(bytesOnEachDisk(cluster)))
+            .isGreaterThanOrEqualTo(100_000 * large);
+      }
+      assertThat(load).isNotDone();
+    } finally {
+      readout.shutdownNow();
     }
   }
 
@@ -67,7 +107,7 @@ class RestartSafetyTest {
           .await("it never ends", () -> safety.obstacle(delayed));
 
       for (String address : cluster.addresses()) {
-        assertThat(client.admin().describe(address).join().gauges().storedBytes()).isEqualTo(1000);
+        assertThat(storedBytes(client.admin().describe(address).join())).isEqualTo(1000);
       }
     }
   }
@@ -91,18 +131,31 @@ class RestartSafetyTest {
     }
   }
 
-  @Test
-  void aCopyThatKeepsFetchingCountsOnceACheckpointHasBeenDue() {
-    SavedCopies<String> saved = new SavedCopies<>();
-    saved.onFetched("busy", 1_000);
-    saved.onFetched("busy", 5_000);
-    assertThat(saved.has("busy", 5_000)).isFalse();
-    assertThat(saved.has("busy", 8_000)).isTrue();
+  /** The node's own gauge may be half a second old. */
+  private static long storedBytes(NodeReport report) {
+    return report.replicas().stream().mapToLong(NodeReport.Replica::storedBytes).sum();
+  }
 
-    saved.onBehind("busy");
-    assertThat(saved.has("busy", 9_000)).isFalse();
-    saved.onSaved("busy");
-    assertThat(saved.has("busy", 9_000)).isTrue();
+  /** Crashes all nodes at once, reads their disks, and starts them again. */
+  private static List<Long> bytesOnEachDisk(LocalCluster cluster) throws IOException {
+    int nodes = cluster.addresses().size();
+    IntStream.range(0, nodes).forEach(cluster::stop);
+    List<Long> bytes = new ArrayList<>();
+    for (int node = 0; node < nodes; node++) {
+      StoppedNode stopped = new StoppedNode();
+      stopped.dir = cluster.dataFolder(node);
+      bytes.add(stopped.read((disk, sizes) -> payloadBytes(new StoredGroups(disk, sizes))));
+      cluster.restart(node);
+    }
+    cluster.awaitOwners();
+    return bytes;
+  }
+
+  private static long payloadBytes(StoredGroups disk) {
+    return disk.groups().stream()
+        .flatMap(group -> disk.read(group).events().orElseThrow().held().stream())
+        .mapToLong(StoredEvent::payloadBytes)
+        .sum();
   }
 
   private static int await(LocalCluster cluster, String time) {

@@ -172,7 +172,9 @@ class StoredLateCopiesTest {
   private void checkFullCopies(long storedBytes) {
     List<NodeReport> reports = nodes.stream().map(Node::report).toList();
     assertThat(reports).extracting(NodeReport::id).isEqualTo(IDS);
-    assertThat(reports).flatMap(NodeReport::replicas).allMatch(NodeReport.Replica::complete);
+    assertThat(reports)
+        .flatMap(NodeReport::replicas)
+        .allMatch(copy -> copy.whole() && copy.completeThrough() == copy.lastIndex());
     assertThat(reports)
         .extracting(report -> report.gauges().storedBytes())
         .containsOnly(storedBytes);

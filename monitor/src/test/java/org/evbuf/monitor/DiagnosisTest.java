@@ -295,7 +295,7 @@ class DiagnosisTest {
             SalvageState.NONE,
             true,
             true,
-            true,
+            0,
             0,
             0,
             0,

@@ -293,7 +293,7 @@ final class ModelCluster {
         salvage.getOrDefault(node, SalvageState.NONE),
         owner,
         whole,
-        whole,
+        0,
         0,
         0,
         0,

@@ -117,7 +117,8 @@ public record NodeReport(
    * @param lastIndex 0 if it is blank: a voter that has yet to get the group's state
    * @param owner it has won the group, and committed an entry since
    * @param whole it holds the group's state, and lacks no payloads but its late copies
-   * @param complete it holds those too, durably
+   * @param completeThrough its disk has the entries up to here, with those of their payloads that
+   *     are neither deleted nor lost
    * @param lackingBytes payload that it has yet to fetch, late copies included
    * @param storedBytes payload that it has
    * @param members an owner's committed membership. Another replica gives the newest in its log,
@@ -136,7 +137,7 @@ public record NodeReport(
       SalvageState salvage,
       boolean owner,
       boolean whole,
-      boolean complete,
+      long completeThrough,
       long lackingBytes,
       long storedBytes,
       long heldEvents,

@@ -292,7 +292,7 @@ public final class Reporter {
         events == null ? SalvageState.NONE : events.salvageState(),
         leadership != null,
         !replica.blank() && replica.payloadStatus() != PayloadStatus.REPAIRING,
-        !replica.blank() && replica.payloadStatus() == PayloadStatus.COMPLETE,
+        replica.completeThrough(),
         events == null ? 0 : events.payloads().lackingBytes(),
         events == null ? 0 : events.payloads().storedBytes(),
         events == null ? 0 : events.queries().heldEvents(),

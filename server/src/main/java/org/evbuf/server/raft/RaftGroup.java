@@ -316,6 +316,11 @@ public final class RaftGroup<E extends LogEntry> {
     log.commitThrough(log.lastIndex(), host::apply);
   }
 
+  /** This replica's log is durable up to here. */
+  public long durableIndex() {
+    return follower.durableIndex();
+  }
+
   /** A checkpoint has made fetched payloads, or an installed state, durable. */
   public void onSavedOutsideLog() {
     // The disk's sequence must rise before anyone relies on this, or a rollback would go unnoticed.

@@ -33,6 +33,8 @@ public final class EventReplica extends Replica {
   /** How much of what has been fetched into the present state is in a durable checkpoint. */
   private long savedFetchedBytes;
 
+  private Completeness completeness = new Completeness();
+
   private SalvageState salvageState = SalvageState.NONE;
 
   /** Whether a dump has all the events that it holds. */
@@ -74,6 +76,13 @@ public final class EventReplica extends Replica {
     return payloads.lackingBytes() > 0 || payloads.fetchedBytes() > savedFetchedBytes
         ? PayloadStatus.LATE
         : PayloadStatus.COMPLETE;
+  }
+
+  @Override
+  public long completeThrough() {
+    return Math.min(
+        super.completeThrough(),
+        completeness.through(commit(), clockMs.getAsLong(), payloads(), savedFetchedBytes));
   }
 
   @Override
@@ -204,6 +213,7 @@ public final class EventReplica extends Replica {
   @Override
   void onStateReplaced() {
     savedFetchedBytes = 0;
+    completeness = new Completeness();
     salvageState = SalvageState.NONE;
     dumped = false;
   }

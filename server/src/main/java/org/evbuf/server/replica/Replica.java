@@ -77,6 +77,11 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   public abstract PayloadStatus payloadStatus();
 
+  /** See {@link org.evbuf.protocol.NodeReport.Replica#completeThrough}. */
+  public long completeThrough() {
+    return installing() ? 0 : Math.min(commit(), raft.durableIndex());
+  }
+
   /** See {@link org.evbuf.server.raft.RaftHost#lackingDigest}. */
   abstract long lackingDigest();
 

@@ -186,7 +186,7 @@ final class ModelCluster {
                     SalvageState.NONE,
                     owner,
                     true,
-                    true,
+                    0,
                     0,
                     0,
                     0,

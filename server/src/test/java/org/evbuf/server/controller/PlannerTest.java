@@ -272,7 +272,7 @@ class PlannerTest {
         SalvageState.NONE,
         owner,
         true,
-        true,
+        0,
         0,
         0,
         0,

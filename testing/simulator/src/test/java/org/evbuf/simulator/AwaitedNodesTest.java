@@ -58,7 +58,7 @@ class AwaitedNodesTest {
         SalvageState.NONE,
         false,
         true,
-        true,
+        0,
         0,
         0,
         0,

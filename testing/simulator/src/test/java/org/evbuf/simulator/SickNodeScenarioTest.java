@@ -270,7 +270,9 @@ class SickNodeScenarioTest {
 
     scenario.awaitThat(
         "it has every payload",
-        () -> mute.report().replicas().stream().allMatch(replica -> replica.complete()));
+        () ->
+            mute.report().replicas().stream()
+                .allMatch(copy -> copy.whole() && copy.completeThrough() == copy.lastIndex()));
   }
 
   /** By its own links, every other node is sick, so it has nothing to log. */
