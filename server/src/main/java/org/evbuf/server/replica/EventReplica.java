@@ -82,7 +82,7 @@ public final class EventReplica extends Replica {
   public long completeThrough() {
     return Math.min(
         super.completeThrough(),
-        completeness.through(commit(), clockMs.getAsLong(), payloads(), savedFetchedBytes));
+        completeness.through(appliedThrough(), clockMs.getAsLong(), payloads(), savedFetchedBytes));
   }
 
   @Override

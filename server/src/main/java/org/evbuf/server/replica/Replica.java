@@ -79,7 +79,20 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   /** See {@link org.evbuf.protocol.NodeReport.Replica#completeThrough}. */
   public long completeThrough() {
-    return installing() ? 0 : Math.min(commit(), raft.durableIndex());
+    return installing() ? 0 : Math.min(appliedThrough(), raft.durableIndex());
+  }
+
+  /**
+   * An idle log ends in an empty entry that records the commit before it. After a restart it stays
+   * unapplied until the next entry comes, though applying it would change nothing.
+   */
+  long appliedThrough() {
+    long commit = commit();
+    boolean onlyRecordsCommit =
+        log().lastIndex() == commit + 1
+            && log().termAt(commit + 1) == log().termAt(commit)
+            && unapplied().get(0).command.length == 0;
+    return onlyRecordsCommit ? commit + 1 : commit;
   }
 
   /** See {@link org.evbuf.server.raft.RaftHost#lackingDigest}. */
