@@ -4,8 +4,8 @@ package org.evbuf.protocol;
  * How many puts ended unsaved, as their callers were told. A fragment that is put again and refused
  * again counts again. Stored: don't change its components.
  *
- * @param closed those of a closed run, or of an event that had gone on without them, and those that
- *     ended in {@code TOO_LATE}
+ * @param closed those that no resend can save: the run or event was closed or finished, the key had
+ *     another value, or the put was invalid
  * @param inDoubt those that ended in {@code UNKNOWN}, and so may be saved after all
  */
 public record RefusalCounts(
