@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -49,6 +51,10 @@ final class ArchiveFolder {
   private final Volumes volumes;
   private final Path root;
   private final Refusals refusals = new Refusals();
+
+  /** A command may use one temporary name for all files, so only one runs at a time. */
+  private final Lock shipping = new ReentrantLock(true);
+
   private Optional<Shipper> shipper = Optional.empty();
   private boolean ownerOnly;
 
@@ -146,11 +152,14 @@ final class ArchiveFolder {
 
   private void ship(Path partial, Path name) throws IOException {
     Path folder = name.resolveSibling("");
+    shipping.lock();
     try {
       shipper.orElseThrow().ship(partial, name);
       refusals.onShipped(folder);
     } catch (IOException failure) {
       throw refusals.onRefused(folder) ? failureOf(folder, failure) : failure;
+    } finally {
+      shipping.unlock();
     }
   }
 
@@ -169,7 +178,7 @@ final class ArchiveFolder {
 
   /** The longest that shipping adds to a file. */
   Duration shipTime() {
-    return shipper.map(Shipper::timeout).orElse(Duration.ZERO);
+    return shipper.map(Shipper::longestWait).orElse(Duration.ZERO);
   }
 
   Volumes.Mounts mounts() throws IOException {

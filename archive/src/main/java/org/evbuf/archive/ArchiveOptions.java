@@ -78,6 +78,6 @@ public record ArchiveOptions(
 
   /** The longest that shipping adds to a file. */
   Duration shipTime() {
-    return shipper.map(Shipper::timeout).orElse(Duration.ZERO);
+    return shipper.map(Shipper::longestWait).orElse(Duration.ZERO);
   }
 }

@@ -62,6 +62,11 @@ public record Shipper(String command, Duration timeout) {
     }
   }
 
+  /** A file may wait its turn behind two others: an archiver ships from three threads. */
+  Duration longestWait() {
+    return timeout.multipliedBy(3);
+  }
+
   void ship(Path file, Path name) throws IOException {
     LocalPath.requireDecoded(file.toAbsolutePath().toString());
     String script =

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever goes wrong with a file, its events go back, and other streams go on. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -94,13 +95,7 @@ class BatchWriterTest {
   @Test
   void aStreamWhoseVolumeHangsIsLeftOutWhileOthersGoOn() throws IOException {
     CompletableFuture<Void> thaw = new CompletableFuture<>();
-    ArchiveFolder.Sync sync =
-        folder -> {
-          if (folder.endsWith("jets")) {
-            thaw.join();
-          }
-        };
-    BatchWriter writer = writer(sync, 500);
+    BatchWriter writer = writer(hangingForJets(thaw), 500);
     try (writer) {
       writer.write(kept(1, "jets"));
       await().atMost(PATIENCE).until(() -> !writer.hangs() && writer.hung());
@@ -112,6 +107,32 @@ class BatchWriterTest {
       thaw.complete(null);
     }
     await().atMost(PATIENCE).until(() -> counts.totals().files() == 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hung-stream-delays-the-others.md",
+      withExceptions = AssertionError.class)
+  void noStreamWaitsUntilAnothersFileCountsAsHung() throws IOException {
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    boolean waited;
+    try (BatchWriter writer = writer(hangingForJets(thaw), 1_000)) {
+      Batch healthy = kept(2, "muons");
+      writer.write(kept(1, "jets"));
+      writer.write(healthy);
+      waited = writer.hung();
+      thaw.complete(null);
+      await().atMost(PATIENCE).until(() -> !writer.hangs() && !writer.hung());
+    }
+    assertThat(waited).isFalse();
+  }
+
+  private static ArchiveFolder.Sync hangingForJets(CompletableFuture<Void> thaw) {
+    return folder -> {
+      if (folder.endsWith("jets")) {
+        thaw.join();
+      }
+    };
   }
 
   /** After a salvage, a run's number may be opened again. */

@@ -239,6 +239,18 @@ class MovingFilesTest {
         .isInstanceOf(PartialFailure.class);
   }
 
+  /** Root may read any folder, so a link that leads nowhere stands for what can't be read. */
+  @Test
+  void aVolumesLostAndFoundIsNoPartOfTheArchive() throws Exception {
+    Events.store(kept, "muons", LongStream.of(1), 1);
+    for (Path root : List.of(kept, tape)) {
+      Files.createSymbolicLink(
+          Files.createDirectory(root.resolve("lost+found")).resolve("#12"), root.resolve("a/b"));
+    }
+    assertThat(Mover.between(kept, tape).moveAll().failures()).isZero();
+    assertThat(eventsOnTape()).containsExactly(1L);
+  }
+
   private Mover moverThatSyncsBy(ArchiveFolder.Sync sync) throws IOException {
     return new Mover(
         kept,

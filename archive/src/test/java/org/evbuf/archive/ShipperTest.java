@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,5 +106,23 @@ class ShipperTest {
     assertThatThrownBy(() -> folder.store(Events.batch("jets"))).isInstanceOf(PartialFailure.class);
     assertThatThrownBy(() -> folder.store(Events.batch("muons")))
         .isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void oneCommandRunsAtATime() throws Exception {
+    ArchiveFolder folder = new ArchiveFolder(kept);
+    folder.shipWith(shipper("mkdir busy; until test -e go; do sleep 0.05; done; rmdir busy"));
+    FutureTask<Path> first = new FutureTask<>(() -> folder.store(Events.batch("jets")));
+    FutureTask<Path> second = new FutureTask<>(() -> folder.store(Events.batch("muons")));
+    new Thread(first).start();
+    await().atMost(PATIENCE).until(() -> Files.exists(store.resolve("busy")));
+    Thread other = new Thread(second);
+    other.start();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> second.isDone() || other.getState() == Thread.State.WAITING);
+    Files.createFile(store.resolve("go"));
+    assertThat(first).succeedsWithin(PATIENCE);
+    assertThat(second).succeedsWithin(PATIENCE);
   }
 }
