@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** It took every `.h5` file for whole, which only an archiver's rename ensures.
 
-**Fix.** It moves only archive files that are as long as their header says. Checking every CRC would also keep back damaged and SZIP files, so it doesn't. A tool that sets a file's length first and fills it later can still outwit it.
+**Fix.** It moves only files whose CRCs all match. A first fix checked only the length, which [was not enough](mover-takes-a-half-filled-file.md).
 
 A link from the first folder into the second also made each pass move every file one level deeper. Such files now stay.
 

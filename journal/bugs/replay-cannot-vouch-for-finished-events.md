@@ -1,6 +1,10 @@
-# A replay can't vouch for finished events beside incomplete ones
+# A replay fails for events that its run finished long ago, even if filters had them whole
 
-Status: fixed
+Status: limit
+
+Harm: misleading
+
+Meanwhile: replay all of a run's streams in one command, or into a new run.
 
 **Found by** the operator's tester, a model.
 
@@ -10,10 +14,9 @@ That exited 1, and said that up to 10 events were finished without all their fra
 **Cause.** Once an event is finished and its retry window has passed, its run keeps only a count of incomplete events. Had 10 of the shared events been cut short, and the other 10 been whole,
 every call would have got the same answer. That case is [a loss](replay-repeat-hides-a-loss.md), so the replay can't succeed in either.
 
-**Fix.** A replay marks an event `REPLAYED` once it has put all that the archive has, and the ledger counts those apart. They raise no doubt, since all of an archiver's copies of an event are equal.
-A dump's are not, so a replay of dumps neither gives that reason nor trusts the count. A salvage that drops a fragment of such an event takes it out of the count.
+**What failed.** A replay once trusted the run's count of events that replays had marked. That gave [false successes](replay-vouches-by-counts.md), so now it puts the rest, names the finished events and fails.
 
-**Why other incomplete events must still raise a doubt.** Call a replay exact if it succeeds just when no filter lacked a fragment that its files have.
+**Why no fix exists.** Call a replay exact if it succeeds just when no filter lacked a fragment that its files have.
 
 1. *No change to the replay alone is exact.* Let one run finish event 0 incomplete and event 1 whole, and another the reverse. Past the retry window both keep the same: the finished numbers 0 and 1, and one incomplete event.
    A replay of a whole event 1 gets the same answers from both, but must succeed in the first and fail in the second.
@@ -28,5 +31,5 @@ So some replays must end in doubt. These other ways to make them fewer were thou
 | A count of the events that any order marked | It hides a half-put event that an operator has marked |
 | Reading the archive's other streams for their incomplete events | The replay wasn't given them, and they may have been moved away |
 
-**Tests.** In `ReplayTest`: `aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived`, `aReplaysMarksHideNoEventThatWasCutShort` and `aDumpAndAnArchiveDoNotVouchForEachOther`.
+**Tests.** In `ReplayTest`: `aPartialStreamDoesNotVouchForAWholeOne`, `aReplaysMarksHideNoEventThatWasCutShort` and `aDumpAndAnArchiveDoNotVouchForEachOther`.
 `aRunThatCutAnEventShortAnswersLikeOneThatHadItWhole` shows the two runs of step 1.
