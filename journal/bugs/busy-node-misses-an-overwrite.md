@@ -15,6 +15,6 @@ A node stops if all superblocks have changed, or the sample's three oldest, whic
 
 **Not taken.** The third superblock is no witness, since rounds rotate through all three. Reading one before each round puts a read on every put's path.
 
-**What no check can prevent.** An overwrite destroys what was saved before it, and may reach a block just after any read of it. One that changes only part of the file is taken for damage, as a recent backup that is copied in place over a busy node may be.
+The second that is left is [a limit](overwrite-outruns-any-check.md).
 
 **Tests.** `AnchoredFileTest.soIsAnOverwriteInPlaceBetweenTwoRounds`, and the two after it.

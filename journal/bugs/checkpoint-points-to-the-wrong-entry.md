@@ -12,4 +12,5 @@ Status: fixed
 
 **A sound disk always passes.** `Replica.save` takes the commit index and the places of all later entries in one step, so they follow it without a gap. The test's sound case has a replaced, a moved and a bare entry.
 
-**Still unnoticed:** a replaced entry of the same group, index and length that lands in just that place. A place has no term or checksum.
+**That only narrowed it.** The power tester, a model, put a replaced entry of the same group, index and length in that place, on real processes. A saved event was gone, and one that never committed was served.
+From format 11 on a place has its entry's CRC, at six more bytes. A node's first start rewrites an older checkpoint. The test is `aReplacedEntryInItsSuccessorsPlaceIsDamage`.

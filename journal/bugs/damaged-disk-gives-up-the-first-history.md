@@ -12,6 +12,6 @@ Before an operator has dumped it, it restarts on a damaged or unreadable checkpo
 **Fix.** The superblocks store the finding, and an untrusted node that reads it keeps its disk. The status names the node. After a restart the finding stands until the replicas have compared again.
 The manifest would not do, as it may be what is damaged. Nor would comparing the disk with the owners' forks: a damaged log doesn't show how far it had come, so a power cut with one bad disk would take an operator.
 
-**What is left.** A disk that is damaged before it has ever compared still rejoins empty. That is [where the rollback rules end](../../server/rollback.md#where-it-ends).
+**That only narrowed it.** A disk that was damaged before it had ever compared [still rejoined empty](untrusted-disk-is-emptied-unread.md).
 
 **Test.** `RestartScenarioTest.laterWitnessKeepsItsHistoryThroughAReadError`, and the case after it.

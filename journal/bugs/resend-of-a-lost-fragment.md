@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** If the owner's own copy is damaged, the retry goes through the log, and mends every replica that lacks it.
 
-**Cost.** Such a retry needs room. Without it, it [gets `SAVED` and mends nothing](retry-of-an-unfetched-fragment.md).
+**Cost.** Such a retry needs room. Without it, it [is refused](resend-is-saved-and-mends-nothing.md).
 
 **Tests.** `LostPayloadScenarioTest.aReadoutThatSendsItAgainMendsIt`.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** An owner that lacked a payload in a repair treated its retry as a new fragment, so that the bytes would mend the copy. Every refusal of a new fragment then applied to it.
 
-**Fix.** The answer to a retry never depends on the owner's copy. Mending is a separate question: the bytes go to the log if there is room now, and otherwise the answer is `SAVED` at once. A client's question by hash gets `SAVED` too.
+**First fix.** The answer to a retry never depended on the owner's copy. That [answered `SAVED` for a fragment that nobody had](resend-is-saved-and-mends-nothing.md).
 
-**Cost.** In a buffer with no room at all, resending a fragment that has no intact copy doesn't mend it.
+**Fix.** Without room, the owner fetches a peer's copy into its cache, and then answers `SAVED`. It never answers `FULL`.
 
-**Test.** `LostPayloadScenarioTest.aRetryThatHasNoRoomToMendItIsStillAnsweredAsSaved`.
+**Test.** `LostPayloadScenarioTest.aRetryThatHasNoRoomIsSavedIfAPeerHasAnIntactCopy`.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** Whatever opens the data file or its draft locks that very descriptor (`LockedChannel`). Closing any descriptor of a file drops a process's lock, so each process keeps a set of the inodes that it has open, and opens none twice.
 
 Nodes up to 0.9.1 know only `lock`, so that is still taken. If it is missing, a command first looks in `/proc` for a process that has the data open for writing. That misses an old node in another container.
-An old node that is started on a running one's folder without `lock` still damages it.
+An old node that is started on a running one's folder without `lock` finds a format that it can't read. By its code, it then stops before it writes to the log.
 
 **Tests.** `DataFolderTest`, from `soItIsWithoutItsLockFileAndUnderAnotherName` on.

@@ -15,6 +15,6 @@ It has the entry and the bit of 0.8.0's mark, which also needed every voter's wo
 
 **Cost.** A new kind of entry, and another bit of a position, in disk format 7. As in 0.8.0, a disk that was never heard to lack the payload waits until a copy reads right or the event is gone.
 
-**Limit.** A returning node says that it lacks a marked payload [until it has read its copy again](restart-drops-the-last-copy.md). If its disk becomes untrusted before a peer has fetched that copy, it may be emptied.
+**It caused another bug.** The mark outlived what it proved, so [a disk with an intact copy could be emptied](untrusted-disk-is-emptied-unread.md).
 
 **Tests.** `LostPayloadScenarioTest.aRestoredDiskThatWasKnownToLackItRejoinsUnderANewOwner`. The tester's case passes on real processes.

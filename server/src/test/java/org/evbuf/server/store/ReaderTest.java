@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReaderTest {
   private static final StoreSizes SIZES = new StoreSizes(68 << 10, 2, 8 << 10, 6, 1 << 20, 1024);
@@ -133,6 +134,25 @@ class ReaderTest {
     queueing.tick();
     IntStream.range(0, 112).forEach(read -> large.finishOne());
     assertThat(large.unfinished()).isEqualTo(16);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dead-sectors-hold-up-all-reads.md",
+      withExceptions = AssertionError.class)
+  void readsOfDeadSectorsLeaveRoomForAnother() {
+    StoreSizes sizes = new StoreSizes(4 << 20, 2, 4 << 10, 1024, 1 << 20, 1024);
+    ArrayDisk large = new ArrayDisk(new byte[5 << 20]);
+    Reader held = new Reader(large, new Segments(large, sizes), sizes);
+    for (long sector = 1; sector <= 16; sector++) {
+      held.gather(LongArrayList.of(sector << 16), IntArrayList.of(100), (bytes, fromDisk) -> {});
+    }
+    IntStream.range(0, 100).forEach(tick -> held.tick());
+    int stuck = large.unfinished();
+
+    held.gather(LongArrayList.of(0), IntArrayList.of(100), (bytes, fromDisk) -> {});
+
+    assertThat(large.unfinished()).isEqualTo(stuck + 1);
   }
 
   @Test

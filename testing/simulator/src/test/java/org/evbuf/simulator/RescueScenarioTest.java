@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.bytes;
 
+import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a dump and an inspection find on an owner's disk that is damaged in one place. */
 class RescueScenarioTest {
@@ -87,6 +89,19 @@ class RescueScenarioTest {
 
       assertThat(rescued()).hasSizeGreaterThan(events / 2).contains((long) events);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/damaged-manifest-hides-a-disk.md",
+      withExceptions = AssertionError.class)
+  void aDamagedManifestCostsNoEvent() {
+    LongStream.range(0, EVENTS).forEach(scenario::save);
+    awaitCheckpoint();
+    owner.kill();
+    owner.disk().rot(ByteBufUtil.getBytes(new Recovery(owner.disk(), sizes).manifest(), 0, 64));
+
+    assertThat(rescued()).hasSize(EVENTS);
   }
 
   @Test
