@@ -1,7 +1,10 @@
 #include "exit.hpp"
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <exception>
+#include <utility>
 
 #include "sender.hpp"
 
@@ -39,18 +42,44 @@ void leave_all_to_parent() {
   }
 }
 
-void hook_endings_once() {
-  static const std::terminate_handler earlier = [] {
+void hook_exits_once() {
+  [[maybe_unused]] static const int hooked = [] {
     for (int i = 0; i < kNestedExits; i++) {
       std::atexit(settle_all);
       std::at_quick_exit(settle_all);
     }
-    pthread_atfork(nullptr, nullptr, leave_all_to_parent);
-    return std::set_terminate([] {
-      settle_all();
-      earlier ? earlier() : std::abort();
-    });
+    return pthread_atfork(nullptr, nullptr, leave_all_to_parent);
   }();
+}
+
+// Each of the program's terminate handlers gets a hook of its own, since a later handler may call
+// the hook that it displaced, or put that back.
+constexpr std::size_t kTerminateHandlers = 64;
+std::array<std::atomic<std::terminate_handler>, kTerminateHandlers> programs_handlers{};
+
+template <std::size_t kIndex>
+void settle_and_terminate() {
+  settle_all();
+  programs_handlers[kIndex].load()();
+}
+
+template <std::size_t... kIndices>
+constexpr auto hooks_for(std::index_sequence<kIndices...>) {
+  return std::array{&settle_and_terminate<kIndices>...};
+}
+
+constexpr auto kHooks = hooks_for(std::make_index_sequence<kTerminateHandlers>());
+
+std::terminate_handler hook_for(std::terminate_handler handler) {
+  if (std::find(kHooks.begin(), kHooks.end(), handler) != kHooks.end()) return handler;
+  const std::terminate_handler wanted = handler ? handler : std::abort;
+  for (std::size_t i = 0; i < kTerminateHandlers; i++) {
+    std::terminate_handler held = nullptr;
+    if (programs_handlers[i].compare_exchange_strong(held, wanted) || held == wanted) {
+      return kHooks[i];
+    }
+  }
+  return handler;
 }
 
 std::atomic<Sender*>& take_slot(Sender& sender) {
@@ -66,10 +95,20 @@ std::atomic<Sender*>& take_slot(Sender& sender) {
 
 }  // namespace
 
+void precede_terminate_handler() {
+  std::terminate_handler installed = std::get_terminate();
+  for (std::terminate_handler hook = hook_for(installed); hook != installed;) {
+    const std::terminate_handler displaced = std::set_terminate(hook);
+    // Another thread may have set a newer one meanwhile.
+    if (displaced != std::exchange(installed, hook)) hook = hook_for(displaced);
+  }
+}
+
 bool exit_has_begun() { return exit_began.load() != Deadline::max(); }
 
 ExitListing::ExitListing(Sender& sender) : slot_(take_slot(sender)) {
-  hook_endings_once();
+  hook_exits_once();
+  precede_terminate_handler();
   if (exit_has_begun()) sender.settle_at_exit(Clock::now());
 }
 

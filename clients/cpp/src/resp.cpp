@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <numeric>
 
 namespace evbuf {
 namespace {
@@ -21,6 +20,11 @@ char* write_number(char* out, std::uint64_t number) {
   char* end = std::to_chars(digits, digits + kMostDigits, number).ptr;
   out = write_length(out, static_cast<std::size_t>(end - digits));
   return std::copy_n("\r\n", 2, std::copy(digits, end, out));
+}
+
+void append_word(std::string& out, std::string_view bytes) {
+  char start[2 * kMostDigits];
+  out.append(start, write_length(start, bytes.size())).append(bytes).append("\r\n");
 }
 
 }  // namespace
@@ -64,17 +68,13 @@ std::vector<Outcome> outcomes_of(const redisReply& reply, std::size_t size) {
   return outcomes;
 }
 
+void Command::add_bytes(std::string_view bytes) {
+  append_word(words_, bytes);
+  count_++;
+}
+
 std::string Command::encoded(std::size_t further_words) const {
-  constexpr std::size_t kFrameBytes = 16;  // More than a word's length and two line ends take.
-  std::string out;
-  out.reserve(
-      std::accumulate(lengths_.begin(), lengths_.end(), kFrameBytes * (lengths_.size() + 1)));
-  out.append("*").append(std::to_string(lengths_.size() + further_words)).append("\r\n");
-  for (std::size_t i = 0; i < lengths_.size(); i++) {
-    out.append("$").append(std::to_string(lengths_[i])).append("\r\n");
-    out.append(starts_[i], lengths_[i]).append("\r\n");
-  }
-  return out;
+  return "*" + std::to_string(count_ + further_words) + "\r\n" + words_;
 }
 
 void encode_words(const Fragment& fragment, std::string& out) {
@@ -91,9 +91,16 @@ void encode_words(const Fragment& fragment, std::string& out) {
 }
 
 std::string put_command(Run run, const std::vector<Fragment>& fragments) {
-  Command command("EV.MPUT", run);
-  for (const Fragment& each : fragments) command.add(each.event, each.subdetector, each.bytes);
-  return command.encoded();
+  std::string out = Command("EV.MPUT", run).encoded(kWordsPerFragment * fragments.size());
+  std::size_t size = out.size();
+  for (const Fragment& each : fragments) size += each.bytes.size() + 4 * kMostDigits;
+  out.reserve(size);
+  for (const Fragment& each : fragments) {
+    append_word(out, std::to_string(each.event));
+    append_word(out, std::to_string(each.subdetector));
+    append_word(out, each.bytes);
+  }
+  return out;
 }
 
 }  // namespace evbuf

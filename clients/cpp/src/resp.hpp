@@ -25,7 +25,7 @@ Outcome outcome_of(const redisReply& reply);
 // The refusal of a whole batch is the outcome of each of its fragments.
 std::vector<Outcome> outcomes_of(const redisReply& reply, std::size_t size);
 
-// A command's words. It holds the numbers, and only points to everything else.
+// A command's words. It encodes each as it is added, so none needs to outlive that call.
 class Command {
  public:
   template <typename... Words>
@@ -45,19 +45,17 @@ class Command {
  private:
   template <typename Word>
   void add_one(const Word& word) {
-    std::string_view bytes;
     if constexpr (std::is_integral_v<Word>) {
-      bytes = numbers_.emplace_back(std::to_string(word));
+      add_bytes(std::to_string(word));
     } else {
-      bytes = word;
+      add_bytes(word);
     }
-    starts_.push_back(bytes.empty() ? "" : bytes.data());
-    lengths_.push_back(bytes.size());
   }
 
-  std::deque<std::string> numbers_;
-  std::vector<const char*> starts_;
-  std::vector<std::size_t> lengths_;
+  void add_bytes(std::string_view bytes);
+
+  std::string words_;
+  std::size_t count_ = 0;
 };
 
 constexpr std::size_t kWordsPerFragment = 3;

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <utility>
 
+#include "exit.hpp"
 #include "threads.hpp"
 
 namespace evbuf {
@@ -216,6 +217,7 @@ void Sender::offer(const Batch& batch) {
 // Waits for work: a batch to send, an empty one to receive or greet, or none to end.
 std::optional<Sender::Batch> Sender::next_batch() {
   for (;;) {
+    precede_terminate_handler();
     const Deadline give_up_at = give_up_at_;
     const bool closing = give_up_at != Deadline::max();
     take_entries(closing);

@@ -35,6 +35,7 @@ struct Hold {
   Event event;
   std::optional<Action> verdict = std::nullopt;
   bool answered = false;
+  bool surplus = false;  // It found no slot, so the program hears nothing of it.
 };
 
 // What the gateway is told: a word, a verdict, the token of a claim that is done with, or a stall.
@@ -198,7 +199,8 @@ class Worker::Loop {
     if (Clock::now() - stalled_at_ < kStallsRemembered * stall_) tell(stall_);
     for (const auto& [token, hold] : holds_) {
       commands += Command("EV.HOLDS", hold.run, hold.event, token).encoded();
-      if (hold.verdict) tell(*hold.verdict);
+      // One that was refused must never act, and the program may have heard so already.
+      if (hold.verdict && !hold.answered) tell(*hold.verdict);
     }
     give_back_surplus();
     tell(stopping_ ? "STOP" : "ALIVE");
@@ -236,7 +238,7 @@ class Worker::Loop {
   void end() {
     const std::lock_guard lock(mutex_);
     ended_ = true;
-    for (const auto& each : holds_) give_up(each.first);
+    for (auto each = holds_.begin(); each != holds_.end();) give_up((each++)->first);
     event_came_.notify_all();
     outcome_came_.notify_one();
     more_to_tell_.notify_all();
@@ -354,8 +356,9 @@ class Worker::Loop {
 
   void give_back_surplus() {
     for (; running_ + unstarted_.size() > options_.slots; unstarted_.pop_back()) {
-      tell(Action(Action::Kind::give_back, unstarted_.back()));
-      forget(unstarted_.back().token);
+      Hold& hold = holds_.at(unstarted_.back().token);
+      hold.surplus = true;
+      tell(hold.verdict.emplace(Action::Kind::give_back, unstarted_.back()));
     }
   }
 
@@ -378,6 +381,7 @@ class Worker::Loop {
   void answer(Token token, Outcome outcome) {
     const auto found = holds_.find(token);
     if (found == holds_.end() || !found->second.verdict || found->second.answered) return;
+    if (found->second.surplus) return forget(token);
     found->second.answered = true;
     unreported_.emplace_back(*found->second.verdict, std::move(outcome));
     outcome_came_.notify_one();

@@ -44,6 +44,7 @@ class Writer::State {
       throw std::invalid_argument("no run has subdetector " + std::to_string(fragment.subdetector));
     }
     if (sender_->closing()) throw std::logic_error("the writer is closed");
+    precede_terminate_handler();
     std::unique_ptr<Entry> entry = buffer_.make_entry(fragment, thread_number());
     if (!buffer_.reserve(entry->cost(), timeout_)) {
       throw Refused({Answer::full, "the writer's buffer is full: " + sender_->trouble()});

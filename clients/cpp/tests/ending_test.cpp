@@ -143,6 +143,30 @@ void every_orderly_end_prints_the_losses() {
   }
 }
 
+void a_terminate_handler_that_is_newer_than_the_writer_runs_after_it() {
+  static std::terminate_handler older;
+  for (std::terminate_handler handler : {+[] { std::abort(); }, +[] { older(); }}) {
+    const auto child = [&] {
+      evbuf::Writer& writer = stuck_writer();
+      older = std::set_terminate(handler);
+      writer.put({kFragments, 0, "x"});
+      std::terminate();
+    };
+    CHECK(output_of(child, SIGABRT).find("(and 200 more fragments)") != std::string::npos);
+  }
+}
+
+void a_terminate_handler_that_was_taken_back_does_not_run() {
+  const auto child = [] {
+    evbuf::Writer& writer = stuck_writer();
+    const std::terminate_handler older = std::set_terminate([] { _exit(2); });
+    writer.put({kFragments, 0, "x"});
+    std::set_terminate(older);
+    std::terminate();
+  };
+  output_of(child, SIGABRT);
+}
+
 void an_exit_in_on_outcome_says_that_fragments_are_left() {
   const std::string output =
       output_of([] { stuck_writer({[](auto&, auto&) { std::exit(0); }}).close(); });
@@ -239,6 +263,8 @@ int main() try {
   its_close_ends_although_all_threads_share_one_arena();
   a_close_ends_although_on_outcome_never_returns();
   every_orderly_end_prints_the_losses();
+  a_terminate_handler_that_is_newer_than_the_writer_runs_after_it();
+  a_terminate_handler_that_was_taken_back_does_not_run();
   an_exit_in_on_outcome_says_that_fragments_are_left();
   a_put_after_the_writers_turn_at_exit_waits_for_its_outcome();
   a_loss_that_nobody_catches_ends_the_program_at_once();

@@ -112,6 +112,23 @@ thread.start()
 thread.join()
 """)
 
+    def test_a_child_of_a_process_that_is_past_its_finalizers(self) -> None:
+        self.assert_child_closes(
+            """
+import atexit, multiprocessing.util
+def read_out():
+    writer = new_writer()
+    time.sleep(0.3)
+    put(writer)
+    atexit._clear()  # Up to Python 3.11, a forked child runs none.
+multiprocessing.util._exit_function()  # As a child that returns does before its threads end.
+child = context.Process(target=read_out)
+child.start()
+child.join()
+""",
+            "CONFLICT event 5",
+        )
+
     def test_a_child_with_writers_from_two_copies_of_the_library(self) -> None:
         program = """
 def read_out():

@@ -1,7 +1,9 @@
 """Needs an operator's gateway, as test_client.py does."""
 
+import enum
 import itertools
 import queue
+import signal
 import threading
 import time
 import unittest
@@ -78,6 +80,38 @@ class WorkerTest(unittest.TestCase):
                 [claim] = self.client.claim(wait_ms=20_000)
                 self.client.delete(claim)
             go_on.set()
+
+    def test_a_name_is_sent_as_its_text_and_anything_else_is_refused(self) -> None:
+        class Stream(str, enum.Enum):
+            MUONS = "muons"
+
+        self.put(range(1))
+        [claim] = self.client.claim(run=self.run_number)
+        with self.assertRaisesRegex(TypeError, "not NoneType"):
+            Action.pass_on(claim, None)  # type: ignore[arg-type]
+        with self.assertRaisesRegex(TypeError, "not NoneType"):
+            self.client.keep_span(self.run_number, 0, 0, None)  # type: ignore[arg-type]
+        self.client.keep(claim, Stream.MUONS)
+        [kept] = self.client.claim(run=self.run_number, kept=True)
+        self.client.delete(kept)
+        self.assertEqual(kept.stream, "muons")
+
+    def test_its_wait_runs_the_handler_of_a_signal_that_another_thread_took(self) -> None:
+        worker = self.client.work(Action.delete, run=self.run_number)
+        handled = threading.Event()
+        in_time: list[bool] = []
+
+        def take_signal() -> None:
+            time.sleep(0.3)
+            signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+            in_time.append(handled.wait(10))
+            worker.stop()
+
+        older = signal.signal(signal.SIGTERM, lambda *_: handled.set())
+        self.addCleanup(signal.signal, signal.SIGTERM, older)
+        threading.Thread(target=take_signal).start()
+        worker.wait()
+        self.assertEqual(in_time, [True])
 
     def test_a_final_refusal_ends_it(self) -> None:
         with self.assertRaisesRegex(RefusedError, "INVALID"):

@@ -1,10 +1,11 @@
-"""Takes the bytes of fragments and results out of a program's buffers."""
+"""Takes the bytes of fragments, results and names out of a program's objects."""
 
 from __future__ import annotations
 
 import re
 from functools import lru_cache
-from typing import TYPE_CHECKING, Any
+from operator import index
+from typing import TYPE_CHECKING, Any, SupportsIndex
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -12,6 +13,19 @@ if TYPE_CHECKING:
 # In the formats of PEP 3118. Z begins a complex number, but alone it is a wide string of ctypes.
 _FIELD_NAME = re.compile(r":[^:]*:")
 _POINTER = re.compile(r"[OP&Xz]|Z(?![efdg])")
+
+
+def word_of(value: object) -> bytes:
+    """Not by `str`, which gives an enum's member its name, and any mistaken object a text."""
+    if isinstance(value, int):
+        return b"%d" % value
+    if isinstance(value, str):
+        return str.encode(value)
+    if isinstance(value, bytes):
+        return value
+    if isinstance(value, SupportsIndex):  # As NumPy's integers are.
+        return b"%d" % index(value)
+    raise TypeError(f"a name must be a str, not {type(value).__name__}")
 
 
 def copy_of(data: Buffer) -> bytes:

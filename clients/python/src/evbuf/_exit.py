@@ -42,7 +42,8 @@ class Closer:
         if is_child():
             _register_finalizer(os.getpid())
             guard_child()
-            if multiprocessing.util.is_exiting() and _programs_threads():  # Finalizers are over.
+            # Finalizers are over. A child that was forked after its parent's runs none at all.
+            if multiprocessing.util.is_exiting() and _running_threads():
                 _close_after_threads()
 
     def dismiss(self) -> None:
@@ -159,11 +160,16 @@ def _close_if_handler_raises() -> None:
 
 def _close_after_threads() -> None:
     def close() -> None:
-        while others := _programs_threads():
+        while others := _running_threads():
             others[0].join()
         _close_all()
 
     threading.Thread(target=close, name=_EXIT_THREAD, daemon=False).start()
+
+
+def _running_threads() -> list[threading.Thread]:
+    """Those that the program doesn't end without."""
+    return [each for each in (threading.main_thread(), *_programs_threads()) if each.is_alive()]
 
 
 def _programs_threads() -> list[threading.Thread]:

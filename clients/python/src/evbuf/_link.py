@@ -18,6 +18,7 @@ from typing import Any
 
 from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_replies, read_reply
 from evbuf._socket import Socket, is_path, without_sigpipe
+from evbuf._threads import longest_sleep_s
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
 _LONGEST_TIMEOUT_S = 1e9  # Locks and sockets take no endless one.
@@ -187,10 +188,12 @@ class Link:
     @contextmanager
     def _take_turn(self, wait_s: float = 0, latest: float = math.inf) -> Iterator[float]:
         """Gives the call's deadline, which the wait for other threads counts against."""
-        deadline = min(latest, time.monotonic() + self.timeout_s + wait_s)
+        timeout_at = time.monotonic() + self.timeout_s + wait_s
+        deadline = min(latest, timeout_at)
         turn = self._turn
-        if not turn.acquire(timeout=self.timeout_s + wait_s):
-            raise self._failure("timed out behind another thread's call")
+        while not turn.acquire(timeout=min(self.timeout_s + wait_s, longest_sleep_s())):
+            if time.monotonic() >= timeout_at:
+                raise self._failure("timed out behind another thread's call")
         try:
             if self._in_call:
                 raise RuntimeError("a signal handler can't use the client that it interrupted")

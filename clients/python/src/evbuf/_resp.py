@@ -8,7 +8,7 @@ from functools import lru_cache
 from operator import index
 from typing import TYPE_CHECKING, Any
 
-from evbuf._buffers import copy_of
+from evbuf._buffers import copy_of, word_of
 from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome
 
@@ -63,7 +63,7 @@ def encode(commands: Iterable[Command]) -> bytes:
 
 def _add_words(pieces: list[bytes | memoryview], words: Command) -> None:
     for word in words:
-        data = word if isinstance(word, (bytes, memoryview)) else str(word).encode()
+        data = word_of(word)
         pieces += (b"$%d\r\n" % len(data), data, b"\r\n")
 
 

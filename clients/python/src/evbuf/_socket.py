@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future
 from typing import Any
 
-from evbuf._threads import start_daemon
+from evbuf._threads import longest_sleep_s, start_daemon
 
 # Of Linux's `tcp_info`: unanswered probes, unacknowledged segments, and ms since the last answer.
 _TCP_INFO = struct.Struct("=3xB20xI28xI")
@@ -158,7 +158,8 @@ class Socket:
         poll = select.poll()
         poll.register(self._socket, events)
         owed_since = time.monotonic()
-        while not poll.poll(min(seconds_until(deadline), self._silence_s / 8, 3600) * 1000):
+        step_s = min(self._silence_s / 8, longest_sleep_s())
+        while not poll.poll(min(seconds_until(deadline), step_s) * 1000):
             if self._silence_s < math.inf:
                 probes, segments, unheard_ms = self._tcp_info()
                 if not probes and not segments:
@@ -225,5 +226,5 @@ def _resolve(host: str, port: int, deadline: float) -> list[Any]:
         look_up()
         return addresses.result()
     while resolver.is_alive():
-        resolver.join(seconds_until(deadline))
+        resolver.join(min(seconds_until(deadline), longest_sleep_s()))
     return addresses.result()

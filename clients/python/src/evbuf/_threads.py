@@ -1,10 +1,13 @@
-"""Starts the library's threads."""
+"""The library's threads, and the program's main one."""
 
 from __future__ import annotations
 
 import sys
 import threading
 from collections.abc import Callable
+
+_SIGNAL_CHECK_S = 0.1
+_LONGEST_SLEEP_S = 3600
 
 
 def start_daemon(name: str, task: Callable[[], object]) -> threading.Thread:
@@ -14,6 +17,11 @@ def start_daemon(name: str, task: Callable[[], object]) -> threading.Thread:
     thread = threading.Thread(target=task, name=f"evbuf-{name}", daemon=True)
     thread.start()
     return thread
+
+
+def longest_sleep_s() -> float:
+    """Only the main thread runs signal handlers, and a signal doesn't always wake it."""
+    return _SIGNAL_CHECK_S if on_main_thread() else _LONGEST_SLEEP_S
 
 
 def on_main_thread() -> bool:

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
-from evbuf._buffers import view_of
+from evbuf._buffers import view_of, word_of
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -287,6 +287,7 @@ class Action(NamedTuple):
 
     @classmethod
     def _with_result(cls, verb: str, claim: Claim, where: str, result: Buffer) -> Action:
+        word_of(where)  # So a bad name fails its own handler, and not a batch of verdicts.
         words = (verb, claim.run, claim.event, claim.token, where)
         data = result if type(result) is bytes else view_of(result).tobytes()
         return cls((*words, data) if data else words)

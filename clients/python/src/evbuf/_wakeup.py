@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Callable
 
-_LONGEST_SLEEP_S = 3600
+from evbuf._threads import longest_sleep_s
 
 
 class Wakeup:
@@ -40,7 +40,7 @@ class Wakeup:
                 if left_s <= 0 or sys.is_finalizing():  # No other thread runs then.
                     return False
                 with contextlib.suppress(queue.Empty):
-                    sleeper.get(timeout=min(left_s, _LONGEST_SLEEP_S))
+                    sleeper.get(timeout=min(left_s, longest_sleep_s()))
             return True
         finally:
             self._sleepers.discard(sleeper)

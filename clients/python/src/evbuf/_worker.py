@@ -15,7 +15,7 @@ from typing import Any
 from evbuf._link import Link, checked
 from evbuf._log import LOG
 from evbuf._resp import Command, outcome_of
-from evbuf._threads import start_daemon
+from evbuf._threads import longest_sleep_s, start_daemon
 from evbuf._values import Action, Answer, Claim, Outcome, RefusedError
 
 Handler = Callable[[Claim], Action | None]
@@ -39,6 +39,8 @@ class _Hold:
     token: int
     verdict: Action | None = None
     answered: bool = False
+    surplus: bool = False
+    """It found no slot, so the program hears nothing of it."""
 
 
 def log_refusal(verdict: Action, outcome: Outcome) -> None:
@@ -131,7 +133,8 @@ class Worker:
         if self._process != os.getpid():
             raise RuntimeError("this worker was started before the fork: start one in the child")
         for thread in [] if sys.is_finalizing() else self._threads:  # They have stopped for good.
-            thread.join()
+            while thread.is_alive():
+                thread.join(longest_sleep_s())
         failure, self._failure = self._failure, None
         if failure is not None:
             raise failure
@@ -156,7 +159,7 @@ class Worker:
         self._news_link.close()
         with self._lock:
             self._ended = True
-            for token in self._holds:
+            for token in list(self._holds):
                 self._give_up(token)
             self._event_came.notify_all()
             self._outcome_came.notify()
@@ -196,7 +199,9 @@ class Worker:
             self._note_stall()
             recent = time.monotonic() - self._stalled_at < _STALLS_REMEMBERED * self._stall_s
             self._untold = [("STALLED", int(self._stall_s * 1000))] if recent else []
-            self._untold += [h.verdict.words for h in self._holds.values() if h.verdict]
+            # One that was refused must never act, and the program may have heard so already.
+            unanswered = [hold for hold in self._holds.values() if not hold.answered]
+            self._untold += [hold.verdict.words for hold in unanswered if hold.verdict]
             self._untold.append(("STOP",) if self._stopping else ("ALIVE",))
             self._done.clear()
             self._give_back_surplus()
@@ -235,8 +240,9 @@ class Worker:
         while self._undecided > self._slots:
             claim = self._unstarted.pop()
             self._undecided -= 1
-            self._tell(Action.give_back(claim).words)
-            self._forget(claim.token)
+            hold = self._holds[claim.token]
+            hold.verdict, hold.surplus = Action.give_back(claim), True
+            self._tell(hold.verdict.words)
 
     def _wake_handler(self) -> None:
         """One at a time, as a quick handler takes all the events before the others could run."""
@@ -246,7 +252,9 @@ class Worker:
 
     def _answer(self, token: int, outcome: Outcome) -> None:
         hold = self._holds.get(token)
-        if hold and hold.verdict and not hold.answered:
+        if hold and hold.surplus:
+            self._forget(token)
+        elif hold and hold.verdict and not hold.answered:
             hold.answered = True
             self._unreported.append((token, hold.verdict, outcome))
             self._outcome_came.notify()

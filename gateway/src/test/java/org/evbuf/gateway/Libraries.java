@@ -18,6 +18,8 @@ final class Libraries {
   static final Path BUILT =
       Path.of("target/libraries", System.getProperty("fork", "0")).toAbsolutePath();
 
+  private static final String SANITIZERS =
+      "-g1 -fsanitize=address,undefined -fno-sanitize-recover=all";
   private static final Path PREFIX = BUILT.resolve("prefix");
   private static final Path SITE = BUILT.resolve("site");
 
@@ -39,12 +41,35 @@ final class Libraries {
     if (cppInstalled) {
       return;
     }
-    Program.require("cmake", "cmake", "--version");
-    Program.require("a C++ compiler", "c++", "--version");
-    Program.require("pkg-config, hiredis and OpenSSL", "pkg-config", "hiredis", "openssl");
+    requireCppTools();
     cmake(CPP, "library", "-DEVBUF_EXAMPLES=OFF");
     run("cmake", "--install", BUILT.resolve("library"), "--prefix", PREFIX);
     cppInstalled = true;
+  }
+
+  private static void requireCppTools() throws Exception {
+    Program.require("cmake", "cmake", "--version");
+    Program.require("a C++ compiler", "c++", "--version");
+    Program.require("pkg-config, hiredis and OpenSSL", "pkg-config", "hiredis", "openssl");
+  }
+
+  /** As {@link #compile}, with the sanitizers in both the programs and the library. */
+  static List<Path> compileSanitized(List<String> names) throws Exception {
+    requireCppTools();
+    cmake(CPP, "sanitized", "-DEVBUF_EXAMPLES=OFF", "-DCMAKE_CXX_FLAGS_RELEASE=" + SANITIZERS);
+    Path build = BUILT.resolve("sanitized");
+    for (String name : names) {
+      run(
+          "sh",
+          "-c",
+          "c++ -std=c++17 -pthread "
+              + SANITIZERS
+              + " -I\"$1/include\" \"$1/tests/$0.cpp\" -o \"$2/$0\" -L\"$2\" -levbuf -Wl,-rpath,\"$2\"",
+          name,
+          CPP,
+          build);
+    }
+    return names.stream().map(build::resolve).toList();
   }
 
   static synchronized void installPython() throws Exception {
@@ -116,17 +141,20 @@ final class Libraries {
     return BUILT.resolve(name.replace('/', '_'));
   }
 
-  static void cmake(Path source, String name, String option) throws Exception {
+  static void cmake(Path source, String name, String... options) throws Exception {
     Path build = BUILT.resolve(name);
-    run(
-        "cmake",
-        "-S",
-        source,
-        "-B",
-        build,
-        "-DCMAKE_INSTALL_LIBDIR=lib",
-        "-DCMAKE_CXX_FLAGS=-Werror",
-        option);
+    List<Object> configure =
+        new ArrayList<>(
+            List.of(
+                "cmake",
+                "-S",
+                source,
+                "-B",
+                build,
+                "-DCMAKE_INSTALL_LIBDIR=lib",
+                "-DCMAKE_CXX_FLAGS=-Werror"));
+    configure.addAll(List.of(options));
+    run(configure.toArray());
     run("cmake", "--build", build, "--parallel", 3);
   }
 
