@@ -411,8 +411,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     }
 
     /**
-     * Gives the leases to the calls that asked for them, then to other waiting calls that they
-     * suit, and gives back the rest.
+     * Gives the leases to the calls that asked for them, and gives back the rest. Any other call
+     * may be newer than the grants, and than a hold or discard that followed them.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // If giving back fails, the lease runs out.
     private void handOut(List<Lease> granted) {
@@ -423,11 +423,6 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       if (!tooLate) {
         for (PendingClaim call : callers) {
           given += give(call, granted, given);
-        }
-        for (int i = 0; given < granted.size() && i < calls.size(); i++) {
-          if (!calls.get(i).requested && calls.get(i).mergesWith(callers.get(0))) {
-            given += give(calls.get(i), granted, given);
-          }
         }
       }
       granted.subList(given, granted.size()).forEach(Lease::giveBack);

@@ -223,11 +223,12 @@ class ClaimTest {
   }
 
   @Test
-  void aLateGrantGoesToAnotherWaitingCall() {
+  void aLateGrantNeverGoesToALaterCall() {
     FakeNode frozen = claimFromAFrozenNode(ONE);
     cluster.loop.schedule(100, frozen::thaw);
-    assertThat(claim(ONE)).containsExactly(2L);
-    assertThat(cluster.actions).isEmpty();
+    assertThat(claim(ONE)).isEmpty();
+    assertThat(cluster.actions).extracting(Action::event).containsExactly(2L);
+    assertThat(actionKinds()).containsExactly(Action.Kind.GIVE_BACK);
   }
 
   @Test
