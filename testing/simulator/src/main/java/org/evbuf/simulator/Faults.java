@@ -67,7 +67,8 @@ final class Faults {
     HALF_DEAD,
     LOST_WRITES,
     MISPLACED_WRITES,
-    UNAPPLIED_TAIL;
+    UNAPPLIED_TAIL,
+    LATE_REPLIES;
 
     boolean losesData() {
       return this == BIT_ROT
@@ -268,6 +269,7 @@ final class Faults {
       case ONE_WAY_PARTITION -> cutOneWay(node.host());
       case PARTIAL_PARTITION -> cutPair(node.host(), random.pick(simulation.hosts()));
       case UNREACHABLE_NODE -> cutFromClients(node.host());
+      case LATE_REPLIES -> delayReplies(node.host());
       case RESETS -> resetLinks(random.pick(simulation.hosts()));
       case BAD_WEATHER -> spoilWeather();
       case SLOW_DISK -> slowDown(node.disk());
@@ -372,6 +374,22 @@ final class Faults {
 
   private void cutFromClients(Host node) {
     undoLater(network.cut((from, to) -> to == node && simulation.clientHosts().contains(from)));
+  }
+
+  /** Calls end without the node's replies, which then arrive while like calls wait. */
+  private void delayReplies(Host node) {
+    int delayMs = random.between(300, 1_400);
+    workload.claimAlike(true);
+    undoLater(() -> workload.claimAlike(false), NOTICE_MS);
+    timeline.afterMs(
+        random.between(200, 1_000),
+        () -> {
+          if (!stopped) {
+            undoLater(
+                network.cut((from, to) -> from == node && simulation.clientHosts().contains(to)),
+                delayMs);
+          }
+        });
   }
 
   /** No disk keeps up with the readouts, so no choice of followers helps. */

@@ -27,6 +27,7 @@ final class Worker {
   private final double gatheredShare;
   private boolean behaving;
   private boolean resting;
+  private boolean steady;
 
   /** How many more claims it drops, each under a new identity. */
   private int brokenClaims;
@@ -53,6 +54,11 @@ final class Worker {
     this.resting = resting;
   }
 
+  /** Meanwhile its claims are all alike, as a real worker's are, so any grant would suit each. */
+  void claimAlike(boolean steady) {
+    this.steady = steady;
+  }
+
   private void claimAfter(int delayMs) {
     later(delayMs, this::claim);
   }
@@ -66,14 +72,17 @@ final class Worker {
     boolean broken = brokenClaims > 0;
     int leaseMs = behaving ? 2_000 : random.spread(100, 2_000);
     ClaimOptions options =
-        ClaimOptions.of(queue)
-            .withStage(stage)
-            .withMax(behaving ? 16 : random.spread(1, 8))
-            .withLease(Duration.ofMillis(leaseMs))
-            .withWait(Duration.ofMillis(random.oneOf(0, 100, 1_000, 3_000)))
-            .withSelection(random.chance(0.8) ? Selection.ALL : someSubdetectors())
-            .withLongestHold(Duration.ofMillis(random.chance(0.8) ? 0 : random.between(100, 2_000)))
-            .withWorker(broken ? random.between(4, 1_000_000) : random.between(0, 3));
+        steady && !behaving
+            ? steadyOptions()
+            : ClaimOptions.of(queue)
+                .withStage(stage)
+                .withMax(behaving ? 16 : random.spread(1, 8))
+                .withLease(Duration.ofMillis(leaseMs))
+                .withWait(Duration.ofMillis(random.oneOf(0, 100, 1_000, 3_000)))
+                .withSelection(random.chance(0.8) ? Selection.ALL : someSubdetectors())
+                .withLongestHold(
+                    Duration.ofMillis(random.chance(0.8) ? 0 : random.between(100, 2_000)))
+                .withWorker(broken ? random.between(4, 1_000_000) : random.between(0, 3));
     int run = random.between(1, 3);
     client
         .claim(
@@ -87,6 +96,15 @@ final class Worker {
               }
             })
         .onEnd(answer -> claimAfter(behaving ? 1 : random.spread(1, 60)));
+  }
+
+  private ClaimOptions steadyOptions() {
+    return ClaimOptions.of(queue)
+        .withStage(stage)
+        .withMax(8)
+        .withLease(Duration.ofSeconds(2))
+        .withWait(Duration.ofMillis(100))
+        .withManualRenewal();
   }
 
   private boolean deadly(Claim claim) {

@@ -63,6 +63,11 @@ public final class Workload {
     workers.forEach(worker -> worker.rest(resting));
   }
 
+  /** See {@link Worker#claimAlike}. */
+  public void claimAlike(boolean steady) {
+    workers.forEach(worker -> worker.claimAlike(steady));
+  }
+
   /** The workers stop misbehaving and resting, and the trigger goes on. */
   public void behave() {
     behaving = true;
