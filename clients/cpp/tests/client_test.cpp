@@ -43,7 +43,10 @@ void the_last_event_is_kept_in_a_stream_byte_for_byte(evbuf::Client& client, evb
 void a_loop_passes_to_a_held_stage_and_a_span_is_kept(evbuf::Client& client, evbuf::Run plain) {
   const evbuf::Run run = plain + 7000;
   evbuf::RunSettings settings;
-  settings.stages = {"first", "second", "calibration"};
+  settings.stages = {"hlt1", "hlt2", "calibration"};  // Together too long for a string's own room.
+  client.open_run_with(run + 500, 1, settings);
+  client.close_run(run + 500);
+  settings.stages = {"first", "second"};
   settings.held = {"second"};
   settings.claim_after = std::chrono::milliseconds(50);
   client.open_run_with(run, 1, settings);
