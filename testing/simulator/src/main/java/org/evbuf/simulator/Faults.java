@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
@@ -68,7 +70,7 @@ final class Faults {
     LOST_WRITES,
     MISPLACED_WRITES,
     UNAPPLIED_TAIL,
-    LATE_REPLIES;
+    LATE_GRANTS;
 
     boolean losesData() {
       return this == BIT_ROT
@@ -101,6 +103,7 @@ final class Faults {
   private long quietUntilMs;
   private int holdersLost;
   private boolean draining;
+  private boolean grantsLate;
   private boolean stopped;
 
   /** Starts at once. */
@@ -121,6 +124,7 @@ final class Faults {
     refusals = simulation.checker().refusals();
     refusals.enforce();
     drawLater();
+    network.tap(this::delayIfGrant);
     double ambushShare = random.oneOf(0, 0, 3, 15) / 100.0;
     network.tap(
         (from, to, message) -> {
@@ -269,7 +273,7 @@ final class Faults {
       case ONE_WAY_PARTITION -> cutOneWay(node.host());
       case PARTIAL_PARTITION -> cutPair(node.host(), random.pick(simulation.hosts()));
       case UNREACHABLE_NODE -> cutFromClients(node.host());
-      case LATE_REPLIES -> delayReplies(node.host());
+      case LATE_GRANTS -> delayGrants();
       case RESETS -> resetLinks(random.pick(simulation.hosts()));
       case BAD_WEATHER -> spoilWeather();
       case SLOW_DISK -> slowDown(node.disk());
@@ -376,20 +380,26 @@ final class Faults {
     undoLater(network.cut((from, to) -> to == node && simulation.clientHosts().contains(from)));
   }
 
-  /** Calls end without the node's replies, which then arrive while like calls wait. */
-  private void delayReplies(Host node) {
-    int delayMs = random.between(300, 1_400);
-    workload.claimAlike(true);
-    undoLater(() -> workload.claimAlike(false), NOTICE_MS);
-    timeline.afterMs(
-        random.between(200, 1_000),
-        () -> {
-          if (!stopped) {
-            undoLater(
-                network.cut((from, to) -> from == node && simulation.clientHosts().contains(to)),
-                delayMs);
-          }
-        });
+  /** Calls end without their grants, which then arrive while like calls wait. */
+  private void delayGrants() {
+    setGrantsLate(true);
+    undoLater(() -> setGrantsLate(false), random.between(1_000, 4_000));
+  }
+
+  private void setGrantsLate(boolean late) {
+    grantsLate = late;
+    workload.claimAlike(late);
+  }
+
+  private void delayIfGrant(Host node, Host client, Object message) {
+    if (grantsLate
+        && message instanceof Response response
+        && response.reply() instanceof Reply.Claimed claimed
+        && !claimed.grants().isEmpty()
+        && random.chance(0.3)) {
+      undoLater(
+          network.cut((from, to) -> from == node && to == client), random.between(300, 1_400));
+    }
   }
 
   /** No disk keeps up with the readouts, so no choice of followers helps. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -150,6 +151,7 @@ public final class CheckedClient {
         options.queue() == Queue.READY && options.runs().isEmpty() && !byNumber
             ? checker.claimOfAnyRun()
             : grant -> {};
+    long askedMs = host.program().clockMs();
     return follow(
             "claim " + options.queue(),
             call.get(),
@@ -161,6 +163,12 @@ public final class CheckedClient {
                 timeline.trace("%s got %s", host, claim.grant());
                 check.accept(claim.grant());
                 checkOrder.accept(claim.grant());
+                if (claim.sentNanos() < TimeUnit.MILLISECONDS.toNanos(askedMs)) {
+                  throw new Violation(
+                      Violation.Rule.ONE_FENCED_CLAIM,
+                      "the lease of %s began before it was asked for",
+                      nameOf(claim));
+                }
                 if (options.runs().filter(runs -> !runs.includes(claim.run())).isPresent()) {
                   throw new Violation(
                       Violation.Rule.ONE_FENCED_CLAIM,
