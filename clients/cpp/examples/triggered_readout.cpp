@@ -36,7 +36,12 @@ int main(int argc, char** argv) try {
   options.timeout = 10min;
   evbuf::Client client(options);
   evbuf::BusyWatch watch = client.watch_busy();
-  evbuf::Writer writer = client.writer(run);
+  evbuf::WriterOptions checked;
+  checked.on_outcome = [](const evbuf::Fragment&, const evbuf::Outcome& outcome) {
+    // After a restart it repeats up to a second of events, which the farm may long have finished.
+    if (!outcome.ok() && outcome.answer != evbuf::Answer::finished) throw evbuf::Refused(outcome);
+  };
+  evbuf::Writer writer = client.writer(run, checked);
 
   Clock::duration paused{};
   std::array<std::uint64_t, 256> words;

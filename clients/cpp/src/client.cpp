@@ -61,7 +61,7 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   Claim claim;
   claim.run = static_cast<Run>(field(map, "run").integer);
   claim.event = event_of(field(map, "event"));
-  claim.token = field(map, "token").integer;
+  claim.token = id_of(field(map, "token"));
   claim.attempt = static_cast<unsigned>(field(map, "attempt").integer);
   if (auto reason = text_of(field(map, "incomplete")); reason != "NO") claim.incomplete = reason;
   claim.missing = subdetectors_of(field(map, "missing"));
@@ -71,7 +71,7 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   claim.fragments = fragments_of(field(map, "fragments"), claim.event, storage);
   const redisReply& failed = field(map, "failed-workers");
   for (std::size_t i = 0; i < failed.elements; i++) {
-    claim.failed_workers.push_back(at(failed, i).integer);
+    claim.failed_workers.push_back(id_of(at(failed, i)));
   }
   if (const redisReply* freed = find(map, "freed")) claim.freed = subdetectors_of(*freed);
   if (const redisReply* result = find(map, "result")) claim.result = text_of(*result);
@@ -86,7 +86,7 @@ std::vector<HeldEvent> held_events_of(const redisReply& array) {
     events.push_back({event_of(field(map, "event")), milliseconds(field(map, "age-ms").integer),
                       subdetectors_of(field(map, "missing")), std::nullopt});
     if (const redisReply* worker = find(map, "worker")) {
-      events.back().holder = Holder{worker->integer, field(map, "archiver").integer != 0,
+      events.back().holder = Holder{id_of(*worker), field(map, "archiver").integer != 0,
                                     static_cast<unsigned>(field(map, "attempt").integer),
                                     static_cast<unsigned>(field(map, "renewals").integer),
                                     milliseconds(field(map, "lease-left-ms").integer)};

@@ -17,6 +17,9 @@ namespace {
 constexpr milliseconds kLeastSilence{300};
 constexpr milliseconds kLongestSilence{10'000};
 
+// Exact as a double, as some Redis clients read it.
+constexpr std::int64_t kLastWorker = (std::int64_t{1} << 53) - 1;
+
 // They are read at each dial, when the program may have changed its folder.
 Options with_absolute_files(Options options) {
   for (std::string* file : {&options.ca_file, &options.password_file.path}) {
@@ -72,8 +75,12 @@ auto Link::connected(Deadline deadline, Exchange exchange) {
         Outcome outcome = outcome_of(*socket_->read_reply(limit));
         if (!outcome.ok()) throw Refused(outcome);
       }
-      socket_->send(Command("CLIENT", "SETNAME", name_in(options_)).encoded(), limit);
+      Command cluster("EV.CLUSTER");
+      if (!cluster_.empty()) cluster.add(cluster_);
+      socket_->send(Command("CLIENT", "SETNAME", name_in(options_)).encoded() + cluster.encoded(),
+                    limit);
       socket_->read_reply(limit);  // If this is refused, the call itself will hear why.
+      stay_with_cluster(socket_->read_reply(limit));
     }
     return exchange(*socket_, limit);
   } catch (const ConnectionError& error) {
@@ -169,13 +176,14 @@ void Link::interrupt() {
 
 void Link::outlast_silence() {
   const std::lock_guard lock(socket_mutex_);
-  if (socket_) socket_->outlast_silence();
+  if (socket_) socket_->outlast_silence(options_.timeout);
 }
 
 std::int64_t Link::worker() {
   if (std::int64_t none = 0; worker_ == none) {
     std::random_device random;
-    worker_.compare_exchange_strong(none, std::uniform_int_distribution<std::int64_t>(1)(random));
+    worker_.compare_exchange_strong(
+        none, std::uniform_int_distribution<std::int64_t>(1, kLastWorker)(random));
   }
   return worker_;
 }
@@ -209,6 +217,15 @@ void Link::require_no_batches() const {
 
 void Link::await_greetings(Socket& socket, const Limit& limit) {
   for (; unanswered_greetings_ > 0; unanswered_greetings_--) socket.read_reply(limit);
+}
+
+// Its runs and tokens would mean something else in a cluster that was formed anew.
+void Link::stay_with_cluster(const Reply& reply) {
+  if (reply->type == REDIS_REPLY_STRING) {
+    cluster_ = text_of(*reply);
+  } else if (!cluster_.empty() || retryable(outcome_of(*reply).answer)) {
+    checked(reply);
+  }
 }
 
 // The last one stays while the file is missing or empty, as during a copy.

@@ -51,7 +51,7 @@ class Link {
   // Ends another thread's call in a ConnectionError, if that has a connection.
   void interrupt();
 
-  // Lifts `silence` from the present connection.
+  // Lifts `silence` from the present connection, and the timeout while a reply arrives.
   void outlast_silence();
 
   // In a forked child that will never destroy it: closes the child's copy of the connection.
@@ -68,6 +68,7 @@ class Link {
   template <typename Exchange>
   auto connected(Deadline deadline, Exchange exchange);
 
+  void stay_with_cluster(const Reply& reply);
   const std::string& newest_password();
   void replace_socket(std::unique_ptr<Socket> socket);
   void disconnect();
@@ -83,6 +84,7 @@ class Link {
 
   std::timed_mutex turn_;
   std::string password_;
+  std::string cluster_;      // Empty until a gateway has named it.
   std::mutex socket_mutex_;  // For changing socket_, and for using it without a turn.
   std::unique_ptr<Socket> socket_;
   std::size_t unanswered_greetings_ = 0;

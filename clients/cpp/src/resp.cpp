@@ -36,6 +36,15 @@ const redisReply& at(const redisReply& array, std::size_t index) {
   return *array.element[index];
 }
 
+std::int64_t id_of(const redisReply& reply) {
+  std::int64_t id = reply.integer;
+  if (reply.type != REDIS_REPLY_INTEGER &&
+      std::from_chars(reply.str, reply.str + reply.len, id).ec != std::errc()) {
+    malformed();
+  }
+  return id;
+}
+
 bool is_connection_error(const redisReply& reply) {
   std::string_view text = text_of(reply);
   return reply.type == REDIS_REPLY_ERROR && (text.rfind("ERR max number of clients", 0) == 0 ||

@@ -16,6 +16,9 @@ inline std::string_view text_of(const redisReply& reply) { return {reply.str, re
 
 const redisReply& at(const redisReply& array, std::size_t index);
 
+// A token or a worker's id. A large one comes as a decimal string.
+std::int64_t id_of(const redisReply& reply);
+
 // Whether the gateway hangs up after this error, which says nothing about the command.
 bool is_connection_error(const redisReply& reply);
 

@@ -153,7 +153,7 @@ void Sender::exchange(Batch batch) {
       greeting_by_ = deadline_in(kLongestGreeting);
       greet(signed_off_);
     }
-  } catch (const Refused& refusal) {  // Of the password.
+  } catch (const Refused& refusal) {  // Of the password, or of the cluster.
     disconnect();
     end_flight({refusal.answer(), refusal.what()});
   } catch (const ConnectionError& error) {

@@ -182,7 +182,7 @@ void Socket::send(const std::vector<std::string_view>& pieces, const Limit& limi
   }
 }
 
-Reply Socket::read_reply(const Limit& limit) {
+Reply Socket::read_reply(Limit limit) {
   for (;;) {
     void* parsed = nullptr;
     if (redisReaderGetReply(reader_.get(), &parsed) != REDIS_OK) malformed();
@@ -192,13 +192,18 @@ Reply Socket::read_reply(const Limit& limit) {
       return reply;
     }
     check(limit);
-    if (!take_in()) wait_for(POLLIN, limit);
+    if (!take_in()) {
+      wait_for(POLLIN, limit);
+    } else if (patience_) {
+      limit.extend_to(deadline_in(*patience_));
+    }
   }
 }
 
 bool Socket::is_delivered() const { return tcp_info_of(descriptor_.number).tcpi_unacked == 0; }
 
-void Socket::outlast_silence() {
+void Socket::outlast_silence(std::chrono::milliseconds patience) {
+  patience_ = patience;
   silence_ = {};
   send_probes(descriptor_.number, false);
 }

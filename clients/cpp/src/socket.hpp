@@ -38,10 +38,12 @@ class Limit {
                       milliseconds(latest_ ? 100 : 3'600'000));
   }
 
+  void extend_to(Deadline later) { deadline_ = std::max(deadline_, later); }
+
   Limit first_half() const { return {deadline() - (deadline() - Clock::now()) / 2, latest_}; }
 
  private:
-  const Deadline deadline_;
+  Deadline deadline_;
   const std::function<Deadline()>& latest_;
 };
 
@@ -63,12 +65,13 @@ class Socket {
   // The same for pieces end to end, which only TLS needs copied.
   void send(const std::vector<std::string_view>& pieces, const Limit& limit);
 
-  Reply read_reply(const Limit& limit);
+  Reply read_reply(Limit limit);
 
   // Whether the other machine has acknowledged all that was sent.
   bool is_delivered() const;
 
-  void outlast_silence();
+  // From now on, `read_reply` also waits until so long after its last bytes came.
+  void outlast_silence(std::chrono::milliseconds patience);
 
   int descriptor() const { return descriptor_.number; }
 
@@ -96,6 +99,7 @@ class Socket {
   std::vector<char> received_;
   std::string joined_;
   std::chrono::milliseconds silence_;
+  std::optional<std::chrono::milliseconds> patience_;
   bool heard_ = false;
 };
 

@@ -225,7 +225,7 @@ class Worker::Loop {
     std::vector<Claim> claims = claims_of(at(*news, recalled ? 3 : 2), news);
     const std::lock_guard lock(mutex_);
     for (std::size_t i = 0; i < outcomes.elements; i += 2) {
-      answer(at(outcomes, i).integer, outcome_of(at(outcomes, i + 1)));
+      answer(id_of(at(outcomes, i)), outcome_of(at(outcomes, i + 1)));
     }
     for (Claim& claim : claims) {
       holds_.emplace(claim.token, Hold{claim.run, claim.event});

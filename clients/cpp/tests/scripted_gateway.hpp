@@ -47,11 +47,11 @@ class ScriptedGateway {
   evbuf::Options options;
 
  private:
-  // Answers the CLIENT SETNAME that opens each connection.
+  // Answers the CLIENT SETNAME and EV.CLUSTER that open each connection.
   static void take_name(int connection) {
     char byte = 0;
-    for (int lines = 0; lines < 7 && recv(connection, &byte, 1, 0) == 1;) lines += byte == '\n';
-    send(connection, "+OK\r\n", 5, MSG_NOSIGNAL);
+    for (int lines = 0; lines < 10 && recv(connection, &byte, 1, 0) == 1;) lines += byte == '\n';
+    send(connection, "+OK\r\n+OK\r\n", 10, MSG_NOSIGNAL);
   }
 
   static std::string receive(int connection, int flags) {

@@ -29,11 +29,11 @@ def scripted_gateway(*scripts: Script) -> Iterator[int]:
 
 
 def take_name(connection: socket.socket) -> None:
-    """Answers the CLIENT SETNAME that opens each connection."""
+    """Answers the CLIENT SETNAME and EV.CLUSTER that open each connection."""
     command = b""
-    while command.count(b"\r\n") < 7 and (more := connection.recv(1024)):
+    while command.count(b"\r\n") < 10 and (more := connection.recv(1024)):
         command += more
-    connection.sendall(b"+OK\r\n")
+    connection.sendall(b"+OK\r\n" * 2)
 
 
 def take_greetings(connection: socket.socket) -> None:

@@ -467,7 +467,7 @@ def _holder(fields: dict[Any, Any]) -> Holder | None:
     if b"worker" not in fields:
         return None
     return Holder(
-        worker=fields[b"worker"],
+        worker=int(fields[b"worker"]),
         archiver=bool(fields[b"archiver"]),
         attempt=fields[b"attempt"],
         renewals=fields[b"renewals"],
@@ -480,7 +480,7 @@ def _claim(reply: Any) -> Claim:
     return Claim(
         run=fields[b"run"],
         event=int(fields[b"event"]),
-        token=fields[b"token"],
+        token=int(fields[b"token"]),
         attempt=fields[b"attempt"],
         incomplete=None if fields[b"incomplete"] == b"NO" else fields[b"incomplete"].decode(),
         missing=fields[b"missing"],
@@ -489,6 +489,6 @@ def _claim(reply: Any) -> Claim:
         quarantined=bool(fields[b"quarantined"]),
         stream=fields[b"stream"].decode(),
         result=fields.get(b"result", b""),
-        failed_workers=fields[b"failed-workers"],
+        failed_workers=list(map(int, fields[b"failed-workers"])),
         fragments=_mapping(fields[b"fragments"]),
     )

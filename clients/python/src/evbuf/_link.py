@@ -34,7 +34,7 @@ def checked(reply: Any) -> Any:
 
 
 def _new_worker() -> int:
-    return secrets.randbelow(2**63 - 1) + 1
+    return secrets.randbelow(2**53 - 1) + 1  # Exact as a double, as some Redis clients read it.
 
 
 class PasswordFile:
@@ -77,6 +77,7 @@ class Link:
         self._silence_s = silence_s and min(max(silence_s, _LEAST_SILENCE_S), _LONGEST_SILENCE_S)
         self._turn = threading.RLock()
         self._in_call = False
+        self._cluster: tuple[bytes, ...] = ()
         self._socket: Socket | None = None
         self._batch_sizes: deque[int] = deque()
         self._unanswered_greetings = 0
@@ -174,9 +175,9 @@ class Link:
             socket.interrupt()
 
     def outlast_silence(self) -> None:
-        """Lifts `silence_s` from the present connection."""
+        """Lifts `silence_s` from the present connection, and the timeout while a reply arrives."""
         if (socket := self._socket) is not None:
-            socket.outlast_silence()
+            socket.outlast_silence(self.timeout_s)
 
     def leave_to_parent(self) -> None:
         """In a forked child: two processes on one connection would take each other's replies."""
@@ -245,9 +246,18 @@ class Link:
             password = given.read() if isinstance(given, PasswordFile) else given
             socket.send(encode([("AUTH", password)]), deadline)
             checked(outcome_of(read_reply(socket, deadline)))
-        socket.send(encode([("CLIENT", "SETNAME", self.name.encode(errors="replace"))]), deadline)
+        naming = ("CLIENT", "SETNAME", self.name.encode(errors="replace"))
+        socket.send(encode([naming, ("EV.CLUSTER", *self._cluster)]), deadline)
         read_reply(socket, deadline)  # If this is refused, the call itself will hear why.
+        self._stay_with_cluster(read_reply(socket, deadline))
         return socket
+
+    def _stay_with_cluster(self, reply: Any) -> None:
+        """Its runs and tokens would mean something else in a cluster that was formed anew."""
+        if isinstance(reply, bytes):
+            self._cluster = (reply,)
+        elif self._cluster or outcome_of(reply).answer.retryable:
+            checked(reply)
 
     def _drop(self) -> None:
         self._close_socket()

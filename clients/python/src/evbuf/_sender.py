@@ -125,7 +125,7 @@ class Sender:
                 self._settle(self._in_flight.popleft(), outcomes)
             else:
                 self._greet(min(self.give_up_at, time.monotonic() + _LONGEST_GREETING_S))
-        except RefusedError as refusal:  # Of the password.
+        except RefusedError as refusal:  # Of the password, or of the cluster.
             self._disconnect()
             self._end_flight(Outcome(refusal.answer, refusal.message))
         except Exception as error:

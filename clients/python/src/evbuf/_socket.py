@@ -75,6 +75,7 @@ class Socket:
         # `recv` would map and unmap this much memory at every call.
         self._chunk = memoryview(bytearray(_CHUNK_BYTES))
         self._may_lack_tls = ca_file is None
+        self._patience_s = self._heard_at = -math.inf
         self._silence_s = silence_s if silence_s and sys.platform == "linux" else math.inf
         try:
             if not self._unix:
@@ -111,7 +112,9 @@ class Socket:
         with contextlib.suppress(OSError):
             socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # Beneath TLS.
 
-    def outlast_silence(self) -> None:
+    def outlast_silence(self, patience_s: float) -> None:
+        """From now on, `receive` also waits until so long after the last bytes came."""
+        self._patience_s = patience_s
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
         self._silence_s = math.inf
 
@@ -123,9 +126,11 @@ class Socket:
         """Adds more to `received`, from whose front the caller deletes what it has read."""
         # A reply is seldom there yet, and each system call hands Python's lock to another thread.
         # TLS keeps nothing back, as a chunk holds a whole record.
+        deadline = max(deadline, self._heard_at + self._patience_s)
         self._wait(select.POLLIN, deadline)
         while not self._take_in():
             self._wait(select.POLLIN, deadline)
+        self._heard_at = time.monotonic()
 
     def _shake_hands(self, tls: ssl.SSLSocket, deadline: float) -> None:
         while True:

@@ -227,7 +227,7 @@ class Worker:
         claims = [self._claim_of(reply) for reply in replies]
         with self._lock:
             for token, outcome in zip(outcomes[::2], outcomes[1::2], strict=True):
-                self._answer(token, outcome_of(outcome))
+                self._answer(int(token), outcome_of(outcome))
             for claim in claims:
                 self._holds[claim.token] = _Hold(claim.run, claim.event, claim.token)
             self._unstarted.extend(claims)

@@ -170,6 +170,12 @@ public interface EvbufClient extends AutoCloseable {
   CompletableFuture<FragmentPage> readPage(
       long run, long event, long token, Selection selection, int firstSubdetector);
 
+  /**
+   * The id of the cluster that this client stays with. Like any call, it has the client learn the
+   * nodes, after which it can do without its seeds.
+   */
+  CompletableFuture<Long> clusterId();
+
   /** The calls of a program that puts for others. */
   Relay relay();
 

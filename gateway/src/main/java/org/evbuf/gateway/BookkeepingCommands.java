@@ -128,7 +128,7 @@ final class BookkeepingCommands {
         .holder()
         .ifPresent(
             holder -> {
-              out.text("worker").integer(holder.worker());
+              out.text("worker").id(holder.worker());
               out.text("archiver").integer(holder.queue() == Queue.KEPT ? 1 : 0);
               out.text("attempt").integer(holder.attempt());
               out.text("renewals").integer(holder.renewals());

@@ -143,7 +143,7 @@ final class ClaimedEvents {
     out.map(11 + Integer.signum(grant.result().length) + Integer.signum(freed.length));
     out.text("run").integer(grant.run());
     out.text("event").event(grant.event());
-    out.text("token").integer(grant.token());
+    out.text("token").id(grant.token());
     out.text("attempt").integer(grant.attempt());
     out.text("incomplete").text(grant.incomplete().name());
     out.text("missing").integers(grant.missing());
@@ -157,7 +157,7 @@ final class ClaimedEvents {
       out.text("result").bytes(grant.result());
     }
     out.text("failed-workers").array(grant.failedWorkers().size());
-    grant.failedWorkers().forEach(out::integer);
+    grant.failedWorkers().forEach(out::id);
     out.text("fragments");
   }
 }

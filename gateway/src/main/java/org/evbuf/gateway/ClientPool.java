@@ -1,14 +1,20 @@
 package org.evbuf.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's clients of the cluster, each on a thread of its own. Connections of one name share
@@ -34,11 +40,45 @@ final class ClientPool implements AutoCloseable {
     }
   }
 
+  private static final int TOUCH_MS = 10_000;
+  private static final int RETRY_MS = 500;
+
   private final List<Member> members;
   private final Map<String, Share> shares = new HashMap<>();
 
   ClientPool(int size, Supplier<EvbufClient> connect) {
     members = Stream.generate(() -> new Member(connect)).limit(size).toList();
+  }
+
+  /**
+   * Has every client learn the nodes, and follow their changes, until the thread ends. One that
+   * waited for its first program could find its seeds dead by then.
+   */
+  void keepInTouch(ScheduledExecutorService thread) {
+    members.forEach(member -> touch(member.cluster, thread));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Each only leads to the next.
+  private static void touch(ClusterFollower cluster, ScheduledExecutorService thread) {
+    EvbufClient asked = cluster.current();
+    asked
+        .clusterId()
+        .whenCompleteAsync(
+            (id, failure) -> {
+              moveOnIfReplaced(cluster, asked, failure);
+              thread.schedule(
+                  () -> touch(cluster, thread),
+                  failure == null ? TOUCH_MS : RETRY_MS,
+                  MILLISECONDS);
+            },
+            thread);
+  }
+
+  static void moveOnIfReplaced(
+      ClusterFollower cluster, EvbufClient asked, @Nullable Throwable failure) {
+    if (failure != null && EvbufException.of(failure).answer() == Answer.WRONG_CLUSTER) {
+      cluster.replace(asked, EvbufException.of(failure).detail());
+    }
   }
 
   /** For calls that are no program's. */

@@ -24,6 +24,9 @@ final class CommandReader implements RespParser.Listener {
   static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES;
   static final int MAX_WORDS = 4 + 3 * Limits.MAX_BATCH_FRAGMENTS;
 
+  /** The limit is for values. This much more is for their keys, at 20 digits a word. */
+  private static final int MAX_KEYS_BYTES = 20 * MAX_WORDS;
+
   /** Roughly what a command costs on the heap beyond its words. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
@@ -146,8 +149,8 @@ final class CommandReader implements RespParser.Listener {
     if (refusal != null) {
       return;
     }
-    sizeBytes += length + WORD_OVERHEAD_BYTES;
-    if (sizeBytes > MAX_COMMAND_BYTES) {
+    sizeBytes += length;
+    if (sizeBytes > MAX_COMMAND_BYTES + MAX_KEYS_BYTES) {
       refuse(
           Result.of(
               Answer.INVALID, "a command holds at most " + (MAX_COMMAND_BYTES >> 20) + " MiB"));

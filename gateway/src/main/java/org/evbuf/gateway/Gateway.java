@@ -34,8 +34,6 @@ import jdk.net.ExtendedSocketOptions;
 import org.evbuf.client.ClientThreads;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
-import org.evbuf.client.EvbufException;
-import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.HostCertificate;
 import org.evbuf.protocol.net.Transport;
@@ -114,7 +112,9 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns once it listens. The cluster need not be up yet. */
   public static Gateway start(GatewayOptions options) throws IOException {
-    return new Gateway(options, tlsOf(options), threads -> threads.connect(options.cluster()));
+    Gateway gateway = start(options, threads -> threads.connect(options.cluster()));
+    gateway.clients.keepInTouch(gateway.loops);
+    return gateway;
   }
 
   static Gateway start(GatewayOptions options, Function<ClientThreads, EvbufClient> connect)
@@ -142,12 +142,7 @@ public final class Gateway implements AutoCloseable {
     return asked
         .busy()
         .whenCompleteAsync(
-            (signal, failure) -> {
-              if (failure != null && EvbufException.of(failure).answer() == Answer.WRONG_CLUSTER) {
-                cluster.replace(asked, EvbufException.of(failure).detail());
-              }
-            },
-            loops);
+            (signal, failure) -> ClientPool.moveOnIfReplaced(cluster, asked, failure), loops);
   }
 
   public GatewayCounts counts() {

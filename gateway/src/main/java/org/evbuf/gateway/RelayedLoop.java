@@ -209,7 +209,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
         out -> {
           out.array(recall ? 4 : 3).text(said).map(answered.size());
           for (Answered each : answered) {
-            out.integer(each.token);
+            out.id(each.token);
             Result.of(each.outcome.answer(), each.outcome.message()).writeTo(out);
           }
           if (recall) {

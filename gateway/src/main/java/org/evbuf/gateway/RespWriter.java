@@ -13,6 +13,9 @@ import java.util.List;
  * version 3.
  */
 final class RespWriter {
+  /** JavaScript's clients round a greater integer, as they give it as a double. */
+  static final long MAX_EXACT_INTEGER = (1L << 53) - 1;
+
   private static final short CRLF = '\r' << 8 | '\n';
   private static final int PIECE_BYTES = 64 << 10;
   private static final int LARGE_VALUE_BYTES = 8 << 10;
@@ -73,6 +76,11 @@ final class RespWriter {
 
   RespWriter integer(long value) {
     return value < 0 ? line(':', Long.toString(value)) : line(':', value);
+  }
+
+  /** A token or a worker's id, which must arrive exactly. A large one is a decimal string. */
+  RespWriter id(long id) {
+    return id >= 0 && id <= MAX_EXACT_INTEGER ? integer(id) : text(Long.toString(id));
   }
 
   /** A Redis integer is signed, so event numbers travel as decimal strings. */

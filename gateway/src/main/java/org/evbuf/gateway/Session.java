@@ -6,11 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
@@ -50,7 +52,7 @@ final class Session {
   private final Credentials credentials;
 
   /** Never 0, which would stand for the whole gateway. */
-  final long worker = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  final long worker = ThreadLocalRandom.current().nextLong(1, RespWriter.MAX_EXACT_INTEGER);
 
   /** The address that the connection came from. */
   private final String host;
@@ -115,7 +117,7 @@ final class Session {
   /** Replaces the connection's worker loop, and returns a number for it that nobody can guess. */
   long open(RelayedLoop loop) {
     closeLoop();
-    loopId = LOOP_IDS.nextLong(1, Long.MAX_VALUE);
+    loopId = LOOP_IDS.nextLong(1, RespWriter.MAX_EXACT_INTEGER);
     loops.put(loopId, loop);
     return loopId;
   }
@@ -193,9 +195,25 @@ final class Session {
     return credentials.secured() && role != null && credentials.roleOfPassword(password).isEmpty();
   }
 
-  boolean mayUse(Verb verb) {
-    Predicate<Role> allows = verb.allows();
-    return allows == null || (role != null && allows.test(role));
+  /**
+   * The refusal of a command that the connection's role or the gateway's doesn't allow. No node
+   * would deny one that the gateway answers itself.
+   */
+  Optional<Result> denialOf(Supplier<String> command, Predicate<Role> allows) {
+    if (role == null) {
+      return Optional.of(NOT_AUTHENTICATED);
+    } else if (!allows.test(role)) {
+      return Optional.of(denial("the role", role, command.get()));
+    } else if (!allows.test(credentials.role())) {
+      return Optional.of(denial("this gateway's role", credentials.role(), command.get()));
+    }
+    return Optional.empty();
+  }
+
+  private static Result denial(String whose, Role role, String command) {
+    return Result.of(
+        Answer.DENIED,
+        whose + " " + role.name().toLowerCase(Locale.ROOT) + " may not use " + command);
   }
 
   /** Checks a command and starts it. The future never fails. */
@@ -206,13 +224,10 @@ final class Session {
       String name = Arguments.quote(new String(command.words().get(0), StandardCharsets.UTF_8));
       return completedFuture(Result.error("ERR", "unknown command " + name + ". Try EV.HELP."));
     }
-    if (!mayUse(verb)) {
-      if (role == null) {
-        return completedFuture(NOT_AUTHENTICATED);
-      }
-      String who = role.name().toLowerCase(Locale.ROOT);
-      return completedFuture(
-          Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
+    Predicate<Role> allows = verb.allows();
+    Optional<Result> denial = allows == null ? Optional.empty() : denialOf(verb::name, allows);
+    if (denial.isPresent()) {
+      return completedFuture(denial.get());
     }
     if (joinedAs == null && verb.asksCluster()) {
       joinedAs = name();

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 
 /** What Redis clients send as they connect, check on a connection, and leave. */
 final class SessionCommands {
@@ -88,6 +90,27 @@ final class SessionCommands {
       default -> throw arguments.unknownKeyword(keyword);
     }
     return completedFuture(Result.OK);
+  }
+
+  /** Ties the connection to its cluster, which a program that reconnects expects to be the same. */
+  static CompletableFuture<Result> cluster(Session session, Arguments arguments) {
+    String expected = arguments.remaining() > 0 ? arguments.text("name") : null;
+    arguments.end();
+    return session
+        .client
+        .clusterId()
+        .thenApply(ClusterMap::nameOf)
+        .thenApply(
+            name ->
+                expected == null || expected.equals(name)
+                    ? out -> out.text(name)
+                    : Result.error(
+                        Answer.WRONG_CLUSTER.name(),
+                        "This gateway serves "
+                            + name
+                            + ", and not "
+                            + Arguments.quote(expected)
+                            + ". Make a new client to use it."));
   }
 
   /** ioredis sends no command until this has said that the server isn't loading. */

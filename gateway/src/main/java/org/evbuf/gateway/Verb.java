@@ -90,6 +90,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               WriterWatch::introduce),
           of("EV.PREPARE run", PUT, Overlap.NONE, FragmentCommands::prepare),
           forAnyRole("EV.BUSY [RUN run] [RISES|FALLS wait-ms]", BusyCommands::busy),
+          forAnyRole("EV.CLUSTER [name]", SessionCommands::cluster),
           forAnyRole("EV.FILL", BusyCommands::fill),
           of("EV.GET run event subdetector", READ, Overlap.READS, FragmentCommands::get),
           of(
@@ -167,7 +168,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               RunCommands::expect),
           of(
               "EV.LEDGER run [first-event last-event]",
-              new Request.CountSpan(0, 0, 0, 0),
+              new Request.CountEvents(0, 0),
               Overlap.NONE,
               RunCommands::ledger),
           of(

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.CredentialsFolder;
 import org.evbuf.testkit.LocalCluster;
@@ -51,7 +53,7 @@ class AccessTest {
   @CsvSource({
     "READOUT, PUT MPUT OFFER WRITER PREPARE",
     "WORKER, GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP PASS GATHER"
-        + " WORK HOLDS NEXT TELL BLOCK ENDED",
+        + " WORK HOLDS NEXT TELL BLOCK ENDED LEDGER GAPS",
     "OBSERVER, GET SCAN READ SAMPLE OLDEST LEDGER GAPS BLOCK ENDED",
     "OPERATOR, PUT MPUT OFFER WRITER PREPARE GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP PASS"
         + " GATHER WORK HOLDS NEXT TELL OPEN CHANGE CLOSE DISCARD INCOMPLETE EXPECT SAMPLE OLDEST TAKEBACK LEDGER"
@@ -59,7 +61,9 @@ class AccessTest {
   })
   void eachRoleIsDeniedAllThatIsNotItsOwn(Role role, String own) throws IOException {
     List<String> allowed =
-        Stream.of((own + " BUSY FILL SUMMARY HELP").split(" ")).map(name -> "EV." + name).toList();
+        Stream.of((own + " BUSY FILL CLUSTER SUMMARY HELP").split(" "))
+            .map(name -> "EV." + name)
+            .toList();
     try (Wire wire = connect(gateway)) {
       assertThat(wire.call("AUTH", role, password(role))).isEqualTo("+OK");
       for (String command : COMMANDS) {
@@ -120,7 +124,27 @@ class AccessTest {
   void aConnectionCanDoNoMoreThanItsGateway() throws IOException {
     try (Wire wire = connect(site.gateway(Role.READOUT))) {
       assertThat(wire.call("AUTH", password(Role.OPERATOR))).isEqualTo("+OK");
-      assertThat(wire.ask("EV.OPEN 1 1")).startsWith("-DENIED ");
+      for (String command : List.of("EV.OPEN 1 1", "EV.WORK 1", "EV.HOLDS 1 1 1", "EV.ENDED 1")) {
+        assertThat(wire.ask(command)).startsWith("-DENIED ");
+      }
+    }
+  }
+
+  @Test
+  void aWorkerMayCountARunButNotASpan() throws IOException {
+    site.operator.admin().openRun(7, RunSettings.of(1)).join();
+    try (Wire wire = connect(gateway)) {
+      assertThat(wire.call("AUTH", password(Role.WORKER))).isEqualTo("+OK");
+      assertThat(wire.ask("EV.LEDGER 7")).startsWith("[begun, 0");
+      assertThat(wire.ask("EV.LEDGER 7 0 9")).startsWith("-DENIED ");
+    }
+  }
+
+  @Test
+  void anObserverMayNotTakeBackEvenAnUnclaimedEvent() {
+    site.operator.admin().openRun(8, RunSettings.of(1)).join();
+    try (EvbufClient observer = EvbufClient.connect(site.options(Role.OBSERVER).cluster())) {
+      assertThatThrownBy(observer.admin().takeBack(8, 1)::join).hasMessageContaining("DENIED");
     }
   }
 

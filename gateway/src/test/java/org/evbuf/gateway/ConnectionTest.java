@@ -310,9 +310,21 @@ class ConnectionTest {
   }
 
   @Test
+  void theKeysOfAFullBatchDoNotCountAgainstItsSize() throws Exception {
+    List<Object> words = new ArrayList<>(List.of("EV.MPUT", 1));
+    for (int subdetector = 0; subdetector < 4096; subdetector++) {
+      words.addAll(List.of(Long.toUnsignedString(-1), subdetector, "x".repeat(4096)));
+    }
+    start(options -> options).send(words.toArray());
+    assertThat((byte[]) script.next("put").arguments()[4]).hasSize(4096);
+  }
+
+  @Test
   void anOversizedCommandIsRefusedAndTheConnectionLives() throws Exception {
     Wire wire = start(options -> options.withMemoryBytes(16 << 20));
-    assertThat(wire.call("EV.MPUT", 1, 1, 0, FOUR_MIB, 2, 0, FOUR_MIB.repeat(3)))
+    assertThat(
+            wire.call(
+                "EV.MPUT", 1, 1, 0, FOUR_MIB, 2, 0, FOUR_MIB.repeat(3) + "x".repeat(256 << 10)))
         .isEqualTo("-INVALID a command holds at most 16 MiB");
     assertThat(wire.call(Collections.nCopies(CommandReader.MAX_WORDS + 1, "1").toArray()))
         .isEqualTo("-INVALID a command holds at most 4096 fragments");

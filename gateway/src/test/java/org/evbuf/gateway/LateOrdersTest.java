@@ -74,7 +74,8 @@ class LateOrdersTest {
       try (Driver operator = Driver.start(language, "operator", environment, run, 4);
           Wire fromLibrary = new Wire(proxy.accept())) {
         assertThat(fromLibrary.read()).asString().contains("SETNAME");
-        fromLibrary.write("+OK\r\n");
+        assertThat(fromLibrary.read()).asString().contains("EV.CLUSTER");
+        fromLibrary.write("+OK\r\n$1\r\na\r\n");
         held = ((List<?>) fromLibrary.read()).toArray();
         for (int i = 0; i < passedCommands; i++) {
           assertThat(toGateway.call(held)).isEqualTo("READY");

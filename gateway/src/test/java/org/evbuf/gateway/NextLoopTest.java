@@ -2,7 +2,10 @@ package org.evbuf.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,6 +43,22 @@ class NextLoopTest {
       gateway.answer(2, "+OK");
       gateway.hearUntil("EV.TELL 3 DONE 2");
       assertThat(worker.lines("outcome")).isEmpty();
+    }
+  }
+
+  @Test
+  void claimsThatArriveForLongerThanTheTimeoutNeedNoNextLoop() throws Exception {
+    try (ScriptedLoops first = new ScriptedLoops();
+        ScriptedLoops second = new ScriptedLoops();
+        Driver cpp = workerOf(first, Language.CPP);
+        Driver python = workerOf(second, Language.PYTHON)) {
+      for (ScriptedLoops gateway : List.of(first, second)) {
+        gateway.slowDown(Duration.ofSeconds(34));
+        gateway.grant("delete");
+      }
+      first.hearUntil("EV.TELL 1 EV.DELETE 1 1 1");
+      second.hearUntil("EV.TELL 1 EV.DELETE 1 1 1");
+      assertThat(List.of(cpp.await("begin"), python.await("begin"))).containsOnly("1");
     }
   }
 

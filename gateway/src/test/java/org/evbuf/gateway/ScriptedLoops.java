@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class ScriptedLoops implements AutoCloseable {
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
   private final AtomicInteger loops = new AtomicInteger();
 
+  private volatile long claimsTakeMs;
+
   ScriptedLoops() throws IOException {
     new Thread(this::serveNext).start();
   }
@@ -46,6 +49,11 @@ final class ScriptedLoops implements AutoCloseable {
 
   void answer(long token, String outcome) {
     news.add(NO_TROUBLE + "*2\r\n:" + token + "\r\n" + outcome + "\r\n" + NONE);
+  }
+
+  /** From now on, claims take so long to arrive, a byte at a time. */
+  void slowDown(Duration time) {
+    claimsTakeMs = time.toMillis();
   }
 
   void endLoop() {
@@ -86,10 +94,21 @@ final class ScriptedLoops implements AutoCloseable {
         Wire wire = new Wire(socket)) {
       new Thread(this::serveNext).start();
       for (String reply; !(reply = replyTo((List<?>) wire.read())).equals(HANG_UP); ) {
-        wire.write(reply);
+        send(wire, reply);
       }
     } catch (IOException | InterruptedException ended) {
       // The worker has hung up, or the test is over.
+    }
+  }
+
+  private void send(Wire wire, String reply) throws IOException, InterruptedException {
+    if (claimsTakeMs == 0 || !reply.contains("fragments")) {
+      wire.write(reply);
+      return;
+    }
+    for (int at = 0; at < reply.length(); at++) {
+      wire.write(reply.substring(at, at + 1));
+      Thread.sleep(claimsTakeMs / reply.length());
     }
   }
 

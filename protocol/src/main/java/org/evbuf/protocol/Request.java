@@ -25,6 +25,7 @@ public sealed interface Request {
     } else if (this instanceof Read
         || this instanceof FindHolder
         || this instanceof CountBlock
+        || this instanceof FindGaps
         || this instanceof CountEvents) {
       return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof Status

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Sample;
 import org.evbuf.client.core.read.MergingScan;
@@ -23,6 +24,7 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Gap;
@@ -236,6 +238,10 @@ final class Bookkeeping {
 
   /** By the claim's own token, so that a repeated send can't end the next worker's claim. */
   CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
+    // For an unclaimed event no node would hear the order, and so none would deny it.
+    if (!new Request.TakeBack(0, run, event, 0, 0).allows(context.options.credentials().role())) {
+      throw new EvbufException(Answer.DENIED, "only an operator may take a claim back");
+    }
     long deadlineMs = context.deadlineMs();
     return runs.find(run, deadlineMs)
         .thenCompose(placement -> HolderSearch.groupOf(router, placement, event, deadlineMs))

@@ -36,6 +36,7 @@ import org.evbuf.client.core.put.PutAccumulator;
 import org.evbuf.client.core.put.RefusalReporter;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.ClusterQuery;
 import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.client.core.routing.MapRefresher;
@@ -60,6 +61,7 @@ import org.evbuf.protocol.net.Link;
 public final class ClientCore implements EvbufClient {
   private final ClientContext context;
   private final ConnectionPool connections;
+  private final MapRefresher maps;
   private final Router router;
   private final RunResolver runs;
   private final RefusalReporter refusals;
@@ -103,10 +105,10 @@ public final class ClientCore implements EvbufClient {
     this.afterClose = afterClose;
     context = new ClientContext(options, loop, random);
     connections = new ConnectionPool(context, dialer);
-    MapRefresher maps = new MapRefresher(context, connections, cache);
+    maps = new MapRefresher(context, connections, cache);
     router = new Router(context, connections, maps);
     runs = new RunResolver(context, maps, router);
-    worker = random.nextLong() >>> 1;
+    worker = random.nextLong() >>> 11; // Exact as a double, as some Redis clients read it.
     refusals = new RefusalReporter(context, maps, router, worker);
     busy = new BusyWatch(context, connections, maps);
     puts = new PutAccumulator(context, router, runs, refusals);
@@ -266,6 +268,11 @@ public final class ClientCore implements EvbufClient {
   public CompletableFuture<FragmentPage> readPage(
       long run, long event, long token, Selection selection, int firstSubdetector) {
     return context.call(() -> reads.readPage(run, event, token, selection, firstSubdetector));
+  }
+
+  @Override
+  public CompletableFuture<Long> clusterId() {
+    return context.call(() -> ClusterQuery.start(context, connections, maps));
   }
 
   @Override

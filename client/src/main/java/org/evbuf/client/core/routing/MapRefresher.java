@@ -30,6 +30,8 @@ public final class MapRefresher implements DeadlineTimer.Task {
   /** Repair changes the map many times a second, and a stale map only costs redirects. */
   private static final int NEW_VERSION_GAP_MS = 3_000;
 
+  private static final int OLD_MAP_MS = 5_000;
+
   private record Waiter(long deadlineMs, CompletableFuture<MapIndex> result) {}
 
   private final ClientContext context;
@@ -37,6 +39,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
   private final MapCache cache;
   private final CoalescingTimer timer;
   private final SeedPoll seedPoll;
+  private final Endorsement endorsement;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<String> untried = new ArrayDeque<>();
   private volatile MapIndex mapIndex = MapIndex.NONE;
@@ -50,6 +53,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
     this.context = context;
     this.connections = connections;
     this.cache = cache;
+    this.endorsement = new Endorsement(connections);
     this.timer = new CoalescingTimer(context.loop, this::tryNextNode);
     this.seedPoll = new SeedPoll(connections.seeds(), cache, this::countSeeds, this::onSeedFailure);
   }
@@ -60,6 +64,11 @@ public final class MapRefresher implements DeadlineTimer.Task {
 
   boolean hasMap() {
     return mapIndex.map.version() > 0;
+  }
+
+  /** See {@link Endorsement}. */
+  boolean isEndorsed() {
+    return hasMap() && endorsement.isGivenTo(mapIndex);
   }
 
   List<String> replicasOf(int group) {
@@ -114,6 +123,13 @@ public final class MapRefresher implements DeadlineTimer.Task {
   /** Fetches the map, unless that was just done, because a node or group isn't where it says. */
   public void suspectStale() {
     refresh(MAX_GAP_MS, null);
+  }
+
+  /** For a client that makes no calls, and so hears of no new node. It needs no new link. */
+  void refreshIfOld() {
+    mapIndex.addresses.stream()
+        .max(Comparator.comparingLong(connections::heardMs))
+        .ifPresent(address -> refresh(OLD_MAP_MS, connections.at(address)));
   }
 
   @Override
@@ -209,6 +225,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
     if (!hasMap()) {
       seedPoll.winner().ifPresent(this::adopt);
       if (hasMap()) {
+        endorsement.add(seedPoll.votersFor(context.clusterId));
         serve();
       }
     }

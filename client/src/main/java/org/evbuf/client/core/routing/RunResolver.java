@@ -22,7 +22,11 @@ public final class RunResolver implements DeadlineTimer.Task {
   /** While the controller is slow to answer, other nodes are asked this often. */
   private static final int ROUND_MS = 250;
 
-  private record Lookup(long run, long deadlineMs, CompletableFuture<RunPlacement> result) {}
+  private static final String UNENDORSED =
+      "most seeds and most nodes have not answered for this cluster, so the rest may be left from a former one";
+
+  private record Lookup(
+      long run, boolean forPuts, long deadlineMs, CompletableFuture<RunPlacement> result) {}
 
   private final ClientContext context;
   private final MapRefresher maps;
@@ -42,9 +46,22 @@ public final class RunResolver implements DeadlineTimer.Task {
     return maps.mapIndex().placementOf(run);
   }
 
+  /** Puts also wait for the cluster's {@link Endorsement}. */
+  public @Nullable RunPlacement knownForPuts(long run) {
+    return maps.isEndorsed() ? known(run) : null;
+  }
+
   public CompletableFuture<RunPlacement> find(long run, long deadlineMs) {
+    return find(run, false, deadlineMs);
+  }
+
+  public CompletableFuture<RunPlacement> findForPuts(long run, long deadlineMs) {
+    return find(run, true, deadlineMs);
+  }
+
+  private CompletableFuture<RunPlacement> find(long run, boolean forPuts, long deadlineMs) {
     ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
-    RunPlacement placement = known(run);
+    RunPlacement placement = forPuts ? knownForPuts(run) : known(run);
     // A call that waited for the run must not be overtaken.
     if (placement != null && lookups.stream().noneMatch(earlier -> earlier.run == run)) {
       return CompletableFuture.completedFuture(placement);
@@ -52,7 +69,7 @@ public final class RunResolver implements DeadlineTimer.Task {
     if (context.closed()) {
       return CompletableFuture.failedFuture(ClientContext.invalid(ClientContext.CLOSED));
     }
-    Lookup lookup = new Lookup(run, deadlineMs, new CompletableFuture<>());
+    Lookup lookup = new Lookup(run, forPuts, deadlineMs, new CompletableFuture<>());
     lookups.add(lookup);
     context.deadlines.add(this);
     if (!askingController) {
@@ -104,7 +121,9 @@ public final class RunResolver implements DeadlineTimer.Task {
 
   private void askController() {
     settle(context.nowMs());
-    if (askingController || lookups.isEmpty() || context.closed()) {
+    if (askingController
+        || lookups.stream().allMatch(each -> known(each.run) != null)
+        || context.closed()) {
       return;
     }
     askingController = true;
@@ -127,11 +146,14 @@ public final class RunResolver implements DeadlineTimer.Task {
   /** Ends the lookups that the map in hand answers, and those whose time is up. */
   private void settle(long nowMs) {
     for (Lookup lookup : List.copyOf(lookups)) {
-      RunPlacement placement = known(lookup.run);
+      RunPlacement placement = lookup.forPuts ? knownForPuts(lookup.run) : known(lookup.run);
       if (placement != null) {
         lookup.result.complete(placement);
       } else if (lookup.deadlineMs <= nowMs) {
-        String message = "no node knows run " + lookup.run + ", and the controller doesn't answer";
+        String message =
+            known(lookup.run) != null
+                ? UNENDORSED
+                : "no node knows run " + lookup.run + ", and the controller doesn't answer";
         lookup.result.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, message));
       }
     }

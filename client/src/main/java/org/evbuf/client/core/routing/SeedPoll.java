@@ -57,6 +57,13 @@ final class SeedPoll {
         .flatMap(map -> maps.values().stream().filter(index -> index.map.equals(map)).findFirst());
   }
 
+  List<NodeConnection> votersFor(long clusterId) {
+    return maps.entrySet().stream()
+        .filter(vote -> vote.getValue().map.clusterId() == clusterId)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Why there is no winner, if the seeds disagree. */
   Optional<String> disagreement() {
     List<String> votes =

@@ -104,6 +104,19 @@ class SeedCheckTest {
   }
 
   @Test
+  void aNewClientPutsNothingUntilMostSeedsOrNodesHaveAnsweredForItsCluster() {
+    cluster.node(0).kill();
+    cluster.node(1).kill();
+    cluster.node(4).script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
+    EvbufClient client = cluster.client();
+    assertThat(put(client)).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(cluster.received(Request.Put.class)).isEmpty();
+
+    cluster.node(4).script = request -> null;
+    assertThat(put(client)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
   void aSignOfLifeDoesNotTakeBackASeedsRefusal() {
     EvbufClient client = pausedReadout(3);
     for (FakeNode seed : cluster.nodes.subList(0, 3)) {

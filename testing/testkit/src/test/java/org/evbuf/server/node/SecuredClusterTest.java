@@ -55,7 +55,8 @@ class SecuredClusterTest {
                   "Read",
                   "FindHolder",
                   "CountBlock",
-                  "CountEvents"),
+                  "CountEvents",
+                  "FindGaps"),
           Role.OBSERVER,
               Set.of(
                   "Status",

@@ -1,0 +1,75 @@
+package org.evbuf.client.core.routing;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.QueryHandler;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+
+/**
+ * Whether most seeds, or most of the map's nodes, have ever answered for the client's cluster. Its
+ * first map may come from the only seed that is up, and that may have missed a forming anew. A few
+ * such nodes still have majorities of some groups, and would confirm puts that nobody will read.
+ */
+final class Endorsement {
+  private final ConnectionPool connections;
+  private final Set<NodeConnection> endorsers = new HashSet<>();
+  private final Set<NodeConnection> asked = new HashSet<>();
+  private boolean given;
+
+  Endorsement(ConnectionPool connections) {
+    this.connections = connections;
+  }
+
+  void add(Collection<NodeConnection> voters) {
+    endorsers.addAll(voters);
+  }
+
+  /** If not, it asks the others, so a later call knows more. */
+  boolean isGivenTo(MapIndex mapIndex) {
+    if (given || mostOf(connections.seeds())) {
+      given = true;
+      return true;
+    }
+    List<String> retired = mapIndex.retiredAddresses();
+    List<NodeConnection> nodes =
+        mapIndex.addresses.stream()
+            .filter(address -> !retired.contains(address))
+            .map(connections::at)
+            .toList();
+    given = mostOf(nodes);
+    if (!given) {
+      Stream.concat(connections.seeds().stream(), nodes.stream()).forEach(this::ask);
+    }
+    return given;
+  }
+
+  private boolean mostOf(List<NodeConnection> nodes) {
+    return nodes.stream().filter(endorsers::contains).count() > nodes.size() / 2;
+  }
+
+  private void ask(NodeConnection node) {
+    if (endorsers.contains(node) || !node.mayTry() || !asked.add(node)) {
+      return;
+    }
+    node.send(
+        Request.Locate.PING,
+        new QueryHandler(node) {
+          @Override
+          public void onAnswer(Reply reply) {
+            endorsers.add(node);
+          }
+
+          @Override
+          public void onFailure(Answer answer, String why) {
+            asked.remove(node);
+          }
+        });
+  }
+}
