@@ -39,7 +39,7 @@ The simulator's new case failed on 0.4.0 at once, and that was taken as proof. I
 itself was wrong twice: the order to form went over a broken link, and the check of one owner a term remembered the first cluster. Once
 mended, it failed on 0.4.0 for the right reason, a former client's read that was answered.
 
-Not covered: a program whose gateway connection breaks and is made again counts as new, and reaches the new cluster.
+A program whose gateway connection was made again at first counted as new. The libraries now [name their cluster](bugs/old-writer-reaches-a-new-cluster.md) at each dial.
 
 ## The rules in full
 

@@ -1,4 +1,4 @@
-# A stock Redis client's bare order can arrive late, and undo a later one
+# A stock Redis client's late change of a setting undoes one that was made since it connected
 
 Status: fixed
 
@@ -16,6 +16,6 @@ To refuse bare orders would break every program that gives them.
 
 **Fix.** The controller [refuses it in both](../age-of-a-bare-order.md), and only the client that waits sends it again.
 
-**What is left.** A proxy that delays the connection itself, and a late `EV.TAKEBACK`, `EV.INCOMPLETE` or `EV.CLOSE`, still need [`EV.ORDER`](../../docs/gateway.md#orders-that-arrive-late).
+[Other late orders](late-bare-orders-act.md) are a bug of their own.
 
 **Test.** `LateOrdersTest.aBareOrderThatArrivesWithoutItsHangUpUndoesNothing`.

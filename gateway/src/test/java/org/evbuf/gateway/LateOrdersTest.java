@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order is held between its client and the gateway, and arrives after a later one. */
 @Timeout(300)
@@ -99,6 +100,20 @@ class LateOrdersTest {
       put(5, 0);
       assertThat(wire.call("EV.PROCEED", 50)).isEqualTo("READY");
       assertThat(wire.ask("EV.PROCEED 0")).startsWith("-NO_MAJORITY ");
+    }
+    assertThat(later.ledger(run).join().filling()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-bare-orders-act.md",
+      withExceptions = AssertionError.class)
+  void aBareMarkThatWasGivenUpAndRepeatedSparesNewerEvents() throws Exception {
+    try (Wire delayed = Wire.to(gateway);
+        Wire repeated = Wire.to(gateway)) {
+      assertThat(repeated.call("EV.INCOMPLETE", run, 0, 9)).isEqualTo(0L);
+      put(5, 0);
+      delayed.call("EV.INCOMPLETE", run, 0, 9);
     }
     assertThat(later.ledger(run).join().filling()).isEqualTo(1);
   }

@@ -206,6 +206,20 @@ class LibrariesTest {
     }
   }
 
+  @Test
+  void theTriggeredReadoutRepeatsEventsThatAreLongFinished() throws Exception {
+    try (Site site = new Site(LocalCluster.start(folder.resolve("cluster"), 1))) {
+      site.operator.admin().openRun(1, RunSettings.of(1).withRetryWindowMs(1)).join();
+      site.operator.put(1, 0, 0, new byte[1]).join();
+      site.operator.claim(1, 0, ClaimOptions.of(Queue.READY)).join().orElseThrow().delete().join();
+      while (site.operator.put(1, 0, 0, new byte[1]).join().saved()) {
+        Thread.sleep(100);
+      }
+      Object[] readout = command("triggered_readout", 1, 1, 3, 1_000, folder.resolve("progress"));
+      assertThat(Program.run(environment(site, Role.READOUT), readout)).contains("up to 3");
+    }
+  }
+
   private static Object[] command(String name, Object... arguments) {
     List<Object> words = new ArrayList<>(name.endsWith(".py") ? List.of(PYTHON) : List.of());
     words.add(example(name));

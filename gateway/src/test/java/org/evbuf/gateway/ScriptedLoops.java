@@ -74,6 +74,12 @@ final class ScriptedLoops implements AutoCloseable {
     return before;
   }
 
+  List<String> hearFor(Duration time) throws InterruptedException {
+    heard.clear();
+    Thread.sleep(time.toMillis());
+    return List.copyOf(heard);
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();

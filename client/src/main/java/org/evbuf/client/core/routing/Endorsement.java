@@ -33,7 +33,7 @@ final class Endorsement {
 
   /** If not, it asks the others, so a later call knows more. */
   boolean isGivenTo(MapIndex mapIndex) {
-    if (given || mostOf(connections.seeds())) {
+    if (given || mostOf(connections.seeds()) || wasSalvaged(mapIndex)) {
       given = true;
       return true;
     }
@@ -48,6 +48,11 @@ final class Endorsement {
       Stream.concat(connections.seeds().stream(), nodes.stream()).forEach(this::ask);
     }
     return given;
+  }
+
+  /** An operator has then made the survivors the cluster, however few they are. */
+  private static boolean wasSalvaged(MapIndex mapIndex) {
+    return mapIndex.map.groups().stream().anyMatch(group -> group.members().generation() > 0);
   }
 
   private boolean mostOf(List<NodeConnection> nodes) {

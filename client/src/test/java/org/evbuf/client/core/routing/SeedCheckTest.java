@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
 class SeedCheckTest {
@@ -114,6 +115,19 @@ class SeedCheckTest {
 
     cluster.node(4).script = request -> null;
     assertThat(put(client)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-client-reads-a-former-cluster.md",
+      withExceptions = AssertionError.class)
+  void norDoesItReadUntilThen() {
+    cluster.node(0).kill();
+    cluster.node(1).kill();
+    cluster.node(4).script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
+    CompletableFuture<?> read = Call.GET.start.apply(cluster.client());
+    cluster.loop.pass(60_000);
+    assertThat(read).isCompletedExceptionally();
   }
 
   @Test
