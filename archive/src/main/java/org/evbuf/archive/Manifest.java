@@ -49,7 +49,7 @@ record Manifest(
         new BigInteger(Long.toUnsignedString(block)),
         ledger
             .filter(known -> known.isFinal() && !known.salvaged())
-            .filter(known -> known.counts().streams().equals(streams))
+            .filter(known -> known.counts().hasStreams(streams))
             .isPresent(),
         ledger.map(BlockLedger::fields).orElse(Map.of()),
         notes.stream()

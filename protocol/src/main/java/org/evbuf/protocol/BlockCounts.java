@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * @param unfiltered those that still await their verdict
  * @param kept those that await an archiver, quarantined ones too
  * @param streams by name. An event counts in each of its streams, and {@link Runs#nameOfNoStream}
- *     gives two more
+ *     gives two more. Past {@link #MAX_STREAMS} there is only {@link #ALL_STREAMS}
  */
 public record BlockCounts(
     Events begun,
@@ -23,7 +23,11 @@ public record BlockCounts(
     long discarded,
     List<StreamCount> streams) {
 
-  public static final BlockCounts NONE = sum(List.of());
+  /** The most streams that a block counts one by one. */
+  public static final int MAX_STREAMS = 1024;
+
+  /** The name under which more than that are counted together. No stream can have it. */
+  public static final String ALL_STREAMS = "_all";
 
   /**
    * So many events.
@@ -35,31 +39,14 @@ public record BlockCounts(
     public static final Events NONE = new Events(0, Optional.of(EventSpans.NONE));
 
     private static Events sum(List<Events> parts) {
-      long count = parts.stream().mapToLong(Events::count).sum();
-      if (parts.stream().anyMatch(part -> part.numbers.isEmpty())) {
-        return new Events(count, Optional.empty());
-      }
-      List<EventSpans> sets =
-          parts.stream()
-              .flatMap(part -> part.numbers.stream())
-              .filter(set -> !set.spans().isEmpty())
-              .toList();
-      return new Events(
-          count,
-          Optional.of(
-              sets.size() == 1
-                  ? sets.get(0)
-                  : EventSpans.union(sets.stream().flatMap(set -> set.spans().stream()))));
-    }
-
-    private Events bounded() {
-      return new Events(count, numbers.filter(set -> set.spans().size() <= MAX_SPANS));
+      return new Events(parts.stream().mapToLong(Events::count).sum(), Optional.empty());
     }
   }
 
   /** How many events have been kept for a stream, archived or not. */
   public record StreamCount(String name, long events) {}
 
+  /** Without lists of events. */
   public static BlockCounts sum(List<BlockCounts> parts) {
     Map<String, Long> streams = new TreeMap<>();
     for (BlockCounts part : parts) {
@@ -73,16 +60,29 @@ public record BlockCounts(
         parts.stream().mapToLong(BlockCounts::deleted).sum(),
         parts.stream().mapToLong(BlockCounts::archived).sum(),
         parts.stream().mapToLong(BlockCounts::discarded).sum(),
-        streams.entrySet().stream()
-            .map(each -> new StreamCount(each.getKey(), each.getValue()))
-            .toList());
+        listOf(streams, streams.size() > MAX_STREAMS || streams.containsKey(ALL_STREAMS)));
   }
 
-  /** Without the lists that are too long for one group. */
-  public BlockCounts bounded() {
+  /** Whether these numbers of events by stream are all that it counts. */
+  public boolean hasStreams(List<StreamCount> counted) {
+    Map<String, Long> events = new TreeMap<>();
+    counted.forEach(stream -> events.put(stream.name, stream.events));
+    boolean together = streams.stream().anyMatch(stream -> stream.name.equals(ALL_STREAMS));
+    return streams.equals(listOf(events, together));
+  }
+
+  private static List<StreamCount> listOf(Map<String, Long> events, boolean together) {
+    return together
+        ? List.of(new StreamCount(ALL_STREAMS, events.values().stream().reduce(0L, Long::sum)))
+        : events.entrySet().stream()
+            .map(each -> new StreamCount(each.getKey(), each.getValue()))
+            .toList();
+  }
+
+  BlockCounts withNumbers(Optional<EventSpans> ofBegun, Optional<EventSpans> ofIncomplete) {
     return new BlockCounts(
-        begun.bounded(),
-        incomplete.bounded(),
+        new Events(begun.count, ofBegun),
+        new Events(incomplete.count, ofIncomplete),
         unfiltered,
         kept,
         deleted,

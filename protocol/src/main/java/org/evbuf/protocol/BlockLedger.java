@@ -1,7 +1,6 @@
 package org.evbuf.protocol;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,15 +13,6 @@ import java.util.TreeMap;
  */
 public record BlockLedger(
     EventSpans.Span span, boolean closed, boolean salvaged, BlockCounts counts) {
-
-  /** Adds up the groups' shares, of which there is one at least. */
-  public static BlockLedger sum(List<BlockLedger> shares) {
-    return new BlockLedger(
-        shares.get(0).span,
-        shares.stream().allMatch(BlockLedger::closed),
-        shares.stream().anyMatch(BlockLedger::salvaged),
-        BlockCounts.sum(shares.stream().map(BlockLedger::counts).toList()));
-  }
 
   /** Whether it is closed, and all its events have left the buffer. Then nothing here changes. */
   public boolean isFinal() {

@@ -41,6 +41,29 @@ public record EventSpans(List<Span> spans) {
     return new EventSpans(joined);
   }
 
+  /** In a few bytes for each span. */
+  public byte[] packed() {
+    BitWriter out = new BitWriter().writeSmall(spans.size());
+    long last = 0;
+    for (Span span : spans) {
+      out.writeLong(span.first - last).writeLong(span.last - span.first);
+      last = span.last;
+    }
+    return out.toBytes();
+  }
+
+  public static EventSpans unpack(byte[] packed) {
+    BitReader in = new BitReader(packed, 0);
+    List<Span> spans = new ArrayList<>();
+    long last = 0;
+    for (int left = in.readSmall(); left > 0; left--) {
+      long first = last + in.readLong();
+      last = first + in.readLong();
+      spans.add(new Span(first, last));
+    }
+    return new EventSpans(spans);
+  }
+
   public boolean contains(long event) {
     int at = Collections.binarySearch(spans, new Span(event, event), BY_FIRST);
     return at >= 0 || (at < -1 && !isBelow(spans.get(-at - 2).last, event));

@@ -1,7 +1,9 @@
 package org.evbuf.protocol;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.Tag;
 
 /** What nodes answer. */
@@ -214,7 +216,37 @@ public sealed interface Reply {
 
   /** The last report of each node that has reported to this controller, and the map's version. */
   @Tag(14)
-  record Reports(long controller, long mapVersion, List<Heard> nodes) implements Reply {}
+  record Reports(long controller, long mapVersion, List<Heard> nodes, Optional<Long> nextNode)
+      implements Reply {
+    /** Many runs on many nodes would outgrow a frame. */
+    private static final int PAGE_BYTES = Limits.MAX_FRAME_BYTES / 4;
+
+    private static final Codec<Heard> HEARD = Codec.of(Heard.class);
+
+    /** The last page. */
+    public Reports(long controller, long mapVersion, List<Heard> nodes) {
+      this(controller, mapVersion, nodes, Optional.empty());
+    }
+
+    /** Those from this node's id up that fit a page, in the order that they have here. */
+    public Reports pageFrom(long firstNode) {
+      List<Heard> rest = nodes.stream().filter(each -> each.report.id() >= firstNode).toList();
+      long bytes = 0;
+      for (Heard next :
+          rest.stream().sorted(Comparator.comparingLong(each -> each.report.id())).toList()) {
+        if (bytes >= PAGE_BYTES) {
+          long end = next.report.id();
+          return new Reports(
+              controller,
+              mapVersion,
+              rest.stream().filter(each -> each.report.id() < end).toList(),
+              Optional.of(end));
+        }
+        bytes += HEARD.size(next);
+      }
+      return new Reports(controller, mapVersion, rest);
+    }
+  }
 
   /** A report and its age. */
   record Heard(NodeReport report, long ageMs) {}
@@ -240,5 +272,5 @@ public sealed interface Reply {
   record Summary(RunSummary summary) implements Reply {}
 
   @Tag(125)
-  record BlockCounted(BlockLedger ledger) implements Reply {}
+  record BlockCounted(Optional<BlockShare> share) implements Reply {}
 }

@@ -389,9 +389,14 @@ public sealed interface Request {
   @Tag(74)
   record AskIfOutNeeded(int group, long mapVersion) implements ToOwner {}
 
-  /** Every node's last report: {@link Reply.Reports}. */
+  /** A page of {@link Reply.Reports}, of the nodes from this id up. */
   @Tag(18)
-  record Status() implements ToController {}
+  record Status(long firstNode) implements ToController {
+    /** The first page. */
+    public Status() {
+      this(Long.MIN_VALUE);
+    }
+  }
 
   /** The node's clock, in milliseconds since 1970: {@link Reply.Count}, at once. */
   @Tag(19)

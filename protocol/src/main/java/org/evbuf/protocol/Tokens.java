@@ -37,6 +37,15 @@ public final class Tokens {
     return generation << COUNT_BITS;
   }
 
+  /**
+   * Where a salvage goes on from a survivor's sequence. The lost replicas may have granted claims
+   * that it never saw, and a long count carries into the generation, so a new generation alone
+   * might not pass them.
+   */
+  public static long afterSalvage(long sequence, long generation) {
+    return Math.max(sequence + (1L << COUNT_BITS), startOfGeneration(generation));
+  }
+
   /** Where the cluster starts counting in the generation that {@code sequence} is in. */
   public static long firstSequence(long clusterId, long sequence) {
     return startOfGeneration(sequence >>> COUNT_BITS) + (clusterId & ((1 << START_BITS) - 1));

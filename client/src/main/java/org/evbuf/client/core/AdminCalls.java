@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -509,17 +510,34 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<ClusterStatus> statusFromController(long deadlineMs) {
-    SingleCall<Reply.Reports> call =
-        SingleCall.query(
-            new Request.Status(),
-            deadlineMs,
-            reply -> RetryingCall.expect(Reply.Reports.class, reply));
-    return router
-        .ask(ClusterMap.CONTROLLER, call)
+    return reports(new Request.Status(), deadlineMs)
         .thenCombine(
             runs.latest(deadlineMs),
             (reports, mapIndex) ->
                 new ClusterStatus(mapIndex.map, reports.controller(), reports.nodes()));
+  }
+
+  /** This page and all later ones. */
+  private CompletableFuture<Reply.Reports> reports(Request.Status request, long deadlineMs) {
+    SingleCall<Reply.Reports> call =
+        SingleCall.query(
+            request, deadlineMs, reply -> RetryingCall.expect(Reply.Reports.class, reply));
+    return router
+        .ask(ClusterMap.CONTROLLER, call)
+        .thenCompose(page -> withLaterPages(page, deadlineMs));
+  }
+
+  private CompletableFuture<Reply.Reports> withLaterPages(Reply.Reports page, long deadlineMs) {
+    if (page.nextNode().isEmpty()) {
+      return CompletableFuture.completedFuture(page);
+    }
+    return reports(new Request.Status(page.nextNode().get()), deadlineMs)
+        .thenApply(
+            rest ->
+                new Reply.Reports(
+                    rest.controller(),
+                    rest.mapVersion(),
+                    Stream.concat(page.nodes().stream(), rest.nodes().stream()).toList()));
   }
 
   private CompletableFuture<ClusterStatus> statusFromNodes(long deadlineMs) {

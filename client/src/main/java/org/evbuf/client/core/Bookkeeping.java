@@ -26,6 +26,7 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.BlockShare;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
@@ -83,17 +84,27 @@ final class Bookkeeping {
                     group,
                     SingleCall.query(
                         new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted)))
-        .thenCompose(LedgerShares::sumOfRun);
+        .thenCompose(LedgerShares::sumOfRun)
+        .thenCompose(
+            sum -> runs.find(run, deadlineMs).thenApply(found -> emptyLedgerOf(found).plus(sum)));
+  }
+
+  /** A group that has yet to hear of the run can't name its stages. */
+  private static Ledger emptyLedgerOf(RunPlacement placement) {
+    return Ledger.EMPTY.withStages(
+        placement.run().settings().stages().names().stream()
+            .map(name -> new Ledger.Stage(name, 0, 0))
+            .toList());
   }
 
   CompletableFuture<BlockLedger> blockLedger(long run, long block) {
     long deadlineMs = context.deadlineMs();
-    IntFunction<SingleCall<BlockLedger>> count =
+    IntFunction<SingleCall<Optional<BlockShare>>> count =
         group ->
             SingleCall.query(
                 new Request.CountBlock(group, run, block),
                 deadlineMs,
-                reply -> RetryingCall.expect(Reply.BlockCounted.class, reply).ledger());
+                reply -> RetryingCall.expect(Reply.BlockCounted.class, reply).share());
     return runs.find(run, deadlineMs)
         .thenCompose(
             placement -> {
@@ -103,9 +114,22 @@ final class Bookkeeping {
                 throw ClientContext.invalid(problem.get());
               }
               return askGroups(
-                  run, blocks.firstEvent(block), blocks.lastEvent(block), deadlineMs, count);
-            })
-        .thenApply(BlockLedger::sum);
+                      run, blocks.firstEvent(block), blocks.lastEvent(block), deadlineMs, count)
+                  .thenApply(shares -> ledgerOf(placement, shares));
+            });
+  }
+
+  /** {@code TOO_LATE} says that the block is final, so one group's word isn't enough for it. */
+  private static BlockLedger ledgerOf(RunPlacement placement, List<Optional<BlockShare>> shares) {
+    List<BlockShare> known = shares.stream().flatMap(Optional::stream).toList();
+    if (known.size() == shares.size()) {
+      return BlockShare.sum(placement.placement(), known);
+    }
+    throw known.stream().allMatch(share -> share.ledger().isFinal())
+        ? new EvbufException(Answer.TOO_LATE, "the block's ledger has made way for newer ones")
+        : new EvbufException(
+            Answer.NO_MAJORITY,
+            "the block is not final yet, and a group no longer has its part of the ledger");
   }
 
   CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {
@@ -288,15 +312,19 @@ final class Bookkeeping {
         .thenApply(samples -> samples.stream().flatMap(Optional::stream).toList());
   }
 
-  /** One page is read in one step, so a delete takes all of it or nothing. */
+  /**
+   * One page is read in one step, and is short if a delete or a keep has freed fragments since the
+   * list.
+   */
   private CompletableFuture<Optional<Sample>> read(
       RunPlacement placement, HeldEvent event, Selection selection, int maxBytes, long deadlineMs) {
 
     int subdetectors = placement.run().settings().subdetectors();
-    boolean anySelected =
+    long selected =
         IntStream.range(0, subdetectors)
-            .anyMatch(
-                each -> selection.includes(each) && Arrays.binarySearch(event.leftOut(), each) < 0);
+            .filter(
+                each -> selection.includes(each) && Arrays.binarySearch(event.leftOut(), each) < 0)
+            .count();
     IntFunction<Request> read =
         group ->
             new Request.Read(
@@ -322,7 +350,7 @@ final class Bookkeeping {
             })
         .thenApply(
             page ->
-                anySelected && page.fragments().isEmpty()
+                !page.more() && page.fragments().size() < selected
                     ? Optional.empty()
                     : Optional.of(new Sample(event.event(), page.fragments(), page.more())));
   }

@@ -19,6 +19,7 @@ import org.evbuf.server.peer.PeerTable;
  */
 public final class ControllerClient {
   static final long REPORT_MS = 1000;
+  private static final long BLOCKS_MS = 5000;
   private static final long SEARCH_MS = 200;
   private static final long SOON_MS = 50;
 
@@ -43,6 +44,7 @@ public final class ControllerClient {
   private String controllerAddress = "";
   private long confirmedMs;
   private long reportedMs;
+  private long blocksToldMs;
   private boolean reportSoon;
   private long newerMapHolder;
   private long askForMapAtMs;
@@ -117,6 +119,12 @@ public final class ControllerClient {
 
   private void send(PeerMessage.Report message, boolean searching) {
     List<PeerMessage> messages = new ArrayList<>(census.question());
+    if (clockMs.getAsLong() - blocksToldMs >= BLOCKS_MS) {
+      blocksToldMs = clockMs.getAsLong();
+      PeerMessage.BlockProgress progress = service.ownBlockProgress();
+      service.onBlockProgress(progress, service::onFinalBlocks);
+      messages.add(progress);
+    }
     messages.add(message);
     if (controller == peers.selfId()) {
       census.askSelf();
@@ -228,6 +236,14 @@ public final class ControllerClient {
 
   public void onAskIfNeeded(long from, PeerMessage.AskIfNeeded ask) {
     service.answerIfOwner(ask, answer -> peers.send(from, answer));
+  }
+
+  public void onBlockProgress(long from, PeerMessage.BlockProgress progress) {
+    service.onBlockProgress(progress, answer -> peers.send(from, answer));
+  }
+
+  public void onFinalBlocks(PeerMessage.FinalBlocks blocks) {
+    service.onFinalBlocks(blocks);
   }
 
   public void onNotNeeded(PeerMessage.NotNeeded answer) {

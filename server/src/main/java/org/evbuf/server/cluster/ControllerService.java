@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,6 +24,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.NodeLiveness;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.controller.RecentOrders;
+import org.evbuf.server.events.BlockRetention.Progress;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Forks;
@@ -69,6 +72,7 @@ public final class ControllerService {
   private final RunRecorder recorder;
   private @Nullable NodeLiveness liveness;
   private RecentOrders recentOrders = new RecentOrders(Long.MAX_VALUE);
+  private BlockCensus blocks = new BlockCensus();
   private long term;
   private boolean editing;
   private long plannedMs;
@@ -100,6 +104,7 @@ public final class ControllerService {
       term = replica().term();
       liveness = new NodeLiveness(clockMs);
       recentOrders = new RecentOrders(clockMs.getAsLong());
+      blocks = new BlockCensus();
       editing = false;
     }
     return liveness;
@@ -252,6 +257,42 @@ public final class ControllerService {
         replica.log().forks().list().stream().filter(Forks.Fork::beginsEra).toList());
   }
 
+  /** Runs on any node, like {@link #onFinalBlocks}. */
+  PeerMessage.BlockProgress ownBlockProgress() {
+    List<Integer> groups = new ArrayList<>();
+    Map<Long, Progress> least = new TreeMap<>();
+    for (EventReplica replica : replicas.ofEvents()) {
+      if (replica.serving()) {
+        groups.add(replica.group);
+        replica
+            .events()
+            .blockRetention()
+            .progress()
+            .forEach(each -> least.merge(each.run(), each, Progress::least));
+      }
+    }
+    return new PeerMessage.BlockProgress(groups, List.copyOf(least.values()));
+  }
+
+  void onBlockProgress(
+      PeerMessage.BlockProgress progress, Consumer<PeerMessage.FinalBlocks> answer) {
+    if (liveness() != null) {
+      List<Progress> agreed =
+          blocks.hear(progress.groups(), progress.least(), records().map().groups().size());
+      if (!agreed.isEmpty()) {
+        answer.accept(new PeerMessage.FinalBlocks(agreed));
+      }
+    }
+  }
+
+  void onFinalBlocks(PeerMessage.FinalBlocks agreed) {
+    for (EventReplica replica : replicas.ofEvents()) {
+      if (replica.serving()) {
+        replica.events().blockRetention().hear(agreed.least());
+      }
+    }
+  }
+
   void onNotNeeded(PeerMessage.NotNeeded answer) {
     NodeLiveness current = liveness();
     if (current != null) {
@@ -275,9 +316,10 @@ public final class ControllerService {
       caller.accept(Refusals.CHANGING_OWNER);
       return;
     }
-    if (request instanceof Request.Status) {
+    if (request instanceof Request.Status status) {
       caller.accept(
-          new Reply.Reports(peers.selfId(), records().map().version(), current.reports()));
+          new Reply.Reports(peers.selfId(), records().map().version(), current.reports())
+              .pageFrom(status.firstNode()));
     } else if (request instanceof Request.FetchLatestMap fetch) {
       caller.accept(records().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReportRefusals refusals) {

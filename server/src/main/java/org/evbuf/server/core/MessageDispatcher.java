@@ -82,6 +82,10 @@ final class MessageDispatcher {
       replicas.onNotMember(verdict);
     } else if (message instanceof PeerMessage.AskIfNeeded ask) {
       controllerClient.onAskIfNeeded(from, ask);
+    } else if (message instanceof PeerMessage.BlockProgress progress) {
+      controllerClient.onBlockProgress(from, progress);
+    } else if (message instanceof PeerMessage.FinalBlocks blocks) {
+      controllerClient.onFinalBlocks(blocks);
     } else if (message instanceof PeerMessage.NotNeeded answer) {
       controllerClient.onNotNeeded(answer);
     } else if (message instanceof PeerMessage.MapEdits newer) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Waiting events that are kept out of their queue for a while, because claims of them failed. */
 final class Backoff {
@@ -31,6 +32,11 @@ final class Backoff {
     slots
         .computeIfAbsent((event.dueMs + SLOT_MS - 1) / SLOT_MS * SLOT_MS, endMs -> new EventList())
         .addLast(event);
+  }
+
+  /** The last to be due comes first. */
+  Stream<Event> latestFirst() {
+    return slots.descendingMap().values().stream().flatMap(EventList::lastFirst);
   }
 
   boolean anyDue(long nowMs) {

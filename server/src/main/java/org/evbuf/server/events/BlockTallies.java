@@ -6,30 +6,46 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.BlockShare;
 import org.evbuf.protocol.EventSpans;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 
 /**
- * A group's {@link BlockTally tallies}. They outlast their runs, until newer ones need the room. As
- * an item it lists those that count, since a checkpoint may keep old copies of the others.
+ * A group's {@link BlockTally tallies}. They outlast their runs, for as long as {@link
+ * BlockRetention} says. As an item it lists those that count, since a checkpoint may keep old
+ * copies of the others.
  */
 final class BlockTallies extends Item {
-  /** What the tallies of final blocks may take in a checkpoint. */
-  static final int MAX_FINAL_BYTES = 256 << 10;
-
-  private static final int HEAP_PER_SAVED_BYTE = 3;
+  /** The heap that tallies may keep for good. It is part of what an empty node takes. */
+  static final int LASTING_BYTES = 768 << 10;
 
   private static final class OfRun {
     final NavigableMap<Long, BlockTally> byBlock = new TreeMap<>(Long::compareUnsigned);
 
     /** The blocks below this one are forgotten. */
     long firstBlock;
+
+    /** Those below this one are final in every group. */
+    long firstUnfinished;
+
+    /** See {@link StreamTally}. */
+    final List<String> spanStreams = new ArrayList<>();
+
+    int bytes() {
+      return 3 * Long.BYTES + NAMES.size(new Names(spanStreams));
+    }
   }
+
+  private record Names(List<String> all) {}
+
+  private static final Codec<Names> NAMES = Codec.of(Names.class);
+
+  final BlockRetention retention;
 
   private final EventIndex index;
 
@@ -37,10 +53,13 @@ final class BlockTallies extends Item {
   private final Map<Long, OfRun> byRun = new LinkedHashMap<>();
 
   private final List<BlockTally> unlinked = new ArrayList<>();
-  private long tallyBytes;
+  private long savedBytes;
+  private long heapBytes;
+  private long runBytes;
 
   BlockTallies(EventIndex index) {
     this.index = index;
+    retention = new BlockRetention(index);
   }
 
   /** Call it while the event still has its streams. */
@@ -49,95 +68,141 @@ final class BlockTallies extends Item {
     if (!run.blocks().exist()) {
       return;
     }
-    if (!byRun.containsKey(run.number)) {
-      index.snapshot.touch(this);
+    OfRun tallies = byRun.get(run.number);
+    if (tallies == null) {
+      tallies = new OfRun();
+      byRun.put(run.number, tallies);
+      onRunsChanged();
     }
-    OfRun tallies = byRun.computeIfAbsent(run.number, first -> new OfRun());
     long block = run.blocks().of(event.number);
     BlockTally tally = tallies.byBlock.get(block);
     if (tally == null) {
       tally = new BlockTally(run.number, block);
       tallies.byBlock.put(block, tally);
     } else {
-      tallyBytes -= tally.bytes();
+      count(tally, -1);
     }
     index.snapshot.touch(tally);
-    tally.add(event, fate);
-    tallyBytes += tally.bytes();
+    int names = tallies.spanStreams.size();
+    tally.add(event, fate, tallies.spanStreams);
+    count(tally, 1);
+    if (tallies.spanStreams.size() > names) {
+      onRunsChanged();
+    }
   }
 
-  /** The group's share of a block's ledger, unless it has been forgotten. */
+  private void count(BlockTally tally, long sign) {
+    savedBytes += sign * tally.bytes();
+    heapBytes += sign * tally.heapBytes();
+  }
+
+  private void onRunsChanged() {
+    index.snapshot.touch(this);
+    countRuns();
+  }
+
+  private void countRuns() {
+    runBytes = byRun.values().stream().mapToLong(OfRun::bytes).sum();
+  }
+
+  /** The group's share of a block's counts, unless it has been forgotten. */
   Optional<BlockLedger> ledger(Run run, long block) {
     OfRun tallies = byRun.get(run.number);
     if (tallies == null ? run.ended() > 0 : Long.compareUnsigned(block, tallies.firstBlock) < 0) {
       return Optional.empty();
     }
-    BlockTally none = new BlockTally(run.number, block);
-    BlockTally tally = tallies == null ? none : tallies.byBlock.getOrDefault(block, none);
+
     long first = run.blocks().firstEvent(block);
     long last = run.blocks().lastEvent(block);
+    List<Event> held = run.events.held(first, last).stream().toList();
     return Optional.of(
         new BlockLedger(
             new EventSpans.Span(first, last),
             run.config().shutsOut(first),
             index.salvage.gapsOf(run.number).anyMatch(gap -> gap.mayHaveLost(first, last)),
-            tally.with(run.events.held(first, last).stream())));
+            tallyOf(run, block).counts(held, tallies == null ? List.of() : tallies.spanStreams)));
   }
 
-  /** Call it after a close and when a run retires, which is what lets final blocks pile up. */
-  void forgetOldest() {
-    if (tallyBytes <= MAX_FINAL_BYTES) {
-      return;
-    }
-    List<BlockTally> finals =
-        byRun.values().stream()
-            .flatMap(run -> run.byBlock.values().stream().takeWhile(this::isFinal))
-            .toList();
-    long bytes = finals.stream().mapToLong(BlockTally::bytes).sum();
-    for (int next = 0; bytes > MAX_FINAL_BYTES; next++) {
-      BlockTally tally = finals.get(next);
-      OfRun tallies = Objects.requireNonNull(byRun.get(tally.run));
-      tallies.byBlock.remove(tally.block);
-      tallies.firstBlock = tally.block + 1;
-      bytes -= tally.bytes();
-      drop(tally);
-    }
-    byRun
-        .entrySet()
-        .removeIf(run -> run.getValue().byBlock.isEmpty() && index.runs.isRetired(run.getKey()));
-    index.snapshot.touch(this);
+  /** Adds the lists of events to a {@link #ledger}. */
+  BlockShare withEvents(Run run, BlockLedger ledger) {
+    BlockTally tally = tallyOf(run, run.blocks().of(ledger.span().first()));
+    List<Event> held =
+        run.events.held(ledger.span().first(), ledger.span().last()).stream().toList();
+    return new BlockShare(ledger, tally.begun(run, held), tally.incomplete(run, held));
   }
 
-  /** With all before it, since a block of which no event has gone has no tally to stop at. */
-  private boolean isFinal(BlockTally tally) {
-    Run run = index.runs.active(tally.run);
-    if (run == null) {
-      return true;
+  private BlockTally tallyOf(Run run, long block) {
+    OfRun tallies = byRun.get(run.number);
+    BlockTally none = new BlockTally(run.number, block);
+    return tallies == null ? none : tallies.byBlock.getOrDefault(block, none);
+  }
+
+  /** The runs that have a tally which is not known to be final, with the first such block. */
+  Map<Long, Long> firstUnfinished() {
+    Map<Long, Long> blocks = new TreeMap<>();
+    byRun.forEach(
+        (run, tallies) -> {
+          Long block = tallies.byBlock.ceilingKey(tallies.firstUnfinished);
+          if (block != null) {
+            blocks.put(run, block);
+          }
+        });
+    return blocks;
+  }
+
+  void finish(long run, long belowBlock) {
+    OfRun tallies = byRun.get(run);
+    if (tallies != null && Long.compareUnsigned(tallies.firstUnfinished, belowBlock) < 0) {
+      for (BlockTally tally :
+          tallies.byBlock.subMap(tallies.firstUnfinished, belowBlock).values()) {
+        index.snapshot.touch(tally);
+        tally.finalMs = index.counters.timeMs;
+      }
+      tallies.firstUnfinished = belowBlock;
+      index.snapshot.touch(this);
     }
-    return run.config().shutsOut(run.blocks().firstEvent(tally.block))
-        && !run.events.held(0, run.blocks().lastEvent(tally.block)).iterator().hasNext();
+  }
+
+  void forget(long run, long belowBlock) {
+    OfRun tallies = byRun.get(run);
+    if (tallies != null && Long.compareUnsigned(tallies.firstBlock, belowBlock) <= 0) {
+      Map<Long, BlockTally> old = tallies.byBlock.headMap(belowBlock);
+      old.values().forEach(this::drop);
+      old.clear();
+      tallies.firstBlock = belowBlock;
+      byRun
+          .entrySet()
+          .removeIf(
+              each -> each.getValue().byBlock.isEmpty() && index.runs.isRetired(each.getKey()));
+      onRunsChanged();
+    }
   }
 
   private void drop(BlockTally tally) {
     index.snapshot.remove(tally);
-    tallyBytes -= tally.bytes();
+    count(tally, -1);
   }
 
-  /** No delete frees the heap of final blocks, so that is part of what an empty node takes. */
+  /** The heap beyond {@link #LASTING_BYTES}. */
+  long excessBytes() {
+    return Math.max(0, heapBytes + runBytes - LASTING_BYTES);
+  }
+
   Footprint footprint() {
-    if (byRun.isEmpty()) {
-      return Footprint.NONE;
-    }
-    long bytes = tallyBytes + 1 + Integer.BYTES + 2L * Long.BYTES * byRun.size();
-    return new Footprint(
-        HEAP_PER_SAVED_BYTE * Math.max(0, tallyBytes - MAX_FINAL_BYTES), 0, bytes, 0);
+    return byRun.isEmpty()
+        ? Footprint.NONE
+        : new Footprint(excessBytes(), 0, 1 + Integer.BYTES + runBytes + savedBytes, 0);
   }
 
   long digest() {
-    return tallies().mapToLong(tally -> Objects.hash(tally.run, tally.block, tally.gone())).sum();
+    return byRun.values().stream()
+        .flatMapToLong(
+            run -> run.byBlock.values().stream().mapToLong(tally -> tally.digest(run.spanStreams)))
+        .sum();
   }
 
-  private Stream<BlockTally> tallies() {
+  /** Each run's come in order. */
+  Stream<BlockTally> tallies() {
     return byRun.values().stream().flatMap(run -> run.byBlock.values().stream());
   }
 
@@ -147,13 +212,17 @@ final class BlockTallies extends Item {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.BLOCK_TALLIES.ordinal()).writeInt(byRun.size());
-    byRun.forEach((run, tallies) -> out.writeLong(run).writeLong(tallies.firstBlock));
+    out.writeByte(ItemKind.TALLIED_RUNS.ordinal()).writeInt(byRun.size());
+    byRun.forEach(
+        (run, tallies) -> {
+          out.writeLong(run).writeLong(tallies.firstBlock).writeLong(tallies.firstUnfinished);
+          NAMES.write(out, new Names(tallies.spanStreams));
+        });
   }
 
   Item read(ItemKind kind, ByteBuf in) {
-    if (kind == ItemKind.BLOCK_TALLY) {
-      BlockTally tally = BlockTally.read(in);
+    if (kind == ItemKind.PACKED_TALLY || kind == ItemKind.BLOCK_TALLY) {
+      BlockTally tally = BlockTally.read(kind, in);
       unlinked.add(tally);
       return tally;
     }
@@ -162,14 +231,19 @@ final class BlockTallies extends Item {
       OfRun tallies = new OfRun();
       byRun.put(in.readLong(), tallies);
       tallies.firstBlock = in.readLong();
+      if (kind == ItemKind.TALLIED_RUNS) {
+        tallies.firstUnfinished = in.readLong();
+        tallies.spanStreams.addAll(NAMES.read(in).all);
+      }
     }
+    countRuns();
     return this;
   }
 
   /** Keeps the last copy that was read of each tally that counts. */
   void link() {
     for (BlockTally tally : unlinked) {
-      tallyBytes += tally.bytes();
+      count(tally, 1);
       OfRun tallies = byRun.get(tally.run);
       BlockTally outdated =
           tallies == null || Long.compareUnsigned(tally.block, tallies.firstBlock) < 0

@@ -1,124 +1,172 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockCounts;
-import org.evbuf.protocol.Blocks;
-import org.evbuf.protocol.EventSpans;
+import org.evbuf.protocol.BlockShare;
 import org.evbuf.protocol.Incomplete;
-import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 
 /**
- * What a group remembers of the events of one block that have gone. It grows only as an event goes,
- * which frees more, so it needs no room in a full buffer.
+ * What a group remembers of the events of one block that have gone. In a checkpoint it grows only
+ * as an event goes, which frees more, so it needs no room in a full buffer.
  */
 final class BlockTally extends Item {
   enum Fate {
-    UNFILTERED,
-    KEPT,
     DELETED,
     ARCHIVED,
     DISCARDED
   }
 
-  private static final Codec<BlockCounts> CODEC = Codec.of(BlockCounts.class);
+  static final long NOT_FINAL = -1;
 
-  /** How far an event's neighbours are listed with it, each way. */
-  private static final int REACH = 64;
+  private static final Codec<BlockCounts> FORMAT_10 = Codec.of(BlockCounts.class);
+  private static final int HEAP_BYTES = 400;
 
   final long run;
   final long block;
-  private BlockCounts gone = BlockCounts.NONE;
+
+  /** The log time at which all groups were known to have finished the block. */
+  long finalMs = NOT_FINAL;
+
+  private long deleted;
+  private long archived;
+  private long discarded;
+  private long incomplete;
+  private final StreamTally streams = new StreamTally();
+
+  /** By place in {@link Run#shares}. */
+  private final SlotNumbers[] begunNumbers = {SlotNumbers.NONE, SlotNumbers.NONE};
+
+  private final SlotNumbers[] incompleteNumbers = {SlotNumbers.NONE, SlotNumbers.NONE};
 
   BlockTally(long run, long block) {
     this.run = run;
     this.block = block;
   }
 
-  void add(Event event, Fate fate) {
-    gone = BlockCounts.sum(List.of(gone, countOf(event, fate, REACH))).bounded();
+  boolean isFinal() {
+    return finalMs != NOT_FINAL;
   }
 
-  BlockCounts gone() {
-    return gone;
-  }
-
-  BlockCounts with(Stream<Event> held) {
-    Stream<BlockCounts> counts =
-        held.map(event -> countOf(event, event.isKept() ? Fate.KEPT : Fate.UNFILTERED, 0));
-    return BlockCounts.sum(Stream.concat(Stream.of(gone), counts).toList()).bounded();
-  }
-
-  private BlockCounts countOf(Event event, Fate fate, int reach) {
-    Predicate<Event> incomplete = each -> each.incomplete != Incomplete.NO;
-    List<String> streams =
-        fate == Fate.KEPT || fate == Fate.ARCHIVED ? streamsOf(event) : List.of();
-    return new BlockCounts(
-        additionTo(gone.begun(), event, any -> true, reach),
-        incomplete.test(event)
-            ? additionTo(gone.incomplete(), event, incomplete, reach)
-            : BlockCounts.Events.NONE,
-        fate == Fate.UNFILTERED ? 1 : 0,
-        fate == Fate.KEPT ? 1 : 0,
-        fate == Fate.DELETED ? 1 : 0,
-        fate == Fate.ARCHIVED ? 1 : 0,
-        fate == Fate.DISCARDED ? 1 : 0,
-        streams.stream().map(name -> new BlockCounts.StreamCount(name.intern(), 1)).toList());
-  }
-
-  private static List<String> streamsOf(Event event) {
-    String streams = event.streams();
-    return streams.isEmpty()
-        ? List.of(Runs.nameOfNoStream(event.quarantined))
-        : Arrays.stream(streams.split(",", -1)).distinct().toList();
-  }
-
-  /** Its like neighbours are listed too, or each that stays longer would cut a span in two. */
-  private static BlockCounts.Events additionTo(
-      BlockCounts.Events known, Event event, Predicate<Event> alike, int reach) {
-    if (known.numbers().map(numbers -> numbers.contains(event.number)).orElse(true)) {
-      return new BlockCounts.Events(1, Optional.of(EventSpans.NONE));
+  void add(Event event, Fate fate, List<String> spanStreams) {
+    int share = event.run.config().isGuest(event.number) ? 1 : 0;
+    begunNumbers[share] = begunNumbers[share].plus(event, any -> true);
+    if (isIncomplete(event)) {
+      incomplete++;
+      incompleteNumbers[share] = incompleteNumbers[share].plus(event, BlockTally::isIncomplete);
     }
-    EventSpans.Span span =
-        new EventSpans.Span(furthest(event, alike, -1, reach), furthest(event, alike, 1, reach));
-    return new BlockCounts.Events(1, Optional.of(new EventSpans(List.of(span))));
-  }
-
-  private static long furthest(Event event, Predicate<Event> alike, int step, int reach) {
-    Blocks blocks = event.run.blocks();
-    long block = blocks.of(event.number);
-    long edge = step < 0 ? blocks.firstEvent(block) : blocks.lastEvent(block);
-    long number = event.number;
-    for (int steps = 0; steps < reach && number != edge; steps++) {
-      Event next = event.run.events.get(number + step);
-      if (next == null || !alike.test(next)) {
-        break;
+    switch (fate) {
+      case DELETED -> deleted++;
+      case DISCARDED -> discarded++;
+      case ARCHIVED -> {
+        archived++;
+        streams.add(event, spanStreams);
       }
-      number += step;
     }
-    return number;
+  }
+
+  private static boolean isIncomplete(Event event) {
+    return event.incomplete != Incomplete.NO;
+  }
+
+  /** With the block's held events, like the next two. */
+  BlockCounts counts(List<Event> held, List<String> spanStreams) {
+    List<Event> kept = held.stream().filter(Event::isKept).toList();
+    return new BlockCounts(
+        new BlockCounts.Events(deleted + archived + discarded + held.size(), Optional.empty()),
+        new BlockCounts.Events(
+            incomplete + held.stream().filter(BlockTally::isIncomplete).count(), Optional.empty()),
+        held.size() - kept.size(),
+        kept.size(),
+        deleted,
+        archived,
+        discarded,
+        streams.with(kept, spanStreams));
+  }
+
+  List<BlockShare.OfSlot> begun(Run of, List<Event> held) {
+    return listed(of, begunNumbers, held);
+  }
+
+  List<BlockShare.OfSlot> incomplete(Run of, List<Event> held) {
+    return listed(of, incompleteNumbers, held.stream().filter(BlockTally::isIncomplete).toList());
+  }
+
+  private static List<BlockShare.OfSlot> listed(Run run, SlotNumbers[] gone, List<Event> held) {
+    List<BlockShare.OfSlot> lists = new ArrayList<>();
+    for (int place = 0; place < (run.config().judged() ? 2 : 1); place++) {
+      Share share = run.shares().get(place);
+      Stream<Event> events = held.stream().filter(event -> share.has(event.number));
+      lists.add(new BlockShare.OfSlot(share.slot(), gone[place].with(share, events)));
+    }
+    return lists;
+  }
+
+  int digest(List<String> spanStreams) {
+    return Objects.hash(run, block, finalMs, counts(List.of(), spanStreams));
   }
 
   int bytes() {
-    return 1 + 2 * Long.BYTES + CODEC.size(gone);
+    int bytes = 1 + 7 * Long.BYTES + streams.bytes();
+    for (int share = 0; share < begunNumbers.length; share++) {
+      bytes += begunNumbers[share].bytes() + incompleteNumbers[share].bytes();
+    }
+    return bytes;
+  }
+
+  int heapBytes() {
+    return HEAP_BYTES + bytes() + streams.heapBytes();
   }
 
   @Override
   public void write(ByteBuf out) {
-    CODEC.write(
-        out.writeByte(ItemKind.BLOCK_TALLY.ordinal()).writeLong(run).writeLong(block), gone);
+    out.writeByte(ItemKind.PACKED_TALLY.ordinal())
+        .writeLong(run)
+        .writeLong(block)
+        .writeLong(finalMs);
+    out.writeLong(deleted).writeLong(archived).writeLong(discarded).writeLong(incomplete);
+    streams.write(out);
+    for (int share = 0; share < begunNumbers.length; share++) {
+      begunNumbers[share].write(out);
+      incompleteNumbers[share].write(out);
+    }
   }
 
-  /** Reads what {@link #write} wrote after the kind. */
-  static BlockTally read(ByteBuf in) {
+  /** Reads what follows the kind. */
+  static BlockTally read(ItemKind kind, ByteBuf in) {
     BlockTally tally = new BlockTally(in.readLong(), in.readLong());
-    tally.gone = CODEC.read(in);
+    if (kind == ItemKind.BLOCK_TALLY) {
+      tally.convert(FORMAT_10.read(in));
+      return tally;
+    }
+    tally.finalMs = in.readLong();
+    tally.deleted = in.readLong();
+    tally.archived = in.readLong();
+    tally.discarded = in.readLong();
+    tally.incomplete = in.readLong();
+    tally.streams.read(in);
+    for (int share = 0; share < tally.begunNumbers.length; share++) {
+      tally.begunNumbers[share] = SlotNumbers.read(in);
+      tally.incompleteNumbers[share] = SlotNumbers.read(in);
+    }
     return tally;
+  }
+
+  /** Its lists had the numbers of both slots, so each serves for either. */
+  private void convert(BlockCounts gone) {
+    deleted = gone.deleted();
+    archived = gone.archived();
+    discarded = gone.discarded();
+    incomplete = gone.incomplete().count();
+    gone.streams().forEach(stream -> streams.add(stream.name(), stream.events()));
+    Arrays.fill(begunNumbers, SlotNumbers.of(gone.begun().numbers()));
+    Arrays.fill(incompleteNumbers, SlotNumbers.of(gone.incomplete().numbers()));
   }
 }

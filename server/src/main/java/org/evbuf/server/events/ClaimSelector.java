@@ -52,7 +52,7 @@ public final class ClaimSelector {
   public ClaimSelector(EventMachine machine) {
     index = machine.index;
     for (Event event = index.promised.last; event != null; event = index.promised.last) {
-      index.listOf(event).addFirst(event);
+      index.listOf(event).addInOrder(event);
     }
   }
 

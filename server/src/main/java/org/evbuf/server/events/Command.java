@@ -171,6 +171,14 @@ public sealed interface Command {
   @Tag(60)
   record KeepSpan(long run, long firstEvent, long lastEvent) implements Command {}
 
+  /** Every group has said that the run's blocks below this one are final. */
+  @Tag(61)
+  record FinishBlocks(long run, long belowBlock) implements Command {}
+
+  /** Drops the ledgers of the run's final blocks below this one. */
+  @Tag(62)
+  record ForgetBlocks(long run, long belowBlock) implements Command {}
+
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)
   record DiscardSpan(long run, long firstEvent, long lastEvent) implements Command {}

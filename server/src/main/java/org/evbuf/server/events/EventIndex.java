@@ -50,7 +50,7 @@ final class EventIndex {
   final ProvenWorkers provenWorkers = new ProvenWorkers();
   final FirstFailures firstFailures = new FirstFailures();
   final LastFailure lastFailure = new LastFailure();
-  private final Backoff backoff = new Backoff();
+  final Backoff backoff = new Backoff();
 
   /** No lease's {@link Event#deadlineMs} is earlier. */
   long earliestDeadlineMs;
@@ -156,12 +156,16 @@ final class EventIndex {
   }
 
   /**
-   * Moves the event between a queue and a claim. It keeps its age, and so its place at the front.
+   * Moves the event between a queue and a claim. It keeps its age, and so its place in the queue.
    */
   void swap(Event event, EventState state) {
     snapshot.touch(event);
     place(event, state, event.stage);
-    listOf(event).addFirst(event);
+    if (state == EventState.WAITING) {
+      listOf(event).addInOrder(event);
+    } else {
+      listOf(event).addFirst(event);
+    }
   }
 
   /** Takes a waiting event out of its queue for a while. */
@@ -221,7 +225,6 @@ final class EventIndex {
       run.shares().forEach(Share::keepHoles);
       active.remove(run);
       runs.pack(run);
-      blocks.forgetOldest();
     }
   }
 
@@ -257,7 +260,7 @@ final class EventIndex {
       return salvage.read(kind, in);
     } else if (kind == ItemKind.RULINGS) {
       return rulings.read(in);
-    } else if (kind == ItemKind.BLOCK_TALLIES || kind == ItemKind.BLOCK_TALLY) {
+    } else if (kind.isOfBlocks()) {
       return blocks.read(kind, in);
     } else if (kind == ItemKind.RETIRED_RUNS) {
       return runs.readRetired(in);

@@ -24,6 +24,9 @@ final class EventList {
    */
   private @Nullable Map<Runs, Event> passed;
 
+  /** The event that came back last, if it is still here. The next is often just behind it. */
+  private @Nullable Event returned;
+
   void addLast(Event event) {
     unlink(event);
     link(event, last, null);
@@ -31,7 +34,24 @@ final class EventList {
 
   void addFirst(Event event) {
     unlink(event);
-    link(event, null, first);
+    insert(event, null, first);
+  }
+
+  /** Puts an event that comes back in front of the first that is younger. */
+  void addInOrder(Event event) {
+    unlink(event);
+    Event previous = returned != null && returned.order < event.order ? returned : null;
+    Event next = previous == null ? first : previous.next;
+    while (next != null && next.order < event.order) {
+      previous = next;
+      next = next.next;
+    }
+    insert(event, previous, next);
+    returned = event;
+  }
+
+  private void insert(Event event, @Nullable Event previous, @Nullable Event next) {
+    link(event, previous, next);
     if (passed != null) {
       passed.keySet().removeIf(wanted -> isInStreamsOf(wanted, event));
     }
@@ -92,6 +112,10 @@ final class EventList {
     return events;
   }
 
+  Stream<Event> lastFirst() {
+    return Stream.iterate(last, Objects::nonNull, event -> event.previous);
+  }
+
   List<Event> all() {
     return leading(event -> true);
   }
@@ -117,6 +141,9 @@ final class EventList {
     EventList list = event.list;
     if (list == null) {
       return;
+    }
+    if (event.equals(list.returned)) {
+      list.returned = null;
     }
     if (list.passed != null) {
       stepBack(list.passed, event);

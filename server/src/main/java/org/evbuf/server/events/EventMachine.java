@@ -71,6 +71,10 @@ public final class EventMachine implements StateMachine {
     return index.salvage;
   }
 
+  public BlockRetention blockRetention() {
+    return index.blocks.retention;
+  }
+
   public Rulings rulings() {
     return index.rulings;
   }
@@ -240,6 +244,10 @@ public final class EventMachine implements StateMachine {
       Discards.apply(index, span);
     } else if (command instanceof Command.KeepSpan step) {
       KeptSpans.apply(index, step);
+    } else if (command instanceof Command.FinishBlocks blocks) {
+      index.blocks.finish(blocks.run(), blocks.belowBlock());
+    } else if (command instanceof Command.ForgetBlocks blocks) {
+      index.blocks.forget(blocks.run(), blocks.belowBlock());
     } else if (command instanceof Command.MarkLost lost) {
       index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
     } else if (command instanceof Command.MarkOutOfReach away) {
@@ -418,7 +426,6 @@ public final class EventMachine implements StateMachine {
           .filter(event -> config.shutsOut(event.number))
           .forEach(event -> makeReady(event, Incomplete.BLOCK_CLOSED));
     }
-    index.blocks.forgetOldest();
   }
 
   @Override
@@ -498,8 +505,7 @@ public final class EventMachine implements StateMachine {
 
   @Override
   public void salvage(long generation) {
-    // The lost replicas may have granted claims that this one never saw.
-    index.counters.claims = Math.max(index.counters.claims, Tokens.startOfGeneration(generation));
+    index.counters.claims = Tokens.afterSalvage(index.counters.claims, generation);
     index.snapshot.touch(index.counters);
   }
 

@@ -21,13 +21,23 @@ enum ItemKind {
   SALVAGE,
   GAP,
   RULINGS,
+  /** Format 10 only, like the next. */
   BLOCK_TALLIES,
-  BLOCK_TALLY;
+  BLOCK_TALLY,
+  TALLIED_RUNS,
+  PACKED_TALLY;
 
   static final ItemKind[] ALL = values();
 
   boolean isCounters() {
     return this == COUNTERS_WITH_MAP || this == COUNTERS || this == UNTIMED_COUNTERS;
+  }
+
+  boolean isOfBlocks() {
+    return this == PACKED_TALLY
+        || this == TALLIED_RUNS
+        || this == BLOCK_TALLY
+        || this == BLOCK_TALLIES;
   }
 
   boolean isEvent() {

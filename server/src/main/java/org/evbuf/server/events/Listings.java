@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.BlockShare;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Incomplete;
 
@@ -32,13 +35,20 @@ public final class Listings {
               ofRun(run, index.leased).sorted(Comparator.comparingLong(event -> event.order));
           case NEWEST_COMPLETE ->
               Stream.of(
-                      run.waitingLists().flatMap(list -> newestComplete(list, max)),
+                      run.waitingLists().flatMap(list -> newestComplete(list.lastFirst(), max)),
+                      newestComplete(
+                          index.backoff.latestFirst().filter(event -> event.run.equals(run)), max),
                       ofRun(run, index.promised).filter(Listings::complete),
                       ofRun(run, index.leased).filter(Listings::complete))
                   .flatMap(Function.identity())
                   .sorted((one, other) -> Long.compareUnsigned(other.number, one.number));
         };
     return events.limit(max).map(this::describe).toList();
+  }
+
+  /** Adds the group's lists of a block's events to its counts. */
+  public BlockShare withEvents(long run, BlockLedger ledger) {
+    return index.blocks.withEvents(Objects.requireNonNull(index.runs.get(run)), ledger);
   }
 
   /** The event if it is claimed. */
@@ -51,15 +61,13 @@ public final class Listings {
     return list.all().stream().filter(event -> event.run.equals(run));
   }
 
-  private static Stream<Event> newestComplete(EventList queue, int max) {
-    return Stream.iterate(queue.last, Objects::nonNull, event -> event.previous)
-        .limit(MAX_STEPS)
-        .filter(Listings::complete)
-        .limit(max);
+  private static Stream<Event> newestComplete(Stream<Event> newestFirst, int max) {
+    return newestFirst.limit(MAX_STEPS).filter(Listings::complete).limit(max);
   }
 
   private static boolean complete(Event event) {
-    return event.incomplete == Incomplete.NO || event.incomplete == Incomplete.LEFT_OUT;
+    return (event.incomplete == Incomplete.NO || event.incomplete == Incomplete.LEFT_OUT)
+        && !(event.isKept() && IntStream.range(0, event.subdetectors).anyMatch(event::isFreed));
   }
 
   private HeldEvent describe(Event event) {

@@ -9,6 +9,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.controller.GroupLosses;
+import org.evbuf.server.events.BlockRetention;
 import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
@@ -169,6 +170,15 @@ public sealed interface PeerMessage {
   /** For the controller. Any node answers with {@link ControllerIs}. */
   @Tag(10)
   record Report(NodeReport report) implements PeerMessage {}
+
+  /** For the controller: the least progress of the groups that the sender owns. */
+  @Tag(61)
+  record BlockProgress(List<Integer> groups, List<BlockRetention.Progress> least)
+      implements PeerMessage {}
+
+  /** Its answer: the same for all groups. */
+  @Tag(62)
+  record FinalBlocks(List<BlockRetention.Progress> least) implements PeerMessage {}
 
   /** A report that goes round a failed link, and has crossed so many others on its arrival. */
   @Tag(110)

@@ -47,10 +47,9 @@ final class BookkeepingHandler {
     if (problem.isPresent()) {
       return Refusals.invalid(problem.get());
     }
-    return state
-        .blockLedger(count.run(), count.block())
-        .<Reply>map(Reply.BlockCounted::new)
-        .orElse(
-            new Reply.Refused(Answer.TOO_LATE, "the block's ledger has made way for newer ones"));
+    return new Reply.BlockCounted(
+        state
+            .blockLedger(count.run(), count.block())
+            .map(ledger -> state.listings().withEvents(count.run(), ledger)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -15,34 +16,63 @@ import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Block 0's only event awaits an archiver, while more blocks finish than a group remembers. */
+/**
+ * Block 0's only event awaits an archiver, while more blocks finish than a group keeps for good.
+ */
 class BlockTalliesTest extends GroupFixture {
-  private static final int BLOCKS = BlockTallies.MAX_FINAL_BYTES / 64;
+  private static final int BLOCKS = 4096;
 
   private int revision = 1;
 
   @BeforeEach
   void finishTheLaterBlocks() {
-    closeBelow(0);
+    configure(0, false);
     fill(0);
     act(grant(Queue.READY), Action.Kind.KEEP);
-    finish(1, BLOCKS);
+    for (long block = 1; block < BLOCKS; block++) {
+      fill(2 * block);
+      act(grant(Queue.READY), Action.Kind.DELETE);
+    }
+    configure(BLOCKS, false);
   }
 
   @Test
-  void aBlockThatIsNotFinalStays() {
+  void aBlockThatIsNotFinalStaysWhateverTheOwnerHears() {
+    allGroupsFinishBelow(BLOCKS);
+    leap(2 * BlockRetention.KEPT_MS, 1000);
     assertThat(countsOf(0).map(BlockCounts::kept)).contains(1L);
+  }
+
+  @Test
+  void noLedgerGoesAtACloseOrWhileAnotherGroupMayHoldEvents() {
+    drainAndRetire();
+    leap(2 * BlockRetention.KEPT_MS, 1000);
+    assertThat(remembered()).hasSize(BLOCKS);
+  }
+
+  @Test
+  void ledgersOutlastAnHourAndAChangeOfOwnerAndThenTheOldestGo() {
+    drainAndRetire();
+    allGroupsFinishBelow(100);
+    leap(BlockRetention.KEPT_MS - 60_000, 0);
+    propose(new Command.Tick());
+    changeOwner(12_345);
+    allGroupsFinishBelow(BLOCKS);
+    assertThat(remembered()).hasSize(BLOCKS);
+
+    leap(120_000, 0);
+    assertThat(countsOf(99)).isEmpty();
+    assertThat(remembered()).hasSize(BLOCKS - 100);
   }
 
   @Test
   void aForgottenBlockNeverComesBackEmpty() {
     act(grant(Queue.KEPT), Action.Kind.DELETE);
-    closeBelow(BLOCKS + 1);
+    allGroupsFinishBelow(BLOCKS);
+    leap(BlockRetention.KEPT_MS + 1, 0);
 
     assertThat(countsOf(1)).isEmpty();
-    assertThat(LongStream.range(0, BLOCKS).mapToObj(this::countsOf).flatMap(Optional::stream))
-        .isNotEmpty()
-        .allMatch(counts -> counts.begun().count() == 1);
+    assertThat(remembered()).isNotEmpty().allMatch(counts -> counts.begun().count() == 1);
   }
 
   @Test
@@ -58,33 +88,39 @@ class BlockTalliesTest extends GroupFixture {
     propose(new Command.Forget(RUN, Long.MAX_VALUE));
     ByteBuf written = Unpooled.buffer();
     machine.index.items().forEach(item -> item.write(written));
+
     assertThat((long) written.readableBytes())
-        .isGreaterThan(BlockTallies.MAX_FINAL_BYTES)
+        .isGreaterThan(256 << 10)
         .isLessThanOrEqualTo(machine.snapshotBytes() + Run.SNAPSHOT_BYTES);
   }
 
   @Test
-  void talliesThatCannotBeForgottenFillTheIndexUntilTheirRunRetires() {
-    propose(new Command.Forget(RUN, Long.MAX_VALUE));
-    assertThat(machine.queries().footprint().heldBytes())
-        .isGreaterThan(BlockTallies.MAX_FINAL_BYTES);
+  void talliesFillTheIndexButFinalOnesMakeWayAfterAMinute() {
+    drainAndRetire();
+    allGroupsFinishBelow(BLOCKS);
+    leap(BlockRetention.CROWDED_KEPT_MS / 2, 1000);
+    assertThat(machine.queries().footprint().heldBytes()).isGreaterThan(256 << 10);
 
-    configure(BLOCKS, true);
-    act(grant(Queue.KEPT), Action.Kind.DELETE);
-    propose(new Command.Forget(RUN, Long.MAX_VALUE));
+    leap(BlockRetention.CROWDED_KEPT_MS, 1000);
     assertThat(machine.queries().footprint().heldBytes()).isLessThan(16 << 10);
   }
 
-  private void finish(long fromBlock, long toBlock) {
-    for (long block = fromBlock; block < toBlock; block++) {
-      fill(2 * block);
-      act(grant(Queue.READY), Action.Kind.DELETE);
-    }
-    closeBelow(toBlock);
+  private void drainAndRetire() {
+    act(grant(Queue.KEPT), Action.Kind.DELETE);
+    configure(BLOCKS, true);
+    propose(new Command.Forget(RUN, Long.MAX_VALUE));
   }
 
-  private void closeBelow(long block) {
-    configure(block, false);
+  private void allGroupsFinishBelow(long block) {
+    machine.blockRetention().hear(List.of(new BlockRetention.Progress(RUN, block)));
+    leap(0, 0);
+  }
+
+  private void leap(int ms, int fillPermille) {
+    localMs += ms;
+    List<Command> due = new ArrayList<>();
+    machine.blockRetention().addDue(machine.index.clockMs.getAsLong(), fillPermille, due);
+    due.forEach(this::propose);
   }
 
   private void configure(long firstOpenBlock, boolean closed) {
@@ -98,6 +134,10 @@ class BlockTalliesTest extends GroupFixture {
                 ++revision,
                 closed,
                 List.of())));
+  }
+
+  private List<BlockCounts> remembered() {
+    return LongStream.range(0, BLOCKS).mapToObj(this::countsOf).flatMap(Optional::stream).toList();
   }
 
   private Optional<BlockCounts> countsOf(long block) {

@@ -192,6 +192,15 @@ class LackingPayloadsTest extends GroupFixture {
   }
 
   @Test
+  void thatHoldsWhenTheCountOfClaimsHasReachedTheNewGeneration() {
+    fill(0);
+    long claims = Tokens.startOfGeneration(200) + 7;
+    machine.index.counters.claims = claims;
+    machine.salvage(193);
+    assertThat(grant(READY).token()).isGreaterThan(Tokens.of(claims + 1_000_000_000, 0, 1));
+  }
+
+  @Test
   void aClaimedEventKeepsItsFragments() {
     fillLacking();
     claimElsewhere();
