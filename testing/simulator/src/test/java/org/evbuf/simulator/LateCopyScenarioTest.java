@@ -5,6 +5,8 @@ import static org.evbuf.simulator.Scenario.bytes;
 import static org.evbuf.simulator.Scenario.key;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,6 +16,8 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.replica.LogRecord;
+import org.evbuf.server.store.Recovery;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
@@ -117,6 +121,8 @@ class LateCopyScenarioTest {
     scenario.pass(10_000);
     spare.cutPower();
     scenario.pass(400);
+    scenario.save(3);
+    scenario.passUntil(() -> hasJustSavedSequences(chosen));
     SimDisk.Backup backup = owner.disk().backUp();
     assertThat(scenario.put(1, 0, VALUE)).isEqualTo(Answer.SAVED);
     // This entry records that the last is committed.
@@ -125,6 +131,13 @@ class LateCopyScenarioTest {
     scenario.simulation.rollBack(owner, backup);
     chosen.cutPower();
     List.of(owner, spare, chosen).forEach(SimNode::start);
+  }
+
+  private boolean hasJustSavedSequences(SimNode node) {
+    Deque<LogRecord> log = new ArrayDeque<>();
+    new Recovery(node.disk(), scenario.cluster.layout().sizes())
+        .replay((frame, position) -> log.add(frame.head(LogRecord.CODEC)));
+    return log.peekLast() instanceof LogRecord.PeerSequences;
   }
 
   private void awaitNoDegradedGroup() {
