@@ -12,9 +12,10 @@ That lasted until a repair began, or for 45 s if there was no node to repair ont
 **Fix.** A due copy is urgent once so many voters are down that one copy may be left: one of three, or two of five. A node is down after a second of silence, so an election comes first.
 Fit nodes then copy whatever their load. An unfit node gives only its room to spare, as in any repair.
 
-**What is left.** If either end is unfit *and* has no room, the copy still waits, for 45 s at most. That is worse than 0.10.0. But every put of the group then needs that node, and a put that it can't save is lost for certain.
+**That only narrowed it.** If either end was unfit *and* had no room, the copy still waited for up to 45 s. A possible last copy now waits for neither. That gives a starved node more work beside a dead one, which we have not measured.
+The test is `aStarvedSpareCopiesTheLastCopyToo`.
 
-**Cost.** `FlowModel`, seeds 1 to 4: put p99 and longest put in ms. For this, `THIEVES` also lost a node for good in its first burst. It was not measured on real machines.
+**Cost of the first fix.** `FlowModel`, seeds 1 to 4: put p99 and longest put in ms. For this, `THIEVES` also lost a node for good in its first burst. It was not measured on real machines.
 
 | Case | Before | After |
 |---|---|---|

@@ -66,11 +66,13 @@ public final class PayloadRepair {
   private enum Need {
     /** A read or a claim waits. */
     AWAITED,
+    /** So many voters are down that only one copy may be left. */
+    LAST_COPY,
     /** A copy is damaged, or has been put off for as long as it may be. */
     OVERDUE,
     /** A learner's. Its group may be short of a voter until it is done. */
     FILLING,
-    /** A copy is lost, only one may be left, or the members are to change. */
+    /** A copy is lost, or the members are to change. */
     URGENT,
     LATE
   }
@@ -200,7 +202,7 @@ public final class PayloadRepair {
   /** Whether the node may now be either end of such a fetch. */
   private boolean takesPart(long node, Need need) {
     return switch (need) {
-      case AWAITED, OVERDUE, FILLING -> true;
+      case AWAITED, LAST_COPY, OVERDUE, FILLING -> true;
       case URGENT -> !isRelieved(node) || hasRoomToSpare(node);
       case LATE -> !isRelieved(node) && hasRoomToSpare(node);
     };
@@ -244,17 +246,14 @@ public final class PayloadRepair {
   private Need needOf(EventReplica replica) {
     if (replica.leads() && replica.events().callersAwaitFetch()) {
       return Need.AWAITED;
+    } else if (replica.copyDemand() != CopyDemand.LATE && mayHaveOneCopy(replica.members())) {
+      return Need.LAST_COPY;
     } else if (isOverdue(replica.payloads())) {
       return Need.OVERDUE;
     } else if (replica.members().learners().contains(peers.selfId())) {
       return Need.FILLING;
     }
-    boolean urgent =
-        switch (replica.copyDemand()) {
-          case URGENT -> true;
-          case DUE -> mayHaveOneCopy(replica.members());
-          case LATE -> false;
-        };
+    boolean urgent = replica.copyDemand() == CopyDemand.URGENT;
     return urgent || replica.payloads().repairing() ? Need.URGENT : Need.LATE;
   }
 

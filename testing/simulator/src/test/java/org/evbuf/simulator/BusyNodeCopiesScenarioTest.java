@@ -49,6 +49,23 @@ class BusyNodeCopiesScenarioTest {
     assertThat(holders()).contains(owner);
   }
 
+  @Test
+  void aStarvedSpareCopiesTheLastCopyToo() {
+    List<SimNode> holders = holders();
+    assertThat(holders).hasSize(2);
+    SimNode spare =
+        scenario.followersOf(0).stream()
+            .filter(node -> !holders.contains(node))
+            .findAny()
+            .orElseThrow();
+    spare.host().processor().starve(0.8);
+    scenario.passUntil(() -> spare.report().gauges().fitness().needsRelief());
+    scenario.followersOf(0).stream().filter(holders::contains).forEach(SimNode::cutPower);
+    scenario.pass(15_000);
+
+    assertThat(holders()).hasSize(3);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theLastCopyIsCopiedWithinSecondsOfAHoldersDeath(boolean ofOwner) {
