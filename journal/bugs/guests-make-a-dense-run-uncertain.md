@@ -8,3 +8,5 @@ and a late repeat of a put gets `TOO_LATE`, which a readout counts as lost, inst
 
 **Fix.** A retired share keeps its holes, if all are whole ranges and there are at most 64 (`Share.keepHoles`).
 `StandInEdgesScenarioTest.aDrainedRunThatSkippedNoNumberCountsAnySpanExactly` shows it.
+
+**What failed.** That test at first hoped that a restart would send ranges away, and skipped itself when none went. It stayed marked as expected to fail, unnoticed. Now it stops the home, and checks who holds the range.

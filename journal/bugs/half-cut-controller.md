@@ -17,7 +17,8 @@ of which no other member reaches the controller.
 
 **A wrong guess.** At first every owner's report went round. A node that reached one neighbour then stayed for good, as it owned a group with that one.
 
-**Cost.** Four bytes in each packet between nodes. A group whose owner can't reach a follower keeps two copies while the cut lasts, as it always did for a cut that spared the controller.
-A node that is in no group yet has no neighbours, and joins only once it reaches the controller. A group of which no member has any path to the controller still holds a close up.
+**Cost.** Four bytes in each packet between nodes. A close needs every group's word, so it waits for one that has no path at all to the controller.
+
+**Of the same kind** were [missing copies](cut-link-keeps-copies-away.md) and [nodes without neighbours](node-without-neighbours-passes-for-dead.md).
 
 **Test.** `HalfCutControllerScenarioTest`.

@@ -2,18 +2,23 @@
 
 Status: fixed
 
-**Found by** `NodeCommandsTest.salvageFindsASurvivorAtANewAddress`, which failed once on a busy machine.
+**Found by** `NodeCommandsTest.salvageFindsASurvivorAtANewAddress`, which failed once on a busy machine. The tester of suspected faults, a model, then showed it under load, and `RestartSafetyTest` failed once in CI without load.
 
-**How it showed.** After `cluster wait`, all nodes were stopped and two disks were lost. The survivor lacked a third of the fragments.
+**How it showed.** All nodes were killed as the wait returned. Two of three disks lacked over 230 of the 756 fragments that had been saved before it began.
 
-**Cause.** A fetched copy is durable only with the next checkpoint, up to 5 s later. The wait ended as soon as nothing was left to fetch, about a second too early in five tries of five.
+**Causes.** The command inferred what a disk held from the ages of late copies and the interval of checkpoints.
 
-**Fix.** Each replica must also have been seen complete, which includes that checkpoint, or have lacked nothing 6 s ago.
+- A fetched copy is durable only with the next checkpoint. A replica that lacked only newer copies passed for saved, whatever it had fetched since its last one.
+- A follower that had an entry, but hadn't heard of its commit, lacked nothing yet, and passed for complete. This is the likely cause of the failure in CI; that run was not repeated.
 
-**What failed,** as a tester of the fix, a model, showed. At first only being seen complete counted. Kept events' copies are fetched at once, so under such a load the wait ended by chance, after 13 to 32 s.
+**Fix.** Each replica reports up to which entry its disk has every payload (`Completeness`). The command waits until all have passed the longest log that it saw at first. It uses no clock.
 
-**Where it ends.** Under load a replica is never complete, so there it is enough that it lacks only newer copies. Those that it fetched in the last 5 s then have their two other copies, as any new fragment has.
+**What failed.**
 
-**Cost.** The wait takes up to 6 s longer.
+- Waiting to see each replica complete. Under load that happens only by chance, after 13 to 32 s.
+- Allowing 6 s for a checkpoint. That left both causes.
+- Counting only applied entries. After a restart in an idle cluster, the last, empty entry stays unapplied, and the wait never ended.
 
-**Tests.** `RestartSafetyTest.theWaitOutlastsTheLateCopiesOfWhatWasSavedBeforeIt` and `aCopyThatKeepsFetchingCountsOnceACheckpointHasBeenDue`.
+**Cost.** Under load the wait takes up to 5 s longer. A replica's report grows by seven bytes.
+
+**Tests.** `RestartSafetyTest.underLoadTheWaitOutlastsThoseCopiesToo` reads the crashed nodes' disks, and failed before. `CompleteCopyScenarioTest` covers both causes at fixed times.

@@ -2,20 +2,21 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Promises that a run without stand-ins keeps, and that one with them must keep too. */
 @Tag("slow")
 class StandInEdgesScenarioTest {
+  /** Longer than the default retry window. */
+  private static final int RETIRED_MS = 320_000;
+
   @Test
   void aSlotWhoseJudgesWereBothSalvagedTakesPutsOrStopsTheTrigger() {
     JudgedSlot slot = new JudgedSlot();
@@ -51,31 +52,25 @@ class StandInEdgesScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/guests-make-a-dense-run-uncertain.md",
-      withExceptions = AssertionFailedError.class)
   void aDrainedRunThatSkippedNoNumberCountsAnySpanExactly() {
-    Scenario scenario = new Scenario(7, JudgedSlot.SETTINGS.withRetryWindowMs(1_000));
+    JudgedSlot slot = new JudgedSlot();
+    Scenario scenario = slot.scenario;
     Simulation simulation = scenario.simulation;
-    long third = 8L * JudgedSlot.WIDTH * scenario.cluster.groupsOf(RUN).length;
-    SimNode node = scenario.ownerOf(0);
-    long next = 0;
-    int guests = 0;
-    for (Runnable then : List.<Runnable>of(node::kill, node::start, () -> {})) {
-      for (long end = next + third; next < end; next++) {
-        scenario.save(next);
-        scenario.pass(100);
-        guests += scenario.groupOf(next) == scenario.cluster.homeOf(RUN, next) ? 0 : 1;
-      }
-      scenario.drain();
-      then.run();
-      scenario.pass(15_000);
-    }
-    assumeTrue(guests > 0);
-    simulation.insist(() -> simulation.operator().closeRun(RUN));
+    long guest = slot.event(4);
+    Runnable restart = slot.stop(slot.home);
+    scenario.save(guest);
+    restart.run();
+    assertThat(scenario.groupOf(guest)).isEqualTo(slot.standIn);
     scenario.pass(15_000);
+    long next = 24 * slot.eventsPerRound();
+    LongStream.range(0, next).forEach(scenario::save);
+    assertThat(scenario.groupOf(slot.event(0))).isEqualTo(slot.home);
+    scenario.drain();
+    simulation.insist(() -> simulation.operator().closeRun(RUN));
+    scenario.pass(RETIRED_MS);
 
     SpanLedger half = simulation.await(simulation.operator().ledger(RUN, 0, next / 2 - 1)).value();
     assertThat(List.of(half.finished(), half.uncertain())).containsExactly(next / 2, 0L);
+    assertThat(slot.put(slot.event(8))).isEqualTo(Answer.FINISHED);
   }
 }

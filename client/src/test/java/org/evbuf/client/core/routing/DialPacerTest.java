@@ -15,6 +15,7 @@ import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Action;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readouts that put without {@code prepare}, on 200 nodes that each own one group. */
 @Tag("slow")
@@ -58,6 +59,27 @@ class DialPacerTest {
     assertThat(cluster.nodes.stream().mapToInt(node -> node.dials).sum())
         .as("few handshakes are begun again")
         .isLessThan(110 * NODES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/starved-readout-does-not-recover.md",
+      withExceptions = AssertionError.class)
+  void aClientThatHasLostAllItsLinksBeginsOnlyAFewHandshakes() {
+    List<EvbufClient> readout = List.of(cluster.client());
+    putRanges(readout, 0);
+    cluster.loop.pass(2_000);
+    List<FakeNode> slow = cluster.nodes.subList(3, NODES);
+    slow.forEach(node -> node.handshakeMs = 1_000);
+    slow.forEach(FakeNode::breakLinks);
+    cluster.loop.pass(50);
+
+    putRanges(readout, 0);
+    cluster.loop.pass(500);
+
+    assertThat(slow)
+        .filteredOn(FakeNode::linked)
+        .hasSizeLessThanOrEqualTo(DialPacer.MAX_HANDSHAKES);
   }
 
   @Test

@@ -1,0 +1,151 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.events.RunConfig;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** Where a slot can't do without one of its three groups, though it should. Each has a control. */
+@Tag("slow")
+class StoppedPartnerScenarioTest {
+  @Test
+  void aStandInTakesOverAfterABatchOfNearNumbers() {
+    assertThat(answerOfStoppedHomeAfterBatch(0)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/far-numbers-end-stand-ins.md",
+      withExceptions = AssertionFailedError.class)
+  void aStandInTakesOverAfterABatchOfFarApartNumbers() {
+    assertThat(answerOfStoppedHomeAfterBatch(1L << 40)).isEqualTo(Answer.SAVED);
+  }
+
+  private static Answer answerOfStoppedHomeAfterBatch(long roundsApart) {
+    JudgedSlot slot = new JudgedSlot();
+    LongStream.range(0, 20)
+        .map(nth -> slot.event(nth * roundsApart))
+        .mapToObj(event -> slot.scenario.readout.put(Scenario.key(event, 0), new byte[8]))
+        .toList()
+        .forEach(slot.scenario.simulation::await);
+    slot.put(slot.event(10));
+    slot.stop(slot.home);
+    return slot.put(slot.event(1_000));
+  }
+
+  @Test
+  void aStandInTakesAnyNumberOfConsecutiveRanges() {
+    assertThat(firstRefusalOfStoppedHome(1)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stand-in-gives-up-at-its-cap.md",
+      withExceptions = AssertionFailedError.class)
+  void aStandInTakesAnyNumberOfFarApartRanges() {
+    assertThat(firstRefusalOfStoppedHome(1_000_000)).isEqualTo(Answer.SAVED);
+  }
+
+  private static Answer firstRefusalOfStoppedHome(long roundsApart) {
+    JudgedSlot slot = new JudgedSlot();
+    slot.stop(slot.home);
+    return LongStream.range(10, 1_000)
+        .mapToObj(nth -> slot.scenario.put(slot.event(nth * roundsApart), 0, new byte[8]))
+        .filter(answer -> answer != Answer.SAVED)
+        .findFirst()
+        .orElse(Answer.SAVED);
+  }
+
+  @Test
+  void aHomeCountsOneRangeWithoutItsStandIn() {
+    assertThat(ledgerWithoutStandIn(1)).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stopped-stand-in-hides-a-home.md",
+      withExceptions = AssertionFailedError.class)
+  void homesCountTwoRangesWithoutAStandIn() {
+    assertThat(ledgerWithoutStandIn(2)).isEqualTo(Answer.OK);
+  }
+
+  private static Answer ledgerWithoutStandIn(int ranges) {
+    JudgedSlot slot = new JudgedSlot();
+    Scenario scenario = slot.scenario;
+    List<SimNode> ofStandIn = scenario.cluster.holdersOf(slot.standIn);
+    long first =
+        LongStream.iterate(0, round -> round + 1)
+            .map(slot::event)
+            .filter(
+                event ->
+                    scenario.cluster.holdersOf(scenario.groupOf(event + JudgedSlot.WIDTH)).stream()
+                        .noneMatch(ofStandIn::contains))
+            .findFirst()
+            .orElseThrow();
+    long last = first + (long) ranges * JudgedSlot.WIDTH - 1;
+    LongStream.rangeClosed(first, last).forEach(slot::put);
+    slot.stop(slot.standIn);
+    Simulation simulation = scenario.simulation;
+    return simulation.await(simulation.operator().ledger(RUN, first, last)).answer();
+  }
+
+  @Test
+  void noTwoNodesStopTwoOfASlotsGroups() {
+    assertThat(slotsThatTwoNodesStop(sevenNodes())).isEqualTo(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/repair-puts-stand-ins-beside-their-homes.md",
+      withExceptions = AssertionFailedError.class)
+  void norDoTheyOnceEachNodeHasBeenAwayInTurn() {
+    Scenario scenario = sevenNodes();
+    long exposed = 0;
+    for (SimNode node : scenario.cluster.nodes()) {
+      node.kill();
+      scenario.pass(30_000);
+      node.start();
+      scenario.pass(60_000);
+      exposed += slotsThatTwoNodesStop(scenario);
+    }
+
+    assertThat(exposed).isEqualTo(0);
+  }
+
+  private static Scenario sevenNodes() {
+    return new Scenario(new Simulation(1, Layout.of(7, 4), null), JudgedSlot.SETTINGS);
+  }
+
+  private static long slotsThatTwoNodesStop(Scenario scenario) {
+    ClusterMap map = scenario.cluster.map();
+    return Arrays.stream(scenario.cluster.groupsOf(RUN))
+        .filter(
+            home -> {
+              RunConfig config =
+                  Objects.requireNonNull(RunConfig.of(map, map.run(RUN).orElseThrow(), home));
+              int standIn = config.duties().standIn();
+              int referee = config.duties().referee();
+              return shareTwoNodes(map, home, standIn)
+                  || shareTwoNodes(map, home, referee)
+                  || shareTwoNodes(map, standIn, referee);
+            })
+        .count();
+  }
+
+  private static boolean shareTwoNodes(ClusterMap map, int one, int other) {
+    List<Long> voters = map.groups().get(other).members().voters();
+    return map.groups().get(one).members().voters().stream().filter(voters::contains).count() >= 2;
+  }
+}
