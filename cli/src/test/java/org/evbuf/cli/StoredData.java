@@ -45,6 +45,12 @@ public final class StoredData {
   /** From format 2 on: finished events too far apart for each to get a page of bits. */
   static final long SPARSE_RUN = 4;
 
+  /**
+   * From format 10 on: block 0, of 100 numbers, is final. It had one deleted and one archived
+   * event.
+   */
+  static final long BLOCKS_RUN = 5;
+
   private StoredData() {}
 
   static LongStream sparseEvents() {
@@ -108,6 +114,12 @@ public final class StoredData {
   }
 
   private static void fill(EvbufClient client) {
+    client.admin().openRun(BLOCKS_RUN, RunSettings.of(3).withBlockSize(100)).join();
+    putAndClaim(client, BLOCKS_RUN, DELETED).delete().join();
+    putAndClaim(client, BLOCKS_RUN, KEPT).keep("muons").join();
+    client.claim(longClaim(Queue.KEPT)).join().get(0).delete().join();
+    client.admin().closeBlock(BLOCKS_RUN, 0).join();
+
     client.admin().openRun(OPEN_RUN, RunSettings.of(3)).join();
     client.admin().openRun(CLOSED_RUN, RunSettings.of(3)).join();
     RunSettings forgetful = new RunSettings(3, 64, 0, 30_000, 100, 10);

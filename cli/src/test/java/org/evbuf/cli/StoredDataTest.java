@@ -48,7 +48,8 @@ class StoredDataTest {
     "6, 599759118840",
     "7, 507813409013",
     "8, 815056790883",
-    "9, 564185848613"
+    "9, 564185848613",
+    "10, 886695919618"
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
@@ -68,6 +69,13 @@ class StoredDataTest {
       checkClaims(client, liveToken);
       if (format >= 2) {
         checkSparseEvents(client);
+      }
+      if (format >= 10) {
+        assertThat(client.admin().blockLedger(StoredData.BLOCKS_RUN, 0).join().fields())
+            .containsEntry("state", "final")
+            .containsEntry("deleted", 1L)
+            .containsEntry("missing_events", "0-9,12-99")
+            .containsEntry("streams", Map.of("muons", 1L));
       }
     }
     assertThat(StoredData.inspect(folder).formatVersion()).isEqualTo(Superblock.FORMAT_VERSION);
