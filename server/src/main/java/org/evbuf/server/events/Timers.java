@@ -109,6 +109,7 @@ public final class Timers {
     addSteps(nowMs, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
     retryWindow.addMerges(fillPermille, commands);
+    index.blocks.retention.addDue(nowMs, fillPermille, commands);
     boolean awaitsCommit = deadlines.takeAwaitsCommit();
     if (commands.isEmpty() && (awaitsCommit || tickDue(nowMs))) {
       commands.add(new Command.Tick());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -118,9 +117,7 @@ class BlockTalliesTest extends GroupFixture {
 
   private void leap(int ms, int fillPermille) {
     localMs += ms;
-    List<Command> due = new ArrayList<>();
-    machine.blockRetention().addDue(machine.index.clockMs.getAsLong(), fillPermille, due);
-    due.forEach(this::propose);
+    timers.due(Long.MAX_VALUE, fillPermille).forEach(this::propose);
   }
 
   private void configure(long firstOpenBlock, boolean closed) {
