@@ -99,8 +99,10 @@ final class ScriptedLoops implements AutoCloseable {
     try (Socket socket = listener.accept();
         Wire wire = new Wire(socket)) {
       new Thread(this::serveNext).start();
-      for (String reply; !(reply = replyTo((List<?>) wire.read())).equals(HANG_UP); ) {
+      String reply = replyTo((List<?>) wire.read());
+      while (!reply.equals(HANG_UP)) {
         send(wire, reply);
+        reply = replyTo((List<?>) wire.read());
       }
     } catch (IOException | InterruptedException ended) {
       // The worker has hung up, or the test is over.
