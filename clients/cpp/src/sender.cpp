@@ -438,7 +438,7 @@ void Sender::end() {
   const Outcome outcome{Answer::unknown, "the writer was closed first: " + trouble()};
   Ended left;
   for (const auto& [number, entry] : held_) {
-    given_up_in_doubt_ += entry->group.has_value();
+    given_up_in_doubt_++;
     left.emplace_back(entry, outcome);
   }
   report(left);

@@ -156,6 +156,32 @@ void what_is_given_up_after_a_lost_connection_is_in_doubt() {
   CHECK(refusal_of([&] { writer.close(); }) == Answer::unknown);
 }
 
+void all_that_a_close_gives_up_is_counted() {
+  std::string report;
+  {
+    const auto refusing = [&](int socket) {
+      char bytes[65536];
+      for (ssize_t size; (size = recv(socket, bytes, sizeof bytes, 0)) > 0;) {
+        const std::string command(bytes, static_cast<std::size_t>(size));
+        if (command.find("EV.WRITER") != std::string::npos) {
+          saying("+OK\r\n")(socket);
+        } else if (command.rfind("*4\r\n", 0) == 0) {
+          report = command;
+          saying("*0\r\n")(socket);
+        } else {
+          saying("*1\r\n-FULL\r\n")(socket);
+        }
+      }
+    };
+    ScriptedGateway gateway({refusing, refusing});
+    gateway.options.timeout = 1s;
+    evbuf::Writer writer = evbuf::Client(gateway.options).writer(7);
+    writer.put({1, 0, ""});
+    CHECK(refusal_of([&] { writer.close(); }) == Answer::unknown);
+  }
+  CHECK(report == "*4\r\n$8\r\nEV.OFFER\r\n$1\r\n7\r\n$1\r\n0\r\n$1\r\n1\r\n");
+}
+
 void a_close_reaches_a_gateway_that_owes_an_answer() {
   std::promise<void> greeted;
   std::string unanswered;
@@ -218,6 +244,7 @@ int main() try {
   a_group_that_is_failing_over_gets_only_back_pressure();
   a_stranded_fragment_holds_up_no_other();
   what_is_given_up_after_a_lost_connection_is_in_doubt();
+  all_that_a_close_gives_up_is_counted();
   a_close_reaches_a_gateway_that_owes_an_answer();
   a_forked_child_does_not_keep_the_connection_open();
   a_forked_child_is_refused();

@@ -29,13 +29,17 @@ def handing_back(cause: bytes) -> Script:
     return answering_each(lambda _: b"-NO_MAJORITY %b 3 ." % cause)
 
 
-def answering_each(reply_to_event: Callable[[int], bytes]) -> Script:
+def answering_each(
+    reply_to_event: Callable[[int], bytes], commands_seen: list[list[bytes]] | None = None
+) -> Script:
     def script(connection: socket.socket) -> None:
         with connection.makefile("rb") as commands:
             while header := commands.readline():
                 words = [
                     commands.read(int(commands.readline()[1:]) + 2) for _ in range(int(header[1:]))
                 ]
+                if commands_seen is not None:
+                    commands_seen.append(words)
                 replies = [
                     reply_to_event(int(event)) + b"\r\n"
                     for event in words[4::3]
@@ -140,6 +144,15 @@ class WriterTest(unittest.TestCase):
                 passed_on = pickle.loads(pickle.dumps(raised.exception))
                 self.assertEqual(passed_on.losses, [Loss(event, 0, Outcome(answer, "STOPPED 3 ."))])
             self.assertRaisesRegex(LostError, "^UNKNOWN event 3", writer.close)
+
+    def test_all_that_a_close_gives_up_is_counted(self) -> None:
+        seen: list[list[bytes]] = []
+        with scripted_gateway(*[answering_each(lambda _: b"-FULL", seen)] * 2) as port:
+            writer = Client(port=port, timeout_s=1).writer(1)
+            writer.put(1, 0, b"")
+            self.assertRaises(LostError, writer.close)
+            socket.create_connection(("127.0.0.1", port)).close()  # It may have needed only one.
+        self.assertEqual(sum(int(words[3]) for words in seen if b"OFFER" in words[0]), 1)
 
     def test_what_a_callback_raises_reaches_its_thread_once(self) -> None:
         with (

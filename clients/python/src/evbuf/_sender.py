@@ -334,7 +334,7 @@ class Sender:
         try:
             self.give_up_at = 0  # Also if a bug ends the thread, so that no put is taken in vain.
             self._empty_inbox()
-            self._given_up_in_doubt += sum(each.group is not None for each in self._held)
+            self._given_up_in_doubt += len(self._held)
             outcome = Outcome(Answer.UNKNOWN, f"the writer was closed first: {self.trouble}")
             self._report([(each, outcome) for each in self._held])
             self._sign_off()
