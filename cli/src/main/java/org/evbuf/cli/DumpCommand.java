@@ -146,8 +146,10 @@ final class DumpCommand implements Callable<Integer> {
     if (dumped.intact) {
       lines.add("INTACT: every stored fragment matches its hash.");
     }
-    if (dumped.released) {
-      lines.add("RELEASED: once started, the node frees its replicas that are set aside.");
+    if (dumped.released && receipts.isEmpty()) {
+      lines.add("No replica is set aside, so there is none to release.");
+    } else if (dumped.released) {
+      lines.add("RELEASED: at its next start, the node frees its replicas that are set aside.");
     } else if (release) {
       lines.add(
           unread.isEmpty()

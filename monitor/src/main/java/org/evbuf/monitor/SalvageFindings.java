@@ -167,7 +167,7 @@ final class SalvageFindings {
           Finding.standing(
                   "kept disk",
                   keptDisks.size(),
-                  "%s won't rejoin, as %s damaged or older data may have events that their group lacks"
+                  "%s won't rejoin, as %s data may have events that their group lacks"
                       .formatted(named("node", keptDisks), verb(keptDisks.size(), "its", "their")),
                   "Stop each such node, save its events with evbuf dump DIR --out FOLDER, and only then start it on an empty folder.")
               .about(keptDisks));

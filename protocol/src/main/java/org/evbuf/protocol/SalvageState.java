@@ -11,9 +11,9 @@ import java.util.List;
 public record SalvageState(Stage stage, List<Long> silent, long logTimeMs) {
   public static final SalvageState NONE = new SalvageState(Stage.NONE, List.of(), 0);
 
-  /** What a node with an untrusted disk says, if it may not empty that. */
+  /** What a node says that takes no part, and may not empty its disk. */
   public static final String DISK_KEPT =
-      "the node keeps its untrusted disk, which may have events that their group lacks";
+      "the node keeps its disk, which may have events that their group lacks";
 
   public enum Stage {
     NONE,

@@ -22,6 +22,7 @@ import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -145,7 +146,10 @@ final class NodeAbsences {
             });
   }
 
-  /** A node may run and not report, so each silent one is asked. */
+  /**
+   * A node may run and not report, so each silent one is asked. After a salvage, so are those that
+   * were drained or declared lost, as they may have the only copies of events.
+   */
   CompletableFuture<ClusterStatus> withUnheard(ClusterStatus status, long deadlineMs) {
     long untilMs =
         Math.min(deadlineMs, context.nowMs() + Math.min(PROBE_MS, context.timeoutMs() / 8));
@@ -154,9 +158,13 @@ final class NodeAbsences {
             .filter(heard -> heard.ageMs() < SILENT_MS)
             .map(heard -> heard.report().address())
             .collect(Collectors.toSet());
+    boolean salvaged =
+        status.map().groups().stream()
+            .anyMatch(group -> group.members().index() >>> Membership.GENERATION_SHIFT != 0);
     return Futures.all(
             status.map().nodes().stream()
-                .filter(node -> !node.retired() && !reporting.contains(node.address()))
+                .filter(node -> salvaged || !node.retired())
+                .filter(node -> !reporting.contains(node.address()))
                 .map(ClusterMap.Node::address)
                 .distinct()
                 .map(address -> probe(address, status, untilMs)))

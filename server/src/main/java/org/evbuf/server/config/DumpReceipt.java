@@ -3,8 +3,8 @@ package org.evbuf.server.config;
 import java.util.List;
 
 /**
- * Says that the events of these replicas are safe in archive files. It frees a replica only once
- * that is set aside, and only if it holds just what it held then. So a stale receipt does no harm.
+ * Says that the events of these replicas, whose logs have ended, are safe in archive files. The
+ * files may not last, so it holds only for the node's next start.
  */
 public record DumpReceipt(List<Replica> replicas) {
   public static final DumpReceipt NONE = new DumpReceipt(List.of());

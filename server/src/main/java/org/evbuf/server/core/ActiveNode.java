@@ -516,7 +516,8 @@ final class ActiveNode implements NodeState {
     }
     CoverageMark.DISK_ROLLED_BACK.reached();
     LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");
-    return new UntrustedNode(environment, peers.selfId(), 0, cachedMap.map());
+    return new UntrustedNode(
+        environment, cachedMap.map().clusterId(), peers.selfId(), 0, cachedMap.map());
   }
 
   @Override

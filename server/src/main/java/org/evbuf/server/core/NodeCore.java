@@ -86,7 +86,11 @@ public final class NodeCore implements Link.Listener {
       CoverageMark.DISK_DAMAGED.reached();
       LOG.warn("this disk can't be trusted: {}", e.getMessage());
       return new UntrustedNode(
-          environment, root.nodeId(), state.recovery.highestSequence(), state.map.map());
+          environment,
+          root.clusterId(),
+          root.nodeId(),
+          state.recovery.highestSequence(),
+          state.map.map());
     }
     return new ActiveNode(environment, root.nodeId(), state);
   }

@@ -48,6 +48,7 @@ final class UntrustedNode implements NodeState {
 
   private final NodeEnvironment environment;
   private final Packet.Sender self;
+  private final long clusterId;
   private final long sequence;
   private final ClusterMap map;
   private final StoredGroups stored;
@@ -60,9 +61,12 @@ final class UntrustedNode implements NodeState {
 
   /**
    * Peers are told the {@code sequence}, so that an older copy of this disk can't pass for it
-   * later.
+   * later. They are told the {@code clusterId} even if the map can't be read, since any other
+   * cluster can do without this disk.
    */
-  UntrustedNode(NodeEnvironment environment, long id, long sequence, ClusterMap map) {
+  UntrustedNode(
+      NodeEnvironment environment, long clusterId, long id, long sequence, ClusterMap map) {
+    this.clusterId = clusterId;
     this.sequence = sequence;
     this.environment = environment;
     this.map = map;
@@ -80,7 +84,7 @@ final class UntrustedNode implements NodeState {
   }
 
   static UntrustedNode declaredLost(NodeEnvironment environment, long id, ClusterMap map) {
-    UntrustedNode node = new UntrustedNode(environment, id, 0, map);
+    UntrustedNode node = new UntrustedNode(environment, map.clusterId(), id, 0, map);
     node.onDeclaredLost();
     return node;
   }
@@ -131,7 +135,7 @@ final class UntrustedNode implements NodeState {
     return environment.emptyState().recovery.diverged()
         || (generations.stream().anyMatch(Generation::isOfSalvage)
             && new StoredGroups(environment.disk(), environment.settings().sizes())
-                .mayHoldMoreThan(generations, environment.settings().dumped()));
+                .mayHoldMoreThan(generations));
   }
 
   @Override
@@ -144,13 +148,18 @@ final class UntrustedNode implements NodeState {
     if (request instanceof Request.ToOwner || request instanceof Request.Locate) {
       // A client repeats a refused call at the same node. Only a redirect makes it look elsewhere.
       return new Reply.Owner(0, 0, "");
-    } else if (declaredLost) {
-      return new Reply.Busy(Answer.NO_MAJORITY, LOST);
+    } else if (!(request instanceof Request.Describe)) {
+      return new Reply.Busy(Answer.NO_MAJORITY, declaredLost ? LOST : UNTRUSTED);
     }
     // By this answer the status tells it from a node that is down.
-    return request instanceof Request.Describe
-        ? new Reply.Refused(Answer.DAMAGED, keepsEvents ? SalvageState.DISK_KEPT : UNTRUSTED)
-        : new Reply.Busy(Answer.NO_MAJORITY, UNTRUSTED);
+    return new Reply.Refused(Answer.DAMAGED, description());
+  }
+
+  private String description() {
+    if (declaredLost) {
+      return SalvageState.DISK_KEPT + ", since it was declared lost";
+    }
+    return keepsEvents ? SalvageState.DISK_KEPT : UNTRUSTED;
   }
 
   @Override
@@ -167,7 +176,7 @@ final class UntrustedNode implements NodeState {
 
   private void send(String address, PeerMessage message) {
     Packet packet =
-        new Packet(self, map.clusterId(), 0, sequence, 0, NodeHealth.UNKNOWN, List.of(message));
+        new Packet(self, clusterId, 0, sequence, 0, NodeHealth.UNKNOWN, List.of(message));
     environment.links().send(address, false, packet);
   }
 
@@ -188,7 +197,7 @@ final class UntrustedNode implements NodeState {
   @Override
   public NodeReport report() {
     return new NodeReport(
-        map.clusterId(),
+        clusterId,
         self.id(),
         self.address(),
         environment.settings().zone(),

@@ -128,7 +128,7 @@ public final class StoredGroups {
    *
    * @param generations by group: the one whose owner has let this node go
    */
-  public boolean mayHoldMoreThan(List<Long> generations, DumpReceipt dumped) {
+  public boolean mayHoldMoreThan(List<Long> generations) {
     boolean listed = common.hasCheckpoint || !groups.isEmpty();
     return IntStream.range(0, generations.size())
         .filter(
@@ -136,12 +136,10 @@ public final class StoredGroups {
                 group != ClusterMap.CONTROLLER && Generation.isOfSalvage(generations.get(group)))
         .anyMatch(
             group ->
-                !listed
-                    || (groups.contains(group)
-                        && mayHoldMore(group, generations.get(group), dumped)));
+                !listed || (groups.contains(group) && mayHoldMore(group, generations.get(group))));
   }
 
-  private boolean mayHoldMore(int group, long generation, DumpReceipt dumped) {
+  private boolean mayHoldMore(int group, long generation) {
     Loaded loaded = load(each -> each == group);
     RecoveredState.Replica<EventMachine> replica = loaded.state.eventReplicas.get(group);
     if (replica == null) {
@@ -152,9 +150,8 @@ public final class StoredGroups {
         || (!loaded.damage.isEmpty() && replica.raft().log().lastIndex() > 0)) {
       return true;
     }
-    DumpReceipt due = loaded.state.prepareDump();
-    return replica.replicaState().machine().queries().heldEvents() > 0
-        && !dumped.replicas().containsAll(due.replicas());
+    loaded.state.takeInUnapplied(replica);
+    return replica.replicaState().machine().queries().heldEvents() > 0;
   }
 
   private Loaded load(IntPredicate wanted) {

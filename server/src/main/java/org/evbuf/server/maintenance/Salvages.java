@@ -58,9 +58,18 @@ public final class Salvages {
     this.peers = peers;
     this.replicas = replicas;
     receipt.replicas().forEach(each -> dumpedFingerprints.put(each.group(), each.fingerprint()));
+    forgetDumpsOfCurrentReplicas();
+  }
+
+  /** Should one be set aside later, that takes a dump of its own. */
+  private void forgetDumpsOfCurrentReplicas() {
+    dumpedFingerprints
+        .keySet()
+        .removeIf(group -> !(replicas.get(group) instanceof EventReplica own && own.outdated()));
   }
 
   public void tick() {
+    forgetDumpsOfCurrentReplicas();
     polls.values().removeIf(poll -> !poll.owner.lasts() || !poll.owner.replica.gathering());
     for (EventReplica replica : replicas.ofEvents()) {
       if (replica.outdated()) {

@@ -274,7 +274,7 @@ public final class DataFolder {
    * The folder and those above it may be new, and a power cut would take the file with them. Above
    * its mount point none is new, and a file system there may have no fsync.
    */
-  private static void syncNames(Path folder) throws IOException {
+  static void syncNames(Path folder) throws IOException {
     Object device = Files.getAttribute(folder, "unix:dev");
     for (Path each = folder.toRealPath();
         each != null

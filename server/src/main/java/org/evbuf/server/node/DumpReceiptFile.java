@@ -9,7 +9,7 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.DumpReceipt;
 
-/** Keeps a {@link DumpReceipt} in a data folder. The node reads it as it starts. */
+/** Keeps a {@link DumpReceipt} in a data folder. The node uses it up as it starts. */
 public final class DumpReceiptFile {
   private static final String NAME = "dumped";
   private static final Codec<DumpReceipt> CODEC = Codec.of(DumpReceipt.class);
@@ -28,10 +28,16 @@ public final class DumpReceiptFile {
     Files.move(draft, folder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  static DumpReceipt read(Path folder) throws IOException {
+  static DumpReceipt take(Path folder) throws IOException {
     Path file = folder.resolve(NAME);
+    if (!Files.exists(file)) {
+      return DumpReceipt.NONE;
+    }
     try {
-      return Files.exists(file) ? CODEC.decode(Files.readAllBytes(file)) : DumpReceipt.NONE;
+      DumpReceipt receipt = CODEC.decode(Files.readAllBytes(file));
+      Files.delete(file);
+      DataFolder.syncNames(folder);
+      return receipt;
     } catch (MalformedException e) {
       throw new IOException(file + " is not a receipt of evbuf dump: delete it, or dump again", e);
     }

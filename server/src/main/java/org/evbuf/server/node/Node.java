@@ -151,7 +151,7 @@ public final class Node implements AutoCloseable {
         (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
     StoreSizes sizes = DataFolder.sizesOf(options.dataFolder(), disk.sizeBytes());
     markers = wiring.markers(options.dataFolder());
-    DumpReceipt dumped = DumpReceiptFile.read(options.dataFolder());
+    DumpReceipt dumped = DumpReceiptFile.take(options.dataFolder());
     Runnable recovery =
         () -> {
           NodeSettings settings =

@@ -40,6 +40,9 @@ public final class EventReplica extends Replica {
   /** Whether a dump has all the events that it holds. */
   private boolean dumped;
 
+  /** Until a checkpoint has that, a dump would find nothing to release. */
+  private boolean savedAsSetAside;
+
   EventReplica(
       ReplicaEnvironment node, ReplicaState<EventMachine> state, RaftReplay<StoredEntry> replayed) {
     super(node, state, replayed);
@@ -160,7 +163,9 @@ public final class EventReplica extends Replica {
   }
 
   public SalvageState salvageState() {
-    return outdated() && !isSetAside() ? outdatedAs(Stage.OUTDATED) : salvageState;
+    return outdated() && !(isSetAside() && savedAsSetAside)
+        ? outdatedAs(Stage.OUTDATED)
+        : salvageState;
   }
 
   private SalvageState outdatedAs(Stage stage) {
@@ -190,6 +195,7 @@ public final class EventReplica extends Replica {
   @Override
   public boolean awaitsCheckpoint() {
     return super.awaitsCheckpoint()
+        || (isSetAside() && !savedAsSetAside)
         || (payloads().fetchedBytes() > savedFetchedBytes
             && copyDemand() != CopyDemand.LATE
             && payloads().lackingBytes() == 0);
@@ -199,7 +205,9 @@ public final class EventReplica extends Replica {
   Runnable afterCheckpoint() {
     boolean installed = installing();
     long fetchedBytes = payloads().fetchedBytes();
+    boolean setAside = isSetAside();
     return () -> {
+      savedAsSetAside = setAside;
       boolean fetched = fetchedBytes > savedFetchedBytes;
       savedFetchedBytes = fetchedBytes;
       if (installed) {
@@ -216,6 +224,7 @@ public final class EventReplica extends Replica {
     completeness = new Completeness();
     salvageState = SalvageState.NONE;
     dumped = false;
+    savedAsSetAside = false;
   }
 
   @Override

@@ -181,7 +181,10 @@ public final class RecoveredState {
     eventReplicas.forEach(
         (group, replica) -> {
           Remains remains = takeInUnapplied(replica);
-          dumped.add(new DumpReceipt.Replica(group, remains.fingerprint()));
+          if (replica.raft.log().lastIndex() == 0
+              && replica.replicaState.machine().queries().heldEvents() > 0) {
+            dumped.add(new DumpReceipt.Replica(group, remains.fingerprint()));
+          }
         });
     return new DumpReceipt(dumped);
   }

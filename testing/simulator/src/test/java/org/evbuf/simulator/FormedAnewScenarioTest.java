@@ -33,6 +33,19 @@ class FormedAnewScenarioTest {
   }
 
   @Test
+  void aDamagedDiskOfTheFormerClusterIsNotEmptied() {
+    long id = former.report().id();
+    former.kill();
+    former.disk().failReadsOf(Scenario.bytes(cluster.nodes().get(0).host().address()));
+
+    former.start();
+    assertThat(former.report().mapVersion()).as("its map is unreadable").isZero();
+    simulation.timeline().runFor(20_000);
+
+    assertThat(former.report().id()).as("its identity").isEqualTo(id);
+  }
+
+  @Test
   void aTieEndsOnceTheFormerClustersSeedIsStopped() {
     cluster.nodes().get(1).kill();
     cluster.addNodes(1);

@@ -83,6 +83,9 @@ class SalvageScenarioTest {
         .containsExactly((long) bytes("the fragment of event 2").length);
 
     assertThat(salvage(scenario, scenario.groupOf(0), spare)).isEqualTo(Answer.OK);
+    gone.forEach(SimNode::start);
+    scenario.pass(70_000);
+    gone.forEach(SimNode::kill);
     gone.forEach(SimNode::releaseByDump);
     gone.forEach(SimNode::start);
     scenario.simulation.awaitFullCopies();

@@ -121,6 +121,60 @@ public class SetAsideScenarioTest {
     assertIsSetAside(late, SAVED);
   }
 
+  /** The dump has just what the replica holds, but nobody knew then that it would matter. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneFromBeforeItWasSetAside(boolean ranSince) {
+    heir.kill();
+    LongStream.range(KNOWN, SAVED).forEach(scenario::save);
+    late.kill();
+    late.releaseByDump();
+    if (ranSince) {
+      restart(late);
+    }
+    List.of(late, lost).forEach(SimNode::kill);
+    restart(heir);
+    salvageAllAt(heir);
+
+    restart(late);
+
+    assertIsSetAside(late, SAVED);
+  }
+
+  @Test
+  void itCanBeReleasedAsSoonAsItIsReported() {
+    salvageAtAnOlderLog();
+    replaceTheLostDisk();
+    late.start();
+    scenario.passUntil(() -> replicaOf(late).salvage().stage() == Stage.SET_ASIDE);
+
+    late.cutPower();
+    late.releaseByDump();
+    late.start();
+
+    scenario.simulation.awaitFullCopies();
+    assertThat(replicaOf(late).heldEvents()).isEqualTo(KNOWN);
+  }
+
+  @Test
+  void theStatusNamesItThoughItWasDeclaredLost() {
+    long id = late.report().id();
+    salvageAtAnOlderLog();
+    replaceTheLostDisk();
+    scenario.await(scenario.simulation.operator().unchecked().admin().declareLost(List.of(id)));
+
+    restart(late);
+
+    assertIsNamedAsKept(late);
+  }
+
+  private void assertIsNamedAsKept(SimNode node) {
+    assertThat(
+            scenario.await(scenario.simulation.operator().unchecked().admin().status()).unheard())
+        .filteredOn(unheard -> unheard.address().equals(node.host().address()))
+        .anyMatch(unheard -> unheard.reason().contains(SalvageState.DISK_KEPT));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDamagedDiskIsNotEmptied(boolean setAsideBefore) {
@@ -135,9 +189,7 @@ public class SetAsideScenarioTest {
     Runnable mend = startOnAnUnreadableMap(late);
 
     assertThat(late.report().id()).as("its identity").isEqualTo(id);
-    assertThat(
-            scenario.await(scenario.simulation.operator().unchecked().admin().status()).unheard())
-        .anyMatch(node -> node.reason().contains(SalvageState.DISK_KEPT));
+    assertIsNamedAsKept(late);
     mend.run();
     restart(late);
     assertIsSetAside(late, SAVED);
@@ -159,7 +211,7 @@ public class SetAsideScenarioTest {
   }
 
   @Test
-  void aRestoredDiskIsEmptiedOnlyOnceItIsDumped() {
+  void aRestoredDiskIsNotEmptiedEvenOnceItIsDumped() {
     salvageAtAnOlderLog();
     replaceTheLostDisk();
     long id = late.report().id();
@@ -174,14 +226,18 @@ public class SetAsideScenarioTest {
     assertThat(late.report().id()).as("its identity").isEqualTo(id);
     late.kill();
     late.releaseByDump();
-    late.start();
-    scenario.passUntil(() -> late.report().id() != id);
+    restart(late);
+    scenario.pass(20_000);
+    assertThat(late.report().id()).as("its identity").isEqualTo(id);
+    assertIsNamedAsKept(late);
   }
 
   @Test
   void aDiskThatIsDamagedOnceTheSalvageIsOverRejoinsUnaided() {
     salvageAtAnOlderLog();
     replaceTheLostDisk();
+    restart(late);
+    late.kill();
     late.releaseByDump();
     late.start();
     scenario.simulation.awaitFullCopies();

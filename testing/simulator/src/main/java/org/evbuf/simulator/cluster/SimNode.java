@@ -134,6 +134,7 @@ public final class SimNode {
     Program program = host.boot();
     program.shiftClock(clockErrorMs);
     NodeCore started = recover(program);
+    configure(zone(), DumpReceipt.NONE);
     newestMap = map();
     core = started;
     host.listen(started);
