@@ -21,4 +21,4 @@ A link counts as cut once both its ends have reported for 5 s, and is remembered
 
 **A consequence.** `cluster wait` used to wait under a cut only because copies were missing. Now they come, so it has to look at the links itself.
 
-**Two faults.** A group of three whose only two living members are cut from each other has no majority that can talk, and waits.
+**Two faults.** A group of three whose only two living members are cut from each other [still waits](bugs/cut-link-beside-a-dead-node.md). Only the first option would mend that.

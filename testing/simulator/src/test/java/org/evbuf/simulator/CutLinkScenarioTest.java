@@ -16,8 +16,11 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Each link between two nodes fails in turn, for good, while all the others work. */
 @Tag("slow")
@@ -114,7 +117,7 @@ class CutLinkScenarioTest {
     scenario.drain();
   }
 
-  /** A group on both ends of the link and the dead node has no majority, and has to wait. */
+  /** The next test has the groups that lie on both ends of the link and the dead node. */
   @ParameterizedTest
   @CsvSource({"5, 3", "6, 5"})
   void aRepairEnds(int nodes, int replicas) {
@@ -143,6 +146,22 @@ class CutLinkScenarioTest {
 
     assertThat(failures).isEmpty();
     scenario.drain();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cut-link-beside-a-dead-node.md",
+      withExceptions = AssertionFailedError.class)
+  void aGroupIsRepairedThoughItsTwoLivingMembersAreCutFromEachOther() {
+    start(7, 3, false);
+    scenario.pass(12_000);
+    List<SimNode> members = scenario.cluster.holdersOf(1);
+    long dead = members.get(2).report().id();
+
+    Cut.BOTH_WAYS.make(scenario.simulation.network(), members.get(0).host(), members.get(1).host());
+    members.get(2).kill();
+
+    assertThat(comesAbout(() -> !hasVoter(1, dead))).isTrue();
   }
 
   private void start(int nodes, int replicas, boolean standIns) {
