@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** an audit of the known limits, in the record of [the run on 500 nodes](../five-hundred-nodes.md).
 
 **How it showed.** Of 960 million puts, 13,833 were refused and 61,367 left in doubt. Puts waited over 2 s in 9 of 12 bursts. No saved fragment was lost.

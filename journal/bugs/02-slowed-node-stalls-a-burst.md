@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** an audit of the known limits, in the record of [runs on 30 machines](../relief.md).
 
 **How it showed.** The longest puts took 2.4 and 4.1 s.

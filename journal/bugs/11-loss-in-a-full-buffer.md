@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** the audit, in [waits that the farm decides](../audit.md).
 
 **How it showed.** New events were refused until the farm had made room for the lost node's copies. On a starved machine the lone filter meanwhile fell to 2 to 5 events a second.

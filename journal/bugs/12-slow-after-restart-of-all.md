@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** an audit of the known limits, in the record of [that restart on 30 machines](../restart-of-all.md).
 
 **How it showed.** Puts were refused or slow until 13.3 s after the last node listened. The target is 10 s.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** an audit of the known limits, and shown on real processes by the record tester, a model.
 
 **How it showed.** With hashes for event numbers, a long run ends in `FULL` until it is closed.

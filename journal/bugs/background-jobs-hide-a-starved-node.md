@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** an independent tester, a model.
 
 **How it showed.** Three idle nodes had a core each. One lost 80% of its core, was unfit after 0.2 s, and handed its groups over. Then a job of the lowest priority (`chrt -i`) ran beside two of the nodes. The third lost 80% for 6 s, stayed fit and kept its groups.

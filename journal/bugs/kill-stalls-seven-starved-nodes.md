@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** an independent tester, a model, at `777df04b`:
 
     testing/audit/run --farm-features --seeds 83 --nodes 7 --stand-ins --faults KILL_ONE,KILL_ALL,PAUSE,FILL,STOP_GROUPS

@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** the simulator, with seed 10015316 on `6b5710cd`: a scan got `NO_MAJORITY` after its 1.5 s, with a copy in reach. It has not been tried on real processes.
 
 **Cause.** The group was handed to a node with a round trip of 113 ms, which lacked most of its payloads. The scan reached it after 1.05 s, and was turned away 285 ms before its deadline.

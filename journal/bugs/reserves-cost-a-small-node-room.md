@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** `ReturningFullScenarioTest`, whose case of 800 half-built events on disks of 40 segments passed in 0.6.0.
 
 **How it shows.** The puts get `FULL` after about 757 events, before the test's fault begins. Nothing is lost.

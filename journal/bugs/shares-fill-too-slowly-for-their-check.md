@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: test
+
 **Found by** the simulator, in one of 21,353 fresh seeds at `4657921c`. All others passed, as did 7,067 at `152f4367`, which has the same product code.
 
     tools/simulate --trace 54018395

@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** `FailoverScenarioTest`, which ran only seed 1 of `FailoverModel`, at 1,300 events a second. That passed by luck, and failed on `bd0b378e` with an election of 625 ms.
 
 **How it showed.** On `0493a935`, seeds 1 to 40 all saved every put, and had no false election, rejection, repeated put or lost lease.

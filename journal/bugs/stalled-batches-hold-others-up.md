@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** the fixer of [the case of headers alone](headers-hold-batches-up.md), a model.
 
 **How it shows.** 400 connections each sent the first 10 KB of a batch of 4,096 fragments, and no more. Another batch at that gateway waited for 24 s. Nothing is lost.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** `RealSizesTest.aLoneReadoutOfTheWidestRunFillsTheBufferWhichThenDrains`, on a crowded machine.
 
 **How it shows.** Some puts end `UNKNOWN` where the test allows only `SAVED` and `FULL`. That answer is true, but less useful.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Harm: stall
+
 **Found by** a developer, a model, as a limit of [an earlier fix](start-deletes-other-containers-markers.md).
 
 **How it showed.** In a test of the marker files, one node stopped, and hundreds of other identities that shared its `/dev/shm` came and went. Its marker was deleted.
