@@ -1,6 +1,8 @@
 # Example Prometheus alerts for one evbuf cluster, whose nodes are scraped as the job "evbuf".
 groups:
   - name: evbuf
+    # Prometheus's default of a minute would miss a short outage.
+    interval: 5s
     rules:
       # Also if discovery finds no node, or every node that answers is stuck or in no cluster.
       - alert: EvbufClusterDown
@@ -22,8 +24,7 @@ groups:
 
       # Each node speaks for the whole cluster, and one that is cut off sees more groups stopped than are.
       - alert: EvbufMajorityLost
-        expr: min(evbuf_stopped_groups) > 0
-        for: 15s
+        expr: max_over_time(min(evbuf_stopped_groups)[30s:5s]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} groups have no owner, so their puts and claims fail. Bring their nodes back."
@@ -57,13 +58,12 @@ groups:
         annotations:
           summary: Fragments are being refused. Run evbuf status for the cause.
 
-      # Clients report these, so it also fires if the puts never reach a node.
+      # These are the counts of the runs' summaries. Clients report them, so it also fires if the puts never reach a node.
       - alert: EvbufPutsFailing
-        expr: max(evbuf_unserved_puts_total) - max(evbuf_unserved_puts_total offset 30s) > 0
-        for: 15s
+        expr: max by (cause) (evbuf_failed_puts_total) - max by (cause) (last_over_time(evbuf_failed_puts_total[1h] offset 30s)) > 0
         labels: { severity: critical }
         annotations:
-          summary: Puts reach no owner, or get no answer. Run evbuf status, and check the readouts' network.
+          summary: Puts end unsaved ({{ $labels.cause }}). Run evbuf status for the cause.
 
       - alert: EvbufNearlyFull
         expr: max(evbuf_fill_ratio) > 0.8
@@ -147,11 +147,12 @@ groups:
         annotations:
           summary: Node {{ $labels.instance }} found damaged fragments. Check its disk.
 
+      # An archiver may take such an event away between two scrapes.
       - alert: EvbufQuarantinedEvents
-        expr: sum by (run) (evbuf_events{state="quarantined"}) > 0
+        expr: sum by (run) (evbuf_events{state="quarantined"}) > 0 or on () sum(increase(evbuf_quarantined_events_total[10m])) > 0
         labels: { severity: warning }
         annotations:
-          summary: Run {{ $labels.run }} has events that no filter could finish.
+          summary: No filter could finish some events{{ with $labels.run }} of run {{ . }}{{ end }}, so they were quarantined.
 
       - alert: EvbufCertificateEnding
         expr: min(evbuf_certificate_left_seconds) < 180 * 86400

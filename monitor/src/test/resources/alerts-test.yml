@@ -19,7 +19,7 @@ tests:
       - { series: evbuf_owned_groups_short_of_copies, values: 0+0x40 3+0x40 }
       - { series: evbuf_slowest_sync_seconds, values: 0.01+0x40 0.2+0x40 }
       - { series: evbuf_slowest_read_seconds, values: 0+0x40 0.2+0x40 }
-      - { series: evbuf_unserved_puts_total, values: 70+0x40 70+9x40 }
+      - { series: 'evbuf_failed_puts_total{cause="closed"}', values: 70+0x40 70+9x40 }
       - { series: evbuf_damaged_fragments_total, values: 0+0x40 1+0x40 }
       - { series: 'evbuf_events{run="7",state="quarantined"}', values: 0+0x40 1+0x40 }
       - { series: evbuf_stopped_groups, values: 0+0x40 12+0x40 }
@@ -85,3 +85,19 @@ tests:
       - { series: 'evbuf_controller_stopped{instance="b"}', values: 1+0x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
+
+  - name: an outage, its failed puts and a quarantine fire though they fall between two evaluations
+    interval: 5s
+    input_series:
+      - { series: 'evbuf_healthy{instance="a"}', values: 1+0x40 }
+      - { series: 'evbuf_stopped_groups{instance="a"}', values: 0+0x12 24 24 0+0x25 }
+      - { series: 'evbuf_stopped_groups{instance="b"}', values: 0+0x11 stale }
+      - { series: 'evbuf_failed_puts_total{instance="a",cause="no_majority"}', values: 0+0x14 5000+0x25 }
+      - { series: 'evbuf_quarantined_events_total{instance="a"}', values: 0+0x12 1+0x27 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 75s
+        exp_samples:
+          - { labels: '{alertname="EvbufMajorityLost"}', value: 1 }
+          - { labels: '{alertname="EvbufPutsFailing"}', value: 1 }
+          - { labels: '{alertname="EvbufQuarantinedEvents"}', value: 1 }

@@ -250,27 +250,6 @@ final class ClusterFindings {
     }
   }
 
-  void unserved() {
-    if (putsFail(facts, traffic)) {
-      long puts = traffic.total(Count.UNSERVED_PUTS);
-      found.add(
-          acute(
-              Finding.UNSERVED,
-              puts,
-              "clients report "
-                  + count(puts, "put")
-                  + " that reached no owner or got no answer in the last "
-                  + Series.SECONDS
-                  + " s",
-              "Read the readouts' logs, and check the network between them and the nodes."));
-    }
-  }
-
-  /** Other than for stopped groups, which are told as such. */
-  static boolean putsFail(Summary.Facts facts, Traffic traffic) {
-    return facts.groups().stoppedShare() == 0 && traffic.putsFail();
-  }
-
   private void addBusy(BusySignal.Cause cause, long weight, String why, String advice) {
     String key = Words.lower(cause);
     found.add(

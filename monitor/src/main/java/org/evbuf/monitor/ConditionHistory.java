@@ -58,6 +58,9 @@ final class ConditionHistory {
   /** 0 unless readouts have sent to an open run, and all have stopped unasked. */
   private long noReadoutSinceMs;
 
+  /** The cluster's count of unserved puts when an outage last explained them. */
+  private long explainedPuts;
+
   ConditionHistory(Consumer<String> log) {
     this(new State(), log);
   }
@@ -73,6 +76,7 @@ final class ConditionHistory {
       state.nodes = summary.facts().nodes().stream().map(Summary.Node::address).toList();
     }
     List<Finding> findings = new ArrayList<>(summary.findings());
+    dropCostsOfAnOutage(nowMs, findings, summary.facts().unservedPuts());
     noReadout(nowMs, summary).ifPresent(findings::add);
     long stepMs = nowMs - state.updatedMs;
     if (stopped && stepMs > 0 && stepMs <= SHORTEST_GAP_MS) {
@@ -80,6 +84,29 @@ final class ConditionHistory {
     }
     stopped = summary.facts().busy().cause() == BusySignal.Cause.STOPPED;
     update(nowMs, findings);
+  }
+
+  /**
+   * Puts that failed in an outage are charged to its episode, and are no condition of their own.
+   */
+  private void dropCostsOfAnOutage(long nowMs, List<Finding> findings, long unservedPuts) {
+    if (lastAcute(nowMs).or(this::acute).filter(ConditionHistory::hasOtherCause).isPresent()
+        && findings.removeIf(finding -> finding.key().equals(Finding.FAILED_IN_OUTAGE))) {
+      explainedPuts = unservedPuts;
+    } else if (unservedPuts == explainedPuts) {
+      findings.removeIf(finding -> finding.key().equals(Finding.UNSERVED));
+    }
+  }
+
+  private static boolean hasOtherCause(Episode episode) {
+    return !episode.spells.containsKey(Finding.FAILED_IN_OUTAGE);
+  }
+
+  /** The acute episode that has just ended. */
+  private Optional<Episode> lastAcute(long nowMs) {
+    return state.ended.stream()
+        .filter(episode -> episode.acute() && nowMs - episode.endMs() < TAIL_MS)
+        .findFirst();
   }
 
   private Optional<Episode> acute() {
@@ -110,7 +137,9 @@ final class ConditionHistory {
   private static boolean isExplained(Summary summary) {
     return summary.facts().busy().cause() != BusySignal.Cause.NONE
         || summary.facts().perSecond().refusedFragments() > 0
-        || summary.findings().stream().map(Finding::key).anyMatch(Finding.UNSERVED::equals)
+        || summary.findings().stream()
+            .map(Finding::key)
+            .anyMatch(key -> key.startsWith(Finding.FAILED))
         || summary.facts().groups().stoppedShare() > 0;
   }
 
@@ -130,9 +159,7 @@ final class ConditionHistory {
     }
     findings.forEach(finding -> see(nowMs, finding));
     acute().ifPresent(state.costs::charge);
-    state.ended.stream()
-        .filter(episode -> episode.acute() && nowMs - episode.endMs() < TAIL_MS)
-        .findFirst()
+    lastAcute(nowMs)
         .or(() -> state.open.stream().reduce((older, newer) -> newer))
         .ifPresent(state.costs::chargeUnserved);
     if (!unreachable) {

@@ -22,17 +22,19 @@ final class CostMeter {
       return;
     }
     Summary.Busy busy = facts.busy();
+    // The nodes themselves count what they refuse for space or in an overload.
+    long reported = facts.unservedPuts() + facts.putsRefusedForGood();
     if (!facts.cluster().equals(cluster)) {
       cluster = facts.cluster();
       refusedByNode = new HashMap<>();
       deadTotalMs = busy.deadTimeMs();
-      unservedTotal = facts.unservedPuts();
+      unservedTotal = reported;
     }
     // Nodes that have just restarted know less than there was.
     deadMs += Math.max(0, busy.deadTimeMs() - deadTotalMs);
     deadTotalMs = Math.max(deadTotalMs, busy.deadTimeMs());
-    unserved += Math.max(0, facts.unservedPuts() - unservedTotal);
-    unservedTotal = Math.max(unservedTotal, facts.unservedPuts());
+    unserved += Math.max(0, reported - unservedTotal);
+    unservedTotal = Math.max(unservedTotal, reported);
     facts.nodes().stream()
         .filter(node -> !node.condition().silent())
         .forEach(node -> readNode(node.id(), node.refusedFragments()));

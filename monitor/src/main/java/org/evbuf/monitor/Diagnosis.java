@@ -49,14 +49,15 @@ final class Diagnosis {
           "Start the other nodes, and check their --zone.",
           facts);
     }
-    List<Finding> findings = Findings.of(facts, sample, traffic, hoarders);
+    FailedPuts failed = new FailedPuts(sample, facts);
+    List<Finding> findings = Findings.of(facts, sample, traffic, failed, hoarders);
     if (findings.isEmpty()) {
       return healthy(facts);
     }
     String causes =
         String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).map(Finding::text).toList());
-    List<String> losses = losses(facts, map, traffic);
-    if (isStopped(facts, traffic)) {
+    List<String> losses = losses(facts, map, traffic, failed);
+    if (isStopped(facts, traffic, failed)) {
       // The worst loss says enough.
       String lead = NOT_FLOWING + (losses.isEmpty() ? "" : ", and " + losses.get(0));
       return new Summary(State.STOPPED, lead + ": " + causes + ".", true, findings, facts);
@@ -74,7 +75,8 @@ final class Diagnosis {
   }
 
   /** Refusals and dead time, the greater loss first. */
-  private static List<String> losses(Summary.Facts facts, ClusterMap map, Traffic traffic) {
+  private static List<String> losses(
+      Summary.Facts facts, ClusterMap map, Traffic traffic, FailedPuts failed) {
     double refused = facts.perSecond().refusedFragments();
     double saved = traffic.latest(Count.FRAGMENTS);
     double shed = refused == 0 ? 0 : refused / (refused + saved);
@@ -83,15 +85,15 @@ final class Diagnosis {
     boolean busy = ClusterFindings.causeLately(facts, traffic) != BusySignal.Cause.NONE;
     double deadShare = facts.busy().deadPermille() / 1e3;
     List<String> losses = new ArrayList<>();
+    if (failed.any()) {
+      losses.add(failed.loss());
+    }
     if (refusedShare > 0) {
       String verb = refused > 0 || facts.perSecond().fragments() > 0 ? " are" : " would be";
       losses.add(Words.share(refusedShare) + " of puts" + verb + " refused");
     }
-    if (ClusterFindings.putsFail(facts, traffic)) {
-      losses.add("puts fail");
-    }
     if (busy) {
-      boolean obeyed = facts.perSecond().fragments() == 0 && refused == 0;
+      boolean obeyed = facts.perSecond().fragments() == 0 && refused == 0 && !failed.any();
       String tense = facts.busy().cause() == BusySignal.Cause.NONE ? "was" : "is";
       String deadTime = deadShare > 0 ? " (" + Words.share(deadShare) + " dead time)" : "";
       losses.add(obeyed ? 0 : losses.size(), "the trigger " + tense + " told to pause" + deadTime);
@@ -203,13 +205,13 @@ final class Diagnosis {
   }
 
   /** Nothing gets through to the farm, though something is trying to, or nothing could. */
-  private static boolean isStopped(Summary.Facts facts, Traffic traffic) {
+  private static boolean isStopped(Summary.Facts facts, Traffic traffic, FailedPuts failed) {
     Rates rates = facts.perSecond();
     Ledger ledger = facts.ledger();
     boolean allLost = facts.groups().stoppedShare() == 1;
     boolean blocked =
         rates.refusedFragments() > 0
-            || ClusterFindings.putsFail(facts, traffic)
+            || (failed.any() && rates.fragments() == 0)
             || facts.busy().cause() != BusySignal.Cause.NONE
             || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)
             || EventFindings.hasBacklog(facts, traffic)

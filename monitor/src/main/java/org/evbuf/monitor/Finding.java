@@ -27,8 +27,14 @@ public record Finding(
   /** The key of a cluster that can't be asked, so that nothing else is known of it. */
   static final String UNREACHABLE = "unreachable";
 
-  /** The key of puts that end unserved, though their groups have owners. */
-  static final String UNSERVED = "unserved";
+  /** How the keys of puts that ended unsaved begin. */
+  static final String FAILED = "failed";
+
+  /** The key of those that end unserved, though their groups have owners. */
+  static final String UNSERVED = FAILED + " unserved";
+
+  /** The key of those that clients report once the outage that they failed in is over. */
+  static final String FAILED_IN_OUTAGE = FAILED + " in an outage";
 
   static Finding acute(String key, long weight, String text, String advice) {
     return new Finding(key, text, advice, weight, true, Set.of());

@@ -8,7 +8,11 @@ final class Findings {
   private Findings() {}
 
   static List<Finding> of(
-      Summary.Facts facts, Sample sample, Traffic traffic, List<Hoarder> hoarders) {
+      Summary.Facts facts,
+      Sample sample,
+      Traffic traffic,
+      FailedPuts failed,
+      List<Hoarder> hoarders) {
     List<Finding> found = new ArrayList<>();
     ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, found);
     SalvageFindings salvage = new SalvageFindings(sample, found);
@@ -27,6 +31,7 @@ final class Findings {
     if (groupsStopped) {
       cluster.nodesMissing();
     }
+    failed.refusedForGood(found);
     facts.runs().forEach(events::ranges);
     facts.runs().forEach(events::share);
     facts.runs().forEach(events::holds);
@@ -37,7 +42,7 @@ final class Findings {
     events.farm();
     events.archive();
     cluster.busy();
-    cluster.unserved();
+    failed.otherCauses(traffic, found);
     if (!groupsStopped) {
       cluster.nodesMissing();
     }

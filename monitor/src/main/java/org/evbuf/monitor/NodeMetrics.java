@@ -14,6 +14,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.RefusalCounts;
 
 /** A node's report as Prometheus metrics. Nothing is labelled by group, to keep the series few. */
 final class NodeMetrics extends Metrics {
@@ -33,6 +34,8 @@ final class NodeMetrics extends Metrics {
     node.replicas(report);
     node.runs(report);
     node.busy(report.costs());
+    node.failedPuts(report);
+    node.counter("quarantined_events", "Events that it quarantined.", snapshot.quarantinedEvents());
     node.zonesOut(snapshot.map());
     node.awaited(snapshot);
     node.gauge(
@@ -82,7 +85,29 @@ final class NodeMetrics extends Metrics {
     counter(
         "unserved_puts",
         "The cluster's puts that found no majority or ended in doubt, as clients say.",
-        costs.unservedPuts());
+        FailedPuts.unserved(costs.failedPuts()));
+  }
+
+  /** Only the controller's replicas know them. A zero from another node would read as a fall. */
+  private void failedPuts(NodeReport report) {
+    RefusalCounts failed = report.costs().failedPuts();
+    if (!failed.equals(RefusalCounts.NONE)
+        || count(report, replica -> replica.group() == ClusterMap.CONTROLLER) > 0) {
+      counter(
+          "failed_puts",
+          "The cluster's puts that ended unsaved, as the runs' summaries count them.",
+          Map.of(
+              Labels.of("cause", "full"),
+              (double) failed.full(),
+              Labels.of("cause", "overloaded"),
+              (double) failed.overloaded(),
+              Labels.of("cause", "no_majority"),
+              (double) failed.noMajority(),
+              Labels.of("cause", "closed"),
+              (double) failed.closed(),
+              Labels.of("cause", "in_doubt"),
+              (double) failed.inDoubt()));
+    }
   }
 
   private void awaited(NodeSnapshot snapshot) {

@@ -44,6 +44,7 @@ public record Summary(
    *
    * @param cluster its name, or empty if it is not known
    * @param unservedPuts those that clients say found no majority or ended in doubt, in all runs
+   * @param putsRefusedForGood those that they say no resend can save, in all runs
    * @param controller the address of the controller's leader, or empty if it is down
    * @param ledger the sum of the runs' ledgers
    * @param recent what became of events in the last 15 seconds
@@ -56,6 +57,7 @@ public record Summary(
       Fill fill,
       Busy busy,
       long unservedPuts,
+      long putsRefusedForGood,
       Ledger ledger,
       Recent recent,
       LateCopies lateCopies,
@@ -70,6 +72,7 @@ public record Summary(
             new Waits(0, 0, 0, 0, 0),
             new Fill(0, 0, 0, -1, -1, null),
             new Busy(BusySignal.Cause.NONE, 0, 0),
+            0,
             0,
             Ledger.EMPTY,
             new Recent(0, 0, 0),

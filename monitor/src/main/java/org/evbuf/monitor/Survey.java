@@ -14,6 +14,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RefusalCounts;
 
 /** Adds a sample up into the figures of a summary. It passes no judgement on the flow. */
 final class Survey {
@@ -64,7 +65,8 @@ final class Survey {
             survey.worst(NodeReport.Gauges::oldestKeptMs)),
         survey.fill(rates),
         busy,
-        survey.up.stream().mapToLong(node -> node.costs().unservedPuts()).max().orElse(0),
+        survey.failedPuts(FailedPuts::unserved),
+        survey.failedPuts(RefusalCounts::closed),
         runs.stream().map(Summary.Run::ledger).reduce(Ledger.EMPTY, Ledger::plus),
         new Summary.Recent(
             survey.traffic.total(Count.TIMED_OUT),
@@ -76,6 +78,10 @@ final class Survey {
         runs,
         groups,
         survey.nodes());
+  }
+
+  private long failedPuts(ToLongFunction<RefusalCounts> kind) {
+    return up.stream().map(node -> node.costs().failedPuts()).mapToLong(kind).max().orElse(0);
   }
 
   /** The signal as most nodes see it. */

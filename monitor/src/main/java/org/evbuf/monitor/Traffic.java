@@ -10,8 +10,6 @@ import org.evbuf.protocol.RecentCounts.Count;
 
 /** The nodes' recent counts, summed over the same seconds: the last that all have reported. */
 final class Traffic {
-  /** A readout that awaits each put reports a failure this often, with the usual deadline. */
-  private static final int REPORTED_WITHIN_S = 7;
 
   private final long[][] bySecond = new long[Series.SECONDS][Count.KINDS];
   private final Map<Long, Series> bytesByNode = new HashMap<>();
@@ -83,18 +81,6 @@ final class Traffic {
     return ofLiveNodes.stream()
         .map(own -> own[second])
         .anyMatch(counts -> counts[Count.AWAKE_MS.ordinal()] > counts[Count.DOUBTED_MS.ordinal()]);
-  }
-
-  /**
-   * Whether clients' puts end unserved. They say so only at their deadlines, so one report is no
-   * sign of that while fragments arrive, and none is just after an outage.
-   */
-  boolean putsFail() {
-    Series unserved = series(Count.UNSERVED_PUTS);
-    long lately = unserved.sum(REPORTED_WITHIN_S);
-    return lately > 0
-        && busyPermille(Series.SECONDS, Count.STOPPED_MS) == 0
-        && (latest(Count.FRAGMENTS) == 0 || unserved.sum(Series.SECONDS) > lately);
   }
 
   Series series(Count... kinds) {

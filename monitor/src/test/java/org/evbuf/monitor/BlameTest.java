@@ -116,12 +116,13 @@ class BlameTest {
   void putsThatKeepFailingAreALossThoughOthersGetThrough() {
     after(Series.SECONDS);
     cluster.unservedPuts += 50;
-    assertThat(after(5).state()).as("one late report").isEqualTo(Summary.State.FLOWING);
+    assertThat(after(5).sentence()).startsWith("50 puts failed in the last 7 s");
     cluster.unservedPuts += 50;
-    Summary summary = after(5);
-    assertThat(summary.sentence()).startsWith("Puts fail: clients report 100 puts");
+    Summary summary = after(1);
+    assertThat(summary.sentence())
+        .startsWith("100 puts failed in the last 7 s: clients report 100 puts");
     assertThat(summary.losing()).isTrue();
-    assertThat(after(5).state()).isEqualTo(Summary.State.FLOWING);
+    assertThat(after(7).state()).isEqualTo(Summary.State.FLOWING);
   }
 
   @Test

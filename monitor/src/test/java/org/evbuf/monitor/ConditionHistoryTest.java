@@ -88,7 +88,10 @@ class ConditionHistoryTest {
     cluster.down.addAll(List.of(2, 3));
     pass(20);
     cluster.down.remove(2);
-    pass(10);
+    cluster.electing = 1;
+    pass(1);
+    cluster.electing = 0;
+    pass(9);
     cluster.unservedPuts = 4_000;
     pass(10);
     assertThat(history.episodes()).map(Episode.Row::refusedFragments).containsExactly(0L, 4_000L);

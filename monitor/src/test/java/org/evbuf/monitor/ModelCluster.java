@@ -26,6 +26,8 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RefusalCounts;
+import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -122,6 +124,7 @@ final class ModelCluster {
   final Set<Integer> thawed = new HashSet<>();
 
   private final Deque<long[]> seconds = new ArrayDeque<>();
+  private final Deque<Long> unservedBySecond = new ArrayDeque<>();
   private long nowMs;
   private long put;
   private long refused;
@@ -148,6 +151,7 @@ final class ModelCluster {
     ready += building - filtering;
     deleted += filtering;
     seconds.addFirst(frozen ? new long[Count.KINDS] : thisSecond());
+    unservedBySecond.addFirst(unservedPuts - countedUnservedPuts);
     countedUnservedPuts = unservedPuts;
   }
 
@@ -169,7 +173,6 @@ final class ModelCluster {
     counts[Count.STOPPED_MS.ordinal()] = second.stoppedMs();
     counts[Count.DOUBTED_MS.ordinal()] = doubting ? second.stoppedMs() : 0;
     counts[Count.AWAKE_MS.ordinal()] = 1000;
-    counts[Count.UNSERVED_PUTS.ordinal()] = (unservedPuts - countedUnservedPuts) / nodes;
     return counts;
   }
 
@@ -195,7 +198,8 @@ final class ModelCluster {
         alone.waits(),
         List.of(),
         stopped,
-        heard);
+        heard,
+        quarantined);
   }
 
   Sample sample() {
@@ -371,8 +375,21 @@ final class ModelCluster {
                 holdup)),
         changingOwner,
         recent(repairing > 0),
-        new NodeReport.Costs(busy, busyTime, unservedPuts, List.of()),
+        costs(node),
         forgotten.stream().filter(logged -> logged.group() == node).toList());
+  }
+
+  private NodeReport.Costs costs(int node) {
+    long lately =
+        unservedBySecond.stream().limit(NodeReport.Costs.LATELY_S).mapToLong(puts -> puts).sum();
+    return new NodeReport.Costs(
+        busy,
+        busyTime,
+        new RefusalCounts(0, 0, unservedPuts, 0, 0),
+        node == 1 && lately > 0
+            ? List.of(new RefusalReport.OfRun(7, new RefusalCounts(0, 0, lately, 0, 0)))
+            : List.of(),
+        List.of());
   }
 
   static NodeReport with(

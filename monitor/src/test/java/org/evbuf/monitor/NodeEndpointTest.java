@@ -149,6 +149,7 @@ class NodeEndpointTest {
 
   @Test
   void alertsAndDashboardUseOnlyMetricsThatExist() throws Exception {
+    cluster.unservedPuts = 1;
     List<String> served = metrics().lines().map(line -> line.replaceAll("[{ ].*", "")).toList();
     for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
       assertThat(
@@ -181,6 +182,9 @@ class NodeEndpointTest {
   void promtoolAcceptsTheMetricsAndSeesEachAlertFire() throws Exception {
     Programs.promtool(metrics(), "check", "metrics");
     Programs.promtool("", "check", "rules", "alerts.yml");
+    assertThat(Files.readString(Path.of("alerts.yml")))
+        .as("promtool ignores it")
+        .contains("interval: 5s");
     Programs.promtool("", "test", "rules", "src/test/resources/alerts-test.yml");
   }
 

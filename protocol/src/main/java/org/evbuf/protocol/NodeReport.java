@@ -37,12 +37,21 @@ public record NodeReport(
    *
    * @param busy the present cause of the busy signal
    * @param busyTime since the cluster was formed
-   * @param unservedPuts since then, those that clients say ended in {@code NO_MAJORITY} or {@code
-   *     UNKNOWN}; 0 unless it holds a replica of the controller
+   * @param failedPuts the sum of all runs' summaries; none unless it holds a replica of the
+   *     controller
+   * @param failedLately what those gained in the last seconds, while it owned the controller
    */
   public record Costs(
-      BusySignal.Cause busy, BusyTime busyTime, long unservedPuts, List<ShareSignal> shares) {
-    public static final Costs NONE = new Costs(BusySignal.Cause.NONE, BusyTime.NONE, 0, List.of());
+      BusySignal.Cause busy,
+      BusyTime busyTime,
+      RefusalCounts failedPuts,
+      List<RefusalReport.OfRun> failedLately,
+      List<ShareSignal> shares) {
+    /** A readout that awaits each put reports a failure this often, with the usual deadline. */
+    public static final int LATELY_S = 7;
+
+    public static final Costs NONE =
+        new Costs(BusySignal.Cause.NONE, BusyTime.NONE, RefusalCounts.NONE, List.of(), List.of());
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.List;
  * @param stopped the groups, likewise, for which no node within its hearing has had an owner for
  *     three seconds
  * @param heard every node's last report if it leads the controller, and otherwise none
+ * @param quarantinedEvents by the groups while it owned them, since the process started
  */
 public record NodeSnapshot(
     NodeReport report,
@@ -18,7 +19,8 @@ public record NodeSnapshot(
     Waits waits,
     List<Integer> withoutOwner,
     List<Integer> stopped,
-    List<Reply.Heard> heard) {
+    List<Reply.Heard> heard,
+    long quarantinedEvents) {
 
   /**
    * Waits since the process started.
@@ -35,6 +37,6 @@ public record NodeSnapshot(
     Waits none =
         new Waits(
             new WaitHistogram(), new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
-    return new NodeSnapshot(report, map, false, none, List.of(), List.of(), List.of());
+    return new NodeSnapshot(report, map, false, none, List.of(), List.of(), List.of(), 0);
   }
 }

@@ -40,11 +40,7 @@ public record RecentCounts(int ageMs, byte[] varints) {
     /** The part of that in which the node may only have been cut off from the others. */
     DOUBTED_MS,
     /** For how long it ran, and so saw the signal. */
-    AWAKE_MS,
-    /**
-     * Those that clients said ended in {@code NO_MAJORITY} or in doubt, by the controller's owner.
-     */
-    UNSERVED_PUTS;
+    AWAKE_MS;
 
     public static final int KINDS = values().length;
   }

@@ -28,6 +28,16 @@ public record RefusalCounts(
         sum(inDoubt, other.inDoubt));
   }
 
+  /** Without a part of these. */
+  public RefusalCounts minus(RefusalCounts part) {
+    return new RefusalCounts(
+        Math.max(0, full - part.full),
+        Math.max(0, overloaded - part.overloaded),
+        Math.max(0, noMajority - part.noMajority),
+        Math.max(0, closed - part.closed),
+        Math.max(0, inDoubt - part.inDoubt));
+  }
+
   private static long sum(long a, long b) {
     return a + Math.min(b, Long.MAX_VALUE - a);
   }

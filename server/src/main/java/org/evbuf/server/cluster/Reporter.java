@@ -19,6 +19,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
@@ -27,6 +28,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.CountHistory;
+import org.evbuf.server.metrics.RecentRefusals;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.raft.Leadership;
@@ -71,6 +73,7 @@ public final class Reporter {
   private final CapacityMonitor capacity;
   private final BusyGossip gossip;
   private final CountHistory history;
+  private final RecentRefusals refusals = new RecentRefusals();
 
   /** By {@link Count}, of the groups while this node owned them. */
   private final long[] eventTotals = new long[Count.KINDS];
@@ -86,10 +89,6 @@ public final class Reporter {
 
   private long doubtedMs;
   private long awakeMs;
-  private long seenUnservedPuts;
-
-  /** While this node owned the controller. */
-  private long ownUnservedPuts;
 
   public Reporter(
       long self,
@@ -134,11 +133,7 @@ public final class Reporter {
       doubtedMs += gossip.doubtful() ? stepMs : 0;
       awakeMs += stepMs;
     }
-    if (replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica controller
-        && controller.serving()) {
-      ownUnservedPuts += Math.max(0, unservedPuts() - seenUnservedPuts);
-    }
-    seenUnservedPuts = unservedPuts();
+    refusals.tick(nowMs, newlyRefused());
     boolean slow =
         syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
             || putDelay.longestMs() >= NodeReport.Gauges.SLOW_PUT_MS;
@@ -161,7 +156,6 @@ public final class Reporter {
     totals[Count.STOPPED_MS.ordinal()] = seenBusy.stoppedMs();
     totals[Count.DOUBTED_MS.ordinal()] = doubtedMs;
     totals[Count.AWAKE_MS.ordinal()] = awakeMs;
-    totals[Count.UNSERVED_PUTS.ordinal()] = ownUnservedPuts;
     return totals;
   }
 
@@ -177,7 +171,8 @@ public final class Reporter {
             .map(replica -> replica.group)
             .toList(),
         gossip.stoppedGroups(),
-        heard);
+        heard,
+        eventTotals[Count.QUARANTINED.ordinal()]);
   }
 
   public Delays delays() {
@@ -205,7 +200,11 @@ public final class Reporter {
         changingOwner(),
         history.recent(clockMs.getAsLong()),
         new NodeReport.Costs(
-            gossip.signal().cause(), gossip.busyTime(), unservedPuts(), gossip.shares()),
+            gossip.signal().cause(),
+            gossip.busyTime(),
+            failedPuts(),
+            refusals.byRun(),
+            gossip.shares()),
         forgotten());
   }
 
@@ -220,10 +219,19 @@ public final class Reporter {
             .toList();
   }
 
-  private long unservedPuts() {
+  private RefusalCounts failedPuts() {
     return replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica controller
-        ? controller.records().summaries().unservedPuts()
-        : 0;
+        ? controller.records().summaries().refused()
+        : RefusalCounts.NONE;
+  }
+
+  /** A follower drops them, as they may be old, and the owner tells of the new ones. */
+  private Map<Long, RefusalCounts> newlyRefused() {
+    if (replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica controller) {
+      Map<Long, RefusalCounts> gained = controller.records().summaries().takeNewlyRefused();
+      return controller.serving() ? gained : Map.of();
+    }
+    return Map.of();
   }
 
   private List<Integer> changingOwner() {

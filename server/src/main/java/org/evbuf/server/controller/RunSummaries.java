@@ -155,10 +155,6 @@ public final class RunSummaries {
       return new Run(run, startedMs, stoppedMs, atStart, atStop, refused, spacing, unlisted + 1);
     }
 
-    long unservedPuts() {
-      return refused.noMajority() + refused.inDoubt();
-    }
-
     int snapshotBytes() {
       int bytes = 2 * Long.BYTES + SAVED.encode(PackedRun.of(this)).length;
       return stoppedMs == 0 ? Math.max(bytes, ITEM_BYTES) : bytes;
@@ -234,10 +230,13 @@ public final class RunSummaries {
   /** By client or writer, the least recent first. */
   private final Map<Long, Long> lastReports = new LinkedHashMap<>();
 
+  /** For the status alone, so no part of the replicated state. */
+  private final Map<Long, RefusalCounts> newlyRefused = new TreeMap<>();
+
   private final UnclosedWriters unclosed = new UnclosedWriters();
   private long nowMs;
   private long uptimeMs;
-  private long unservedPuts;
+  private RefusalCounts refused = RefusalCounts.NONE;
   private long runBytes;
   private BusyTime busyTime = BusyTime.NONE;
 
@@ -288,9 +287,16 @@ public final class RunSummaries {
     return busyTime;
   }
 
-  /** The puts of all runs that found no majority, or ended in doubt. */
-  public long unservedPuts() {
-    return unservedPuts;
+  /** The sum over all runs. */
+  public RefusalCounts refused() {
+    return refused;
+  }
+
+  /** By run, what clients have reported since the last call. */
+  public Map<Long, RefusalCounts> takeNewlyRefused() {
+    Map<Long, RefusalCounts> taken = new TreeMap<>(newlyRefused);
+    newlyRefused.clear();
+    return taken;
   }
 
   public RunSummary of(RunRecord record, long askedMs) {
@@ -355,7 +361,7 @@ public final class RunSummaries {
       if (isNew(report.client(), report.sequence())) {
         report.runs().stream()
             .filter(counted -> map.run(counted.run()).isPresent())
-            .forEach(counted -> save(itemOf(counted.run()).run.plus(counted.counts())));
+            .forEach(this::addRefusals);
       }
     }
     update.spacings.forEach(later -> save(itemOf(later.run).run.followedBy(later.seen)));
@@ -366,6 +372,11 @@ public final class RunSummaries {
         snapshot.touch(writersItem);
       }
     }
+  }
+
+  private void addRefusals(RefusalReport.OfRun counted) {
+    save(itemOf(counted.run()).run.plus(counted.counts()));
+    newlyRefused.merge(counted.run(), counted.counts(), RefusalCounts::plus);
   }
 
   /** Time in which no node ran counts as stopped, as far as it isn't counted already. */
@@ -418,7 +429,8 @@ public final class RunSummaries {
 
   private RunItem set(Run run) {
     RunItem before = runs.get(run.run);
-    unservedPuts += run.unservedPuts() - (before == null ? 0 : before.run.unservedPuts());
+    RefusalCounts had = before == null ? RefusalCounts.NONE : before.run.refused;
+    refused = refused.minus(had).plus(run.refused);
     runBytes += run.snapshotBytes() - (before == null ? 0 : before.run.snapshotBytes());
     RunItem item = runs.computeIfAbsent(run.run, any -> new RunItem(run));
     item.run = run;
