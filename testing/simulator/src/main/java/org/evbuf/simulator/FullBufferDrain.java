@@ -72,7 +72,14 @@ final class FullBufferDrain {
             subdetectors,
             eventBytes,
             withShares ? SHARE_GAP_MS : 0);
-    simulation.demand(load::full, INTERNAL, () -> "the buffer never fills");
+    while (!load.full()) {
+      // A readout whose window is nearly all refusals gets only one new put into each round.
+      long before = load.settledFragments();
+      simulation.demand(
+          () -> load.full() || load.settledFragments() > before,
+          INTERNAL,
+          () -> "the buffer neither fills nor takes puts");
+    }
     if (withShares) {
       demandRoomForOthers(runs);
     }
