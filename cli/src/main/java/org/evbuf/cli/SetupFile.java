@@ -1,21 +1,18 @@
 package org.evbuf.cli;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.function.Function;
+import org.evbuf.protocol.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a first start has fixed, as JSON.
+ * What later starts must know of a set-up, as JSON.
  *
  * @param subject what was set up in the folder, which also names the file
  */
@@ -35,9 +32,16 @@ record SetupFile(Path folder, String subject) {
   }
 
   void write(Object setup) throws IOException {
-    Path draft = Path.of(path() + ".new");
-    Files.writeString(draft, Output.Json.of(setup) + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(draft, path(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.write(path(), bytesOf(setup));
+  }
+
+  /** So that the owner of that file can read it, even if root writes it. */
+  void writeFor(Path servicesFile, Object setup) throws IOException {
+    DurableFiles.writeFor(servicesFile, path(), bytesOf(setup));
+  }
+
+  private static byte[] bytesOf(Object setup) {
+    return (Output.Json.of(setup) + "\n").getBytes(UTF_8);
   }
 
   /** Refuses an option that was given, and differs from what is fixed. */

@@ -1,10 +1,5 @@
 package org.evbuf.monitor;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import org.evbuf.protocol.net.DurableFiles;
 
 /** Keeps the page's history across restarts. It writes on its own thread, as a disk may stall. */
 final class HistoryFile implements AutoCloseable {
@@ -67,12 +62,8 @@ final class HistoryFile implements AutoCloseable {
     if (newest.length == 0) {
       return;
     }
-    // Two pages of one cluster may share the file.
-    Path next = Path.of(file + "." + ProcessHandle.current().pid());
     try {
-      Files.createDirectories(file.getParent());
-      Files.write(next, newest, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.write(file, newest);
       trouble = "";
     } catch (IOException failure) {
       trouble = "The history can't be saved, and a restart will lose it (" + failure + ").";

@@ -1,12 +1,12 @@
 package org.evbuf.protocol.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -137,13 +137,12 @@ public final class CredentialsFolder {
     }
   }
 
-  /** A temporary file is its owner's alone, and no reader sees half of it. */
   private static void write(Path file, String text) throws IOException {
-    Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-    Path draft = Files.writeString(Files.createTempFile(folder, ".new", ""), text);
+    Path folder = file.toAbsolutePath().resolveSibling("");
     if (file.endsWith(Credentials.CA_FILE) && !folder.endsWith(Credentials.HOSTS_FOLDER)) {
-      Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r--r--"));
+      DurableFiles.writePublic(file, text.getBytes(UTF_8));
+    } else {
+      DurableFiles.writeSecret(file, text.getBytes(UTF_8));
     }
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }
