@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.evbuf.protocol.ClusterMap.Shape;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.FileDisk;
+import org.evbuf.server.store.UnusableDiskException;
 
 /**
  * The folder of a one-machine cluster, locked against other starts and stops while it is open.
@@ -84,23 +86,31 @@ final class ClusterFolder implements AutoCloseable {
         }
       }
     }
+    NodeCapacities.forget(path);
     setupIn(path).write(layout);
   }
 
+  NodeCapacities capacities(Layout layout) {
+    return new NodeCapacities(path, layout.capacityBytes);
+  }
+
   /** Whether the stopped nodes' disks show that nothing can have been saved on them. */
-  boolean holdsNoGroup(Layout layout) throws IOException {
-    for (int node = 0; node < layout.nodes; node++) {
-      if (Files.exists(DataFolder.fileIn(dataOf(node)))) {
-        try (FileDisk disk = DataFolder.openReadOnly(dataOf(node))) {
-          StoredGroups stored =
-              new StoredGroups(disk, DataFolder.sizesOf(dataOf(node), disk.sizeBytes()));
-          if (!stored.groups().isEmpty() || !stored.damage().isEmpty()) {
-            return false;
-          }
-        }
-      }
+  boolean holdsNoGroup(Layout layout) {
+    return IntStream.range(0, layout.nodes).allMatch(this::isBlank);
+  }
+
+  /** Whether a stopped node's disk shows that it holds no group. */
+  boolean isBlank(int node) {
+    if (!Files.exists(DataFolder.fileIn(dataOf(node)))) {
+      return true;
     }
-    return true;
+    try (FileDisk disk = DataFolder.openReadOnly(dataOf(node))) {
+      StoredGroups stored =
+          new StoredGroups(disk, DataFolder.sizesOf(dataOf(node), disk.sizeBytes()));
+      return stored.groups().isEmpty() && stored.damage().isEmpty();
+    } catch (IOException | UncheckedIOException | UnusableDiskException unreadable) {
+      return false;
+    }
   }
 
   /** Undoes {@link #create} and what the nodes wrote. Only if it {@link #holdsNoGroup}. */

@@ -46,12 +46,18 @@ final class Formation {
 
   /** Waits until every node answers: one that didn't might be in a cluster already. */
   List<NodeReport> awaitNodes() throws InterruptedException {
-    return awaitNodes(address -> false);
+    return awaitNodes(address -> false, address -> false);
   }
 
   /** As {@link #awaitNodes()}, but for those that were declared lost, which never answer. */
   List<NodeReport> awaitMembers() throws InterruptedException {
+    return awaitMembersBut(address -> false);
+  }
+
+  /** Nor does it wait for a node whose process has ended. */
+  List<NodeReport> awaitMembersBut(Predicate<String> ended) throws InterruptedException {
     return awaitNodes(
+        ended,
         address ->
             admin.map().join().nodes().stream()
                 .filter(node -> node.address().equals(address))
@@ -60,12 +66,16 @@ final class Formation {
                 .isPresent());
   }
 
-  private List<NodeReport> awaitNodes(Predicate<String> excused) throws InterruptedException {
+  private List<NodeReport> awaitNodes(Predicate<String> ended, Predicate<String> excused)
+      throws InterruptedException {
     List<NodeReport> reports = new ArrayList<>();
     for (String address : addresses) {
       await(
           "the node at " + address + " doesn't answer",
           () -> {
+            if (ended.test(address)) {
+              return Optional.empty();
+            }
             try {
               NodeReport report = admin.describe(address).join();
               reports.add(report);

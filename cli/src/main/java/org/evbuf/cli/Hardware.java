@@ -28,20 +28,33 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
   private static final double USABLE = 0.9;
 
   static Hardware ofThisMachine(List<String> drives) throws IOException {
-    List<FileStore> stores = new ArrayList<>();
+    List<Object> disks = new ArrayList<>();
     for (String drive : drives) {
-      stores.add(Files.getFileStore(Path.of(drive)));
+      disks.add(diskOf(Path.of(drive)));
     }
     long leastBytes = Long.MAX_VALUE;
-    for (FileStore store : stores) {
-      leastBytes =
-          Math.min(leastBytes, store.getUsableSpace() / Collections.frequency(stores, store));
+    for (int drive = 0; drive < drives.size(); drive++) {
+      long freeBytes = Files.getFileStore(Path.of(drives.get(drive))).getUsableSpace();
+      leastBytes = Math.min(leastBytes, freeBytes / Collections.frequency(disks, disks.get(drive)));
     }
     return new Hardware(
         Runtime.getRuntime().availableProcessors(),
         JvmFlags.machineMemoryBytes(),
         drives,
         leastBytes);
+  }
+
+  /**
+   * Equal for folders that share their free space, wherever they are mounted. Subvolumes of btrfs
+   * and datasets of ZFS do, though each has a device number of its own.
+   */
+  private static Object diskOf(Path drive) throws IOException {
+    FileStore store = Files.getFileStore(drive);
+    return switch (store.type()) {
+      case "btrfs" -> store.name();
+      case "zfs" -> store.name().split("/", 2)[0];
+      default -> Files.getAttribute(drive, "unix:dev");
+    };
   }
 
   /** Chooses whichever of the two the operator has not. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -21,6 +22,7 @@ final class Launch implements AutoCloseable {
   private final boolean newCluster;
   private final Map<Integer, Process> started = new TreeMap<>();
   private boolean settled;
+  private boolean stopped;
 
   Launch(ClusterFolder folder, ClusterFolder.Layout layout, boolean newCluster) {
     this.folder = folder;
@@ -29,28 +31,33 @@ final class Launch implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  synchronized void start(int node, String jvmFlags, List<String> options) throws IOException {
+  synchronized void start(int node, NodeStarter starter, List<String> options) throws IOException {
     if (!settled) {
-      started.put(
-          node,
-          NodeProcesses.start(
-              folder.dataOf(node),
-              Redirect.appendTo(folder.logOf(node).toFile()),
-              jvmFlags,
-              options));
+      Redirect log = Redirect.appendTo(folder.logOf(node).toFile());
+      started.put(node, starter.start(folder.dataOf(node), log, options));
     }
   }
 
-  /** Throws, with the end of its log, if a node has exited. */
-  synchronized void checkRunning() {
+  /** The nodes that have exited, by number, each with the end of its log. */
+  synchronized Map<Integer, String> exits() {
+    Map<Integer, String> exits = new TreeMap<>();
     started.forEach(
         (node, process) -> {
           if (!process.isAlive()) {
-            String words = settled ? "" : "\n" + tail(folder.logOf(node));
-            throw new Failure(
-                "node %d exited with code %d%s".formatted(node, process.exitValue(), words));
+            String words = stopped ? "" : "\n" + tail(folder.logOf(node));
+            exits.put(
+                node, "node %d exited with code %d%s".formatted(node, process.exitValue(), words));
           }
         });
+    return exits;
+  }
+
+  /** Throws if a node has exited. */
+  void checkRunning() {
+    Optional<String> exit = exits().values().stream().findFirst();
+    if (exit.isPresent()) {
+      throw new Failure(exit.get());
+    }
   }
 
   /** By node number. */
@@ -70,6 +77,7 @@ final class Launch implements AutoCloseable {
       return;
     }
     settled = true;
+    stopped = true;
     try {
       NodeProcesses.stop(started().values());
       if (newCluster && folder.holdsNoGroup(layout)) {

@@ -1,10 +1,7 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Objects;
-import java.util.function.Function;
-import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.JvmFlags;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -28,11 +25,6 @@ public final class NodeJvm {
       return;
     }
     System.out.println(flagsFor(node.expectedCapacityBytes(), 1, tls));
-  }
-
-  /** By data folder, since a node may have been resized. */
-  static Function<Path, String> flagsByFolder(long firstBytes, int nodes, boolean tls) {
-    return folder -> flagsFor(DataFolder.capacityBytes(folder, firstBytes), nodes, tls);
   }
 
   /** For each of so many nodes that share this machine. */

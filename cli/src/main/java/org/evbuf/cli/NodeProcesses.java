@@ -2,11 +2,9 @@ package org.evbuf.cli;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -15,8 +13,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The node processes of a server or a one-machine cluster. They are known by their command lines: a
- * file of process ids would, after a crash or a reboot, name processes that are someone else's.
+ * The node processes of a server or a one-machine cluster. They are known by the folders that their
+ * command lines name: a file of process ids would, after a crash or a reboot, name processes that
+ * are someone else's.
  */
 final class NodeProcesses {
   private static final Duration GRACE = Duration.ofSeconds(10);
@@ -34,7 +33,8 @@ final class NodeProcesses {
           node++) {
         List<String> mark =
             List.of(Main.class.getName(), "node", "--dir", folders.get(node).toString());
-        if (Collections.indexOfSubList(arguments, mark) >= 0) {
+        if (Collections.indexOfSubList(arguments, mark) >= 0
+            && meansTheSame(process, folders.get(node))) {
           found.put(node, process);
         }
       }
@@ -49,34 +49,35 @@ final class NodeProcesses {
         .filter(parent -> Collections.indexOfSubList(commandLineOf(parent), mark) >= 0);
   }
 
+  /** Whether a {@link NodeStarter} started the node, and not an operator or a container. */
+  static boolean isManaged(ProcessHandle node) {
+    return wordsOf(node, "environ").stream()
+        .anyMatch(word -> word.startsWith(NodeJvm.VARIABLE + "="));
+  }
+
+  /** In a container, the same path may lead to another folder. */
+  private static boolean meansTheSame(ProcessHandle process, Path folder) {
+    try {
+      // The mounts can be compared even if the folder is gone, or the process is another user's.
+      return wordsOf(process, "mountinfo").equals(wordsOf(ProcessHandle.current(), "mountinfo"))
+          || Files.isSameFile(folder, Path.of("/proc/" + process.pid() + "/root" + folder));
+    } catch (IOException goneOrHidden) {
+      return false;
+    }
+  }
+
   /** {@link ProcessHandle#info} gives no arguments at all once they fill more than a page. */
   private static List<String> commandLineOf(ProcessHandle process) {
+    return wordsOf(process, "cmdline");
+  }
+
+  private static List<String> wordsOf(ProcessHandle process, String file) {
     try {
-      byte[] words = Files.readAllBytes(Path.of("/proc/" + process.pid() + "/cmdline"));
+      byte[] words = Files.readAllBytes(Path.of("/proc/" + process.pid(), file));
       return List.of(new String(words, System.getProperty("native.encoding")).split("\0", -1));
     } catch (IOException goneOrHidden) {
       return List.of();
     }
-  }
-
-  /** Starts a node in a session of its own, so that it outlives this command and its terminal. */
-  static Process start(Path data, Redirect log, String jvmFlags, List<String> options)
-      throws IOException {
-    String launcher = System.getProperty("evbuf.launcher");
-    if (launcher == null) {
-      throw new Failure("starting nodes needs the evbuf launcher; run the command through it");
-    }
-    List<String> command =
-        new ArrayList<>(List.of("setsid", "sh", launcher, "node", "--dir", data.toString()));
-    command.addAll(options);
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
-            .redirectOutput(log)
-            .redirectErrorStream(true);
-    builder.environment().remove(CredentialsOption.VARIABLE);
-    builder.environment().put(NodeJvm.VARIABLE, jvmFlags);
-    return builder.start();
   }
 
   /** Returns once all have exited, having killed any that ignored the request to. */

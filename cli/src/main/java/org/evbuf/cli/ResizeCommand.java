@@ -32,6 +32,7 @@ final class ResizeCommand implements Callable<Integer> {
     for (Path dir : dirs) {
       Output.note("resizing " + dir);
       DataFolder.resize(dir, capacityBytes);
+      NodeCapacities.noteResized(dir);
     }
     output.print(
         "Resized %s to %s."

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.evbuf.protocol.net.Addresses;
+import org.evbuf.protocol.net.DurableFiles;
 import org.evbuf.server.node.NodeOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,7 +86,7 @@ final class ServerCommand implements Callable<Integer> {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
-  private ServerLayout layout() throws IOException {
+  ServerLayout layout() throws IOException {
     SetupFile file = new SetupFile(dir, "server");
     Optional<ServerLayout> noted = file.read(ServerLayout.class);
     List<String> named =
@@ -101,20 +102,42 @@ final class ServerCommand implements Callable<Integer> {
         layout.drives(),
         list -> String.join(",", list));
     file.checkSame("--nodes", nodes, layout.nodes(), String::valueOf);
-    // As it is printed, since the files that were found have been rounded to blocks.
-    file.checkSame(
-        "--capacity",
-        capacityBytes == null ? null : Values.size(capacityBytes),
-        Values.size(layout.capacityBytes()),
-        size -> size);
+    if (noted.isEmpty()) {
+      NodeCapacities.forget(dir);
+    }
+    checkCapacity(file, layout);
     network.checkPorts(layout.nodes());
     if (noted.isEmpty()) {
       for (Path folder : layout.folders()) {
-        Files.createDirectories(folder);
+        DurableFiles.syncNames(Files.createDirectories(folder));
       }
       file.write(layout);
     }
     return layout;
+  }
+
+  /**
+   * It may be that of the first start, or what resizes have made of it. It is compared as it is
+   * printed, since files are rounded to blocks.
+   */
+  private void checkCapacity(SetupFile file, ServerLayout layout) throws IOException {
+    if (capacityBytes == null
+        || Values.size(capacityBytes).equals(Values.size(layout.capacityBytes()))) {
+      return;
+    }
+    long presentBytes = presentBytes(layout);
+    if (capacityBytes < layout.capacityBytes() || capacityBytes > presentBytes) {
+      file.checkSame(
+          "--capacity", Values.size(capacityBytes), Values.size(presentBytes), size -> size);
+    }
+  }
+
+  private long presentBytes(ServerLayout layout) throws IOException {
+    long bytes = 0;
+    for (Path folder : layout.folders()) {
+      bytes += new NodeCapacities(dir, layout.nodeBytes()).bytesOf(folder);
+    }
+    return bytes;
   }
 
   private ServerLayout firstLayout(List<String> named) throws IOException {
@@ -136,7 +159,7 @@ final class ServerCommand implements Callable<Integer> {
       throw new Failure(
           "a server is running on these drives already, as process " + server.get().pid());
     }
-    NodeProcesses.stop(running);
+    NodeProcesses.stop(running.stream().filter(NodeProcesses::isManaged).toList());
   }
 
   private void supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
@@ -144,8 +167,10 @@ final class ServerCommand implements Callable<Integer> {
     stopOrphans(folders);
     Supervisor supervisor =
         new Supervisor(
-            layout.nodeBytes(),
-            NodeJvm.flagsByFolder(layout.nodeBytes(), layout.nodes(), first.credentials().tls()));
+            new NodeStarter(
+                new NodeCapacities(dir, layout.nodeBytes()),
+                layout.nodes(),
+                first.credentials().tls()));
     for (int node = 0; node < layout.nodes(); node++) {
       supervisor.keepRunning(
           Addresses.plusPorts(first.advertise(), node),

@@ -5,6 +5,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.evbuf.cli.ClusterFolder.Layout;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
@@ -106,19 +108,29 @@ final class StartCommand implements Callable<Integer> {
               ? Credentials.none(Role.OPERATOR)
               : Credentials.load(credentialsOf(layout, Role.OPERATOR));
       Map<Integer, ProcessHandle> running = folder.running(layout.nodes());
-      checkPortsFree(layout, running.keySet());
+      Map<Integer, String> barred = barredNodes(folder, layout, running.keySet());
       if (existing.isEmpty()) {
+        if (!barred.isEmpty()) {
+          throw new Failure(barred.values().iterator().next());
+        }
         folder.create(layout);
       }
-      var jvmFlagsOf =
-          NodeJvm.flagsByFolder(layout.capacityBytes(), layout.nodes(), operator.tls());
+      NodeStarter starter =
+          new NodeStarter(folder.capacities(layout), layout.nodes(), operator.tls());
       try (Launch launch = new Launch(folder, layout, existing.isEmpty())) {
         for (int node = 0; node < layout.nodes(); node++) {
-          if (!running.containsKey(node)) {
-            launch.start(node, jvmFlagsOf.apply(folder.dataOf(node)), optionsOf(layout, node));
+          if (!running.containsKey(node) && !barred.containsKey(node)) {
+            launch.start(node, starter, optionsOf(layout, node));
           }
         }
-        awaitCluster(layout, operator, launch, existing.isPresent());
+        if (existing.isPresent()) {
+          // Whatever ails some nodes or groups, the others serve, and a salvage needs them up.
+          launch.keep();
+          awaitReopened(layout, operator, launch, barred);
+        } else {
+          awaitCluster(layout, operator, launch, false);
+          launch.keep();
+        }
         Map<Integer, ProcessHandle> all = new TreeMap<>(running);
         all.putAll(launch.started());
         print(folder, layout, all, running.keySet());
@@ -169,17 +181,30 @@ final class StartCommand implements Callable<Integer> {
     return Credentials.fileOf(Path.of(layout.credentialsDir()), role);
   }
 
-  /** Before any node starts: a new node would join another cluster that it found at a seed. */
-  private static void checkPortsFree(Layout layout, Set<Integer> running) {
-    for (int node = 0; node < layout.nodes(); node++) {
-      if (!running.contains(node)) {
-        try (ServerSocket socket = new ServerSocket()) {
-          socket.bind(Addresses.resolve(layout.address(node)));
-        } catch (IOException e) {
-          throw new Failure("can't listen on " + layout.address(node) + ": " + e.getMessage(), e);
+  /**
+   * The stopped nodes that must not be started, with the reason: those whose port is taken, and
+   * then the blank ones too, which would join another cluster that they found at a seed.
+   */
+  private static Map<Integer, String> barredNodes(
+      ClusterFolder folder, Layout layout, Set<Integer> running) {
+    List<Integer> stopped =
+        IntStream.range(0, layout.nodes()).filter(node -> !running.contains(node)).boxed().toList();
+    Map<Integer, String> barred = new LinkedHashMap<>();
+    for (int node : stopped) {
+      try (ServerSocket socket = new ServerSocket()) {
+        socket.bind(Addresses.resolve(layout.address(node)));
+      } catch (IOException e) {
+        barred.put(node, "can't listen on " + layout.address(node) + ": " + e.getMessage());
+      }
+    }
+    if (barred.keySet().stream().anyMatch(node -> node < SEEDS)) {
+      for (int node : stopped) {
+        if (!barred.containsKey(node) && folder.isBlank(node)) {
+          barred.put(node, "node " + node + " is empty, and waits until that port is free");
         }
       }
     }
+    return barred;
   }
 
   private static List<String> optionsOf(Layout layout, int node) {
@@ -187,7 +212,6 @@ final class StartCommand implements Callable<Integer> {
     List<String> options = new ArrayList<>();
     options.add("--listen=" + layout.address(node));
     options.add("--zone=node" + node);
-    options.add("--capacity=" + layout.capacityBytes() + "B");
     options.add("--seeds=" + String.join(",", seeds));
     if (layout.httpPort() != 0) {
       options.add("--http-port=" + (layout.httpPort() + node));
@@ -206,13 +230,43 @@ final class StartCommand implements Callable<Integer> {
           new Formation(client.admin(), layout.addresses(), wait, launch::checkRunning);
       List<NodeReport> reports = reopening ? formation.awaitMembers() : formation.awaitNodes();
       formation.formOnce(reports, layout.shape());
-      if (reopening) {
-        // Should some groups have lost their majority, salvaging them needs the nodes up.
-        launch.keep();
-      }
       formation.awaitReady(reports);
-      launch.keep();
     }
+  }
+
+  /** If some nodes don't run, it fails once the others answer. */
+  private void awaitReopened(
+      Layout layout, Credentials operator, Launch launch, Map<Integer, String> barred)
+      throws InterruptedException {
+    if (barred.isEmpty()) {
+      try {
+        awaitCluster(layout, operator, launch, true);
+        return;
+      } catch (Failure failure) {
+        if (launch.exits().isEmpty()) {
+          throw failure;
+        }
+      }
+    }
+    List<String> started = launch.started().keySet().stream().map(layout::address).toList();
+    if (!started.isEmpty()) {
+      try (EvbufClient client =
+          EvbufClient.connect(ClientOptions.of(started).withCredentials(operator))) {
+        new Formation(client.admin(), started, wait, () -> {})
+            .awaitMembersBut(
+                address -> launch.exits().containsKey(layout.addresses().indexOf(address)));
+      } catch (Failure silence) {
+        Output.note(String.valueOf(silence.getMessage()));
+      }
+    }
+    List<String> reasons = new ArrayList<>(barred.values());
+    reasons.addAll(launch.exits().values());
+    throw new Failure(
+        "%s\nThat leaves %d of %s running. The same command starts the rest"
+            .formatted(
+                String.join("\n", reasons),
+                layout.nodes() - reasons.size(),
+                Values.count(layout.nodes(), "node")));
   }
 
   private void print(

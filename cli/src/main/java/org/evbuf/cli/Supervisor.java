@@ -6,15 +6,13 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import org.evbuf.server.node.DataFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,14 +25,23 @@ final class Supervisor {
 
   private static final long MOST_PAUSE_S = 30;
 
-  private final long nodeBytes;
-  private final Function<Path, String> jvmFlagsOf;
-  private final Map<Path, ProcessHandle> processes = new HashMap<>();
-  private final CountDownLatch stopping = new CountDownLatch(1);
+  /** Once every node has failed so often in a row, the fault may be this process's own. */
+  private static final int MOST_FAILED_STARTS = 3;
 
-  Supervisor(long nodeBytes, Function<Path, String> jvmFlagsOf) {
-    this.nodeBytes = nodeBytes;
-    this.jvmFlagsOf = jvmFlagsOf;
+  /** The exit codes after SIGKILL and SIGTERM. */
+  private static final Set<Integer> SIGNALLED = Set.of(137, 143);
+
+  private final NodeStarter starter;
+  private final Map<Path, ProcessHandle> processes = new HashMap<>();
+  private final Map<Path, Integer> failedStarts = new HashMap<>();
+  private final CountDownLatch stopping = new CountDownLatch(1);
+  private volatile boolean gaveUp;
+
+  /** How a node's run ended. A signal says nothing of whether it can start. */
+  private record End(String words, boolean signalled) {}
+
+  Supervisor(NodeStarter starter) {
+    this.starter = starter;
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "evbuf-stop"));
   }
 
@@ -52,8 +59,12 @@ final class Supervisor {
     keeper.start();
   }
 
+  /** Throws if no node can be started, so that whatever started the server does so afresh. */
   void awaitStop() throws InterruptedException {
     stopping.await();
+    if (gaveUp) {
+      throw new Failure("this server can start none of its nodes, and exits. Its log says why");
+    }
   }
 
   private void runAgainAndAgain(String address, Path folder, List<String> options) {
@@ -61,50 +72,57 @@ final class Supervisor {
       long pauseS = 0;
       while (!stopping.await(pauseS, TimeUnit.SECONDS)) {
         long startNs = System.nanoTime();
-        String end = runOnce(address, folder, options);
+        End end = runOnce(address, folder, options);
         boolean lasted = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs) > MOST_PAUSE_S;
         pauseS = lasted || pauseS == 0 ? LEAST_PAUSE_S : Math.min(2 * pauseS, MOST_PAUSE_S);
         if (stopping.getCount() > 0) {
-          LOG.warn("Node {} {}. The next try is in {} s", address, end, pauseS);
+          LOG.warn("Node {} {}. The next try is in {} s", address, end.words, pauseS);
         }
+        count(folder, !lasted && !end.signalled);
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
     }
   }
 
-  /** Says how it ended. */
-  private String runOnce(String address, Path folder, List<String> options)
+  private synchronized void count(Path folder, boolean failed) {
+    failedStarts.put(folder, failed ? failedStarts.getOrDefault(folder, 0) + 1 : 0);
+    long failing = failedStarts.values().stream().filter(n -> n >= MOST_FAILED_STARTS).count();
+    if (failing == starter.nodes()
+        && processes.values().stream().noneMatch(ProcessHandle::isAlive)) {
+      gaveUp = true;
+      stopping.countDown();
+    }
+  }
+
+  private End runOnce(String address, Path folder, List<String> options)
       throws InterruptedException {
     // It would come up empty on the disk below the mount point, and its data would be given up.
     if (!Files.isDirectory(folder)) {
-      return "has no folder %s: mount its drive or, if that is new, make the folder"
-          .formatted(folder);
+      return new End(
+          "has no folder %s: mount its drive or, if that is new, make the folder".formatted(folder),
+          false);
     }
     Process process;
     try {
       process = start(folder, options);
-    } catch (IOException e) {
-      return "can't be started: " + e.getMessage();
+    } catch (IOException | Failure e) {
+      return new End("can't be started: " + e.getMessage(), false);
     }
     try (BufferedReader log = process.inputReader()) {
       log.lines().forEach(line -> System.err.println(address + " " + line));
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("The log of {} can't be read", address, e);
     }
-    return "has exited with code " + process.waitFor();
+    int code = process.waitFor();
+    return new End("has exited with code " + code, SIGNALLED.contains(code));
   }
 
   private synchronized Process start(Path folder, List<String> options) throws IOException {
     if (stopping.getCount() == 0) {
       throw new IOException("the server stops");
     }
-    List<String> arguments = new ArrayList<>(options);
-    if (!Files.exists(DataFolder.fileIn(folder))) {
-      arguments.add("--capacity=" + nodeBytes + "B");
-    }
-    Process process =
-        NodeProcesses.start(folder, Redirect.PIPE, jvmFlagsOf.apply(folder), arguments);
+    Process process = starter.start(folder, Redirect.PIPE, options);
     processes.put(folder, process.toHandle());
     return process;
   }

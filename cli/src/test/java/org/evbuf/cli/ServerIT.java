@@ -2,6 +2,7 @@ package org.evbuf.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -157,6 +158,99 @@ class ServerIT {
       load.finishAndCheck();
       assertThat(load.notSaved()).isEmpty();
     }
+  }
+
+  @Test
+  void aReplacedDriveGetsTheCapacityOfTheLastResize() throws Exception {
+    stop(awaitNodes(start(0, FIRST_START)));
+    shell.evbuf("node resize a0/node0 b0/node1 --capacity 200M").ok();
+    Files.move(folder.resolve("b0"), folder.resolve("broken"));
+    Files.createDirectories(folder.resolve("b0/node1"));
+
+    stop(awaitNodes(start(0, FIRST_START)));
+
+    assertThat(folder.resolve("b0/node1/data")).hasSize(200 << 20);
+    awaitNodes(start(0, " --capacity 400M"));
+  }
+
+  @Test
+  void aServerThatCanStartNoNodeExits() throws Exception {
+    Shell.Job server = awaitNodes(start(0, FIRST_START));
+    Files.move(folder.resolve("a0"), folder.resolve("a-unmounted"));
+    Files.move(folder.resolve("b0"), folder.resolve("b-unmounted"));
+
+    server.process().children().forEach(ProcessHandle::destroyForcibly);
+
+    Shell.Result end = server.finish();
+    assertThat(end.code()).isEqualTo(Exit.FAILED);
+    assertThat(end.err()).contains("can start none of its nodes");
+  }
+
+  /** The copy of Java loses the helper through which a JVM starts children by default. */
+  @Test
+  void aNodeIsRestartedAfterAnUpdateOfJava() throws Exception {
+    shell.run("cp", "-rL", System.getProperty("java.home"), "jdk");
+    shell.environment.put("JAVA_HOME", folder.resolve("jdk").toString());
+    Shell.Job server = awaitNodes(start(0, FIRST_START));
+    Files.delete(folder.resolve("jdk/lib/jspawnhelper"));
+
+    server.process().children().findFirst().orElseThrow().destroyForcibly();
+
+    awaitLog(server, "(?s)has exited.*(Serving|can't be started)");
+    assertThat(server.err()).content().doesNotContain("can't be started");
+  }
+
+  @Test
+  void aNodeThatWasStartedByHandIsNoOrphan() throws Exception {
+    stop(awaitNodes(start(0, FIRST_START)));
+    Path data = folder.toRealPath().resolve("a0/node0");
+    Shell.Job node = shell.background("node --dir " + data + " --listen " + address(5));
+    awaitLog(node, "Serving");
+
+    awaitLog(start(0, ""), "Serving \\S+node1");
+
+    assertThat(node.process().isAlive()).isTrue();
+  }
+
+  @Test
+  void aServerInAContainerMayHaveDrivesOfTheSameNames() throws Exception {
+    Shell.Job guest =
+        inContainer(
+            "mkdir a0 b0 va vb; mount --bind va a0; mount --bind vb b0",
+            "server --dir guest --drive a0,b0 --listen " + address(6) + FIRST_START);
+    List<ProcessHandle> nodes = awaitNodes(guest).process().children().toList();
+    try {
+      guest.process().destroyForcibly().waitFor();
+
+      awaitNodes(start(0, FIRST_START));
+
+      assertThat(List.of(port + 6, port + 7)).noneMatch(Ports::isFree);
+    } finally {
+      nodes.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  @Test
+  void twoMountsOfOneDiskShareItsRoom() throws Exception {
+    Shell.Job server =
+        inContainer(
+            "mkdir disk a b; mount -t tmpfs -o size=300M none disk; mkdir disk/a disk/b;"
+                + " mount --bind disk/a a; mount --bind disk/b b",
+            "server --dir s --drive a,b --nodes 2 --listen " + address(0));
+
+    awaitLog(server, "this server has");
+    server.process().destroy();
+
+    assertThat(server.finish().err()).contains("2 nodes of 135M");
+  }
+
+  /** With mounts of its own, which nothing else sees. */
+  private Shell.Job inContainer(String mounts, String line) throws Exception {
+    assumeTrue(shell.run("unshare", "-Urm", "true").code() == 0, "user namespaces are allowed");
+    String launcher = Shell.installation().resolve("bin/evbuf").toString();
+    return shell.start(
+        List.of("unshare", "-Urm", "sh", "-ec", mounts + "; exec \"$0\" " + line, launcher),
+        new byte[0]);
   }
 
   private Shell.Job start(int server, String options) throws IOException, InterruptedException {

@@ -107,6 +107,30 @@ class SetupIT {
   }
 
   @Test
+  void aNodeThatCannotStartLeavesTheOthersServing() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 3")) {
+      cluster.evbuf("run open 1 --subdetectors 1").ok();
+      cluster.shell.evbuf("put 1 1 0 -", new byte[] {42}).ok();
+      cluster.evbuf("cluster wait").ok();
+
+      cluster.evbuf("cluster stop --dir c").ok();
+      try (var unused = new ServerSocket(cluster.port + 2, 1, InetAddress.getLoopbackAddress())) {
+        cluster
+            .evbuf("cluster start --dir c")
+            .exits(Exit.FAILED, "can't listen on " + cluster.address(2));
+      }
+      assertThat(cluster.evbuf("get 1 1 0 --timeout 1m").ok().bytes()).containsExactly(42);
+
+      cluster.evbuf("cluster stop --dir c").ok();
+      shell.run("truncate", "--size=100M", "c/node2/data").ok();
+      assertThat(cluster.evbuf("cluster start --dir c").exits(Exit.FAILED, "node 2 exited").err())
+          .contains("2 of 3 nodes running")
+          .doesNotContain("leave the capacity out");
+      assertThat(cluster.evbuf("get 1 1 0 --timeout 1m").ok().bytes()).containsExactly(42);
+    }
+  }
+
+  @Test
   void stopSignalsOnlyItsOwnNodesAndKeepsTheirData() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 1")) {
       cluster.evbuf("run open 1 --subdetectors 1").ok();
