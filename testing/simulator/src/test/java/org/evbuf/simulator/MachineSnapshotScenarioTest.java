@@ -70,6 +70,7 @@ class MachineSnapshotScenarioTest {
 
   private void fork(int nodes) {
     scenario = new Scenario(nodes, RunSettings.of(1).withRangeWidth(4096));
+    scenario.introduceReadout();
     scenario.pass(2_000);
     holder = scenario.ownerOf(0);
     SimNode restored = scenario.followersOf(0).get(0);

@@ -45,6 +45,7 @@ class RestartScenarioTest {
 
     RolledBack(int nodes, int events, int settleMs, Consumer<SimNode> stop) {
       scenario = new Scenario(nodes, RunSettings.of(1));
+      scenario.introduceReadout();
       scenario.pass(2_000);
       group = scenario.groupOf(0);
       witness = scenario.ownerOf(0);
@@ -277,7 +278,7 @@ class RestartScenarioTest {
     long identity = fault.witness.report().id();
     fault.goOnWithoutTheWitness();
     fault.scenario.pass(replacedMeanwhile ? 30_000 : 0);
-    fault.witness.disk().failReadsOf(bytes(fault.older.host().address()));
+    assertThat(fault.witness.disk().rot(bytes(fault.older.host().address()))).isPositive();
 
     fault.witness.start();
     assertThat(fault.witness.report().replicas()).as("it distrusts its disk").isEmpty();

@@ -219,12 +219,16 @@ public final class SimNode {
   /** Copies the machine's disk and markers. Run the result while it is stopped, to restore both. */
   public Runnable snapshot() {
     SimDisk.Backup backup = disk.backUp();
-    Map<Long, byte[]> memory = new HashMap<>();
-    markers.forEach((id, marker) -> memory.put(id, marker.array().clone()));
+    Map<Long, ByteBuffer> memory = new HashMap<>();
+    markers.forEach((id, marker) -> memory.put(id, copyOf(marker)));
     return () -> {
       restore(backup);
-      memory.forEach((id, marker) -> markers.put(id, ByteBuffer.wrap(marker.clone())));
+      memory.forEach((id, marker) -> markers.put(id, copyOf(marker)));
     };
+  }
+
+  private static ByteBuffer copyOf(ByteBuffer marker) {
+    return ByteBuffer.allocate(Marker.BYTES).put(0, marker, 0, Marker.BYTES);
   }
 
   /** Ends the process. The machine keeps its markers. */
