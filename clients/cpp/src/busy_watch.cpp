@@ -95,7 +95,8 @@ class BusyWatch::Follower {
       trouble_ = trouble;
       busy_ = busy;
     }
-    if (is_news) warn("the watch says busy, as it can't read the signal: " + *trouble);
+    if (is_news)
+      warn_unless_stalled("the watch says busy, as it can't read the signal: " + *trouble);
   }
 
   Client client_;

@@ -162,7 +162,8 @@ void Sender::exchange(Batch batch) {
     dial_at_ = resend_at_;
     if (!held_.empty() && logged_ != error.what()) {
       logged_ = error.what();
-      warn("the writer of run " + std::to_string(run_) + " keeps its fragments: " + logged_);
+      warn_unless_stalled("the writer of run " + std::to_string(run_) +
+                          " keeps its fragments: " + logged_);
     }
   }
   greeting_by_.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <sys/uio.h>
@@ -44,6 +45,12 @@ inline void warn(std::string_view line, std::string_view start = "evbuf: ") {
   };
   const iovec pieces[] = {piece(start), piece(line), piece("\n")};
   while (writev(STDERR_FILENO, pieces, 3) < 0 && errno == EINTR) continue;
+}
+
+// For a thread that must go on to mend the trouble. A stalled log loses the line.
+inline void warn_unless_stalled(std::string_view line) {
+  pollfd log{STDERR_FILENO, POLLOUT, 0};
+  if (poll(&log, 1, 0) > 0) warn(line);
 }
 
 constexpr std::string_view kWriterSays = "evbuf::Writer: ";

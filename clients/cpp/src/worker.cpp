@@ -154,7 +154,7 @@ class Worker::Loop {
     std::unique_lock lock(mutex_);
     if (std::exchange(trouble_, trouble) == trouble || trouble.empty()) return;
     lock.unlock();
-    warn("the worker is held up: " + trouble);
+    warn_unless_stalled("the worker is held up: " + trouble);
   }
 
   void receive_all() {

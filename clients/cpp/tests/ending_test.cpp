@@ -1,4 +1,5 @@
 // A writer in a program that is interrupted or ends. Each case is a process of its own.
+#include <fcntl.h>
 #include <malloc.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -128,6 +129,20 @@ void a_close_ends_although_on_outcome_never_returns() {
     evbuf::Writer& writer = stuck_writer({[](auto&, auto&) { std::this_thread::sleep_for(1h); }});
     CHECK(refusal_of([&] { writer.close(); }) == evbuf::Answer::unknown);
     _exit(0);
+  });
+}
+
+void it_dials_anew_although_its_log_is_stalled() {
+  output_of([] {
+    int log[2];
+    CHECK(pipe2(log, O_NONBLOCK) == 0);
+    while (write(log[1], "x", 1) == 1) continue;
+    CHECK(fcntl(log[1], F_SETFL, 0) == 0 && dup2(log[1], STDERR_FILENO) >= 0);
+    auto* gateway = new ScriptedGateway(
+        {[](int socket) { shutdown(socket, SHUT_RDWR); }, saying("*1\r\n+SAVED\r\n")});
+    evbuf::Writer writer = evbuf::Client(gateway->options).writer(1);
+    writer.put({1, 0, "x"});
+    _exit(writer.try_close() ? 0 : 2);
   });
 }
 
@@ -262,6 +277,7 @@ int main() try {
   its_close_ends_although_on_outcome_has_thrown();
   its_close_ends_although_all_threads_share_one_arena();
   a_close_ends_although_on_outcome_never_returns();
+  it_dials_anew_although_its_log_is_stalled();
   every_orderly_end_prints_the_losses();
   a_terminate_handler_that_is_newer_than_the_writer_runs_after_it();
   a_terminate_handler_that_was_taken_back_does_not_run();

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import logging
 import math
 import signal
 import socket
@@ -98,6 +99,25 @@ class LinkTest(unittest.TestCase):
             drop_packets(first)
             listener.settimeout(20)
             listener.accept()[0].close()
+
+    def test_a_worker_dials_anew_although_its_log_is_stalled(self) -> None:
+        go_on = threading.Event()
+        stalled = logging.Handler()
+        stalled.addFilter(lambda _: not go_on.wait())
+        logging.getLogger("evbuf").addHandler(stalled)
+        self.addCleanup(logging.getLogger("evbuf").removeHandler, stalled)
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            Client(port=listener.getsockname()[1]).work(lambda _: None),
+            listener,
+        ):
+            try:
+                listener.settimeout(20)
+                listener.accept()[0].close()
+                with listener.accept()[0] as second:
+                    self.assertIn(b"SETNAME", second.recv(1024))
+            finally:
+                go_on.set()
 
     def test_a_workers_news_outlast_a_short_break(self) -> None:
         with (

@@ -14,9 +14,9 @@ _LAST_LINES_S = 0.5
 
 
 class BackgroundLog:
-    """Logs for a thread that a signal handler may wait for.
+    """Logs for a thread that must not wait.
 
-    The code that the signal interrupted may hold the log's lock, so another thread takes it.
+    The log may be stalled, or code that a signal has interrupted may hold its lock.
     """
 
     def __init__(self) -> None:

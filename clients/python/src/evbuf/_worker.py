@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from evbuf._link import Link, checked
-from evbuf._log import LOG
+from evbuf._log import LOG, BackgroundLog
 from evbuf._resp import Command, outcome_of
 from evbuf._threads import longest_sleep_s, start_daemon
 from evbuf._values import Action, Answer, Claim, Outcome, RefusedError
@@ -100,6 +100,7 @@ class Worker:
         self._give_up_at = math.inf
         self._ended = False
         self._trouble = ""
+        self._log = BackgroundLog()
         self._failure: BaseException | None = None
 
         tasks = [self._keep_receiving, self._keep_telling, self._keep_reporting]
@@ -151,7 +152,7 @@ class Worker:
     def _warn(self, trouble: str) -> None:
         """Once for as long as it lasts."""
         if trouble and trouble != self._trouble:
-            LOG.warning("The worker is held up: %s", trouble)
+            self._log.warn(f"The worker is held up: {trouble}")
         self._trouble = trouble
 
     def _keep_receiving(self) -> None:
@@ -348,6 +349,7 @@ class Worker:
                 news, self._untold = self._untold or [("ALIVE",)], []
             self._guard(self._send, loop, news)
         self._tell_link.close()
+        self._log.close()
 
     def _send(self, loop: int, news: list[Command]) -> None:
         try:

@@ -1,5 +1,6 @@
 package org.evbuf.gateway;
 
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
 final class Arguments {
+  static final int MAX_KEYWORD_BYTES = 64;
+
+  /** More than a list of all subdetectors takes. Working on a longer word would hold others up. */
+  private static final int MAX_TEXT_BYTES = 32 << 10;
+
   private static final int QUOTED_CHARS = 40;
   private static final int PLAIN_DIGITS = 18;
 
@@ -53,11 +59,18 @@ final class Arguments {
   }
 
   String text(String name) {
-    return new String(bytes(name), StandardCharsets.UTF_8);
+    return textOf(bytes(name), name, MAX_TEXT_BYTES);
+  }
+
+  private String textOf(byte[] word, String name, int maxBytes) {
+    if (word.length > maxBytes) {
+      throw invalid(name + " has at most " + maxBytes + " bytes, not " + word.length);
+    }
+    return new String(word, StandardCharsets.UTF_8);
   }
 
   String keyword() {
-    return text("a keyword").toUpperCase(Locale.ROOT);
+    return textOf(bytes("a keyword"), "a keyword", MAX_KEYWORD_BYTES).toUpperCase(Locale.ROOT);
   }
 
   long run() {
@@ -89,7 +102,7 @@ final class Arguments {
             && Long.compareUnsigned(value, min) >= 0
             && Long.compareUnsigned(value, max) <= 0
         ? value
-        : parse(new String(word, StandardCharsets.UTF_8), name, min, max);
+        : parse(textOf(word, name, MAX_TEXT_BYTES), name, min, max);
   }
 
   /** Spares the keys of a batch their strings. Returns -1 for all but a few decimal digits. */
@@ -112,6 +125,19 @@ final class Arguments {
     return Selection.of(
         Spelling.numbers(
             word, each -> (int) parse(each, "subdetector", 0, Limits.MAX_SUBDETECTORS - 1)));
+  }
+
+  /** The heap that two words will take, if they are {@code WITH} and a valid selection. */
+  static int bytesOfSelection(List<byte[]> pair) {
+    if (!new AsciiString(pair.get(0), false).contentEqualsIgnoreCase("WITH")) {
+      return 0;
+    }
+    try {
+      Arguments list = new Arguments(new Command(null, pair, Map.of(), 0, null), "");
+      return Integer.BYTES * list.selection().subdetectors().length;
+    } catch (EvbufException | IllegalArgumentException refusedOnceItStarts) {
+      return 0;
+    }
   }
 
   void end() {

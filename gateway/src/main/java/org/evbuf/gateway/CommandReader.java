@@ -42,6 +42,9 @@ final class CommandReader implements RespParser.Listener {
   /** More than any number in a key takes, and about what a value's digest costs. */
   private static final int KEY_BYTES = 96;
 
+  /** More than a verdict takes with its longest result and streams. */
+  private static final int MAX_VERDICT_BYTES = 32 << 10;
+
   /** An empty word, as it is sent. */
   private static final int LEAST_WORD_BYTES = "$0\r\n\r\n".length();
 
@@ -187,11 +190,27 @@ final class CommandReader implements RespParser.Listener {
       return true;
     } else if (bytes + cost <= MemoryBudget.SMALL_BYTES) {
       memory.take(cost);
-    } else if (!session.isAuthenticated() || !memory.tryTake(cost)) {
+    } else if (!session.isAuthenticated() || !tryTakeLarge(cost)) {
       return false;
     }
     bytes += cost;
     return true;
+  }
+
+  /** Claims may hold all memory, and only their verdicts free it. */
+  private boolean tryTakeLarge(int cost) {
+    boolean verdict = verb != null && verb.actsOnClaim() && bytes + cost <= MAX_VERDICT_BYTES;
+    return verdict ? memory.tryTakeFromReserve(cost) : memory.tryTake(cost);
+  }
+
+  /** A few bytes such as {@code 0-3999} become a long list once the command starts. */
+  private void countSelection() {
+    int count = words.size();
+    if (count > 2
+        && !isPut()
+        && !tryTake(Arguments.bytesOfSelection(words.subList(count - 2, count)))) {
+      refuse(session.isAuthenticated() ? MemoryBudget.FULL : Session.NOT_AUTHENTICATED);
+    }
   }
 
   private static int roomForKeys(int words) {
@@ -237,6 +256,7 @@ final class CommandReader implements RespParser.Listener {
     if (refusal == null) {
       verb = words.isEmpty() ? Verb.named(word) : verb;
       words.add(word);
+      countSelection();
     }
     if (--wordsLeft > 0) {
       if (words.size() == 1 && isPut() && session.isAuthenticated()) {

@@ -82,6 +82,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** The first running command's reply, while it waits for room to read its next page. */
   private @Nullable PagedResult unfinished;
 
+  /** The reply for which it has the gateway's spare page, until that page is sent. */
+  private @Nullable PagedResult onSparePage;
+
   private boolean polling;
   private long sends;
   private boolean watchingForDeadlock;
@@ -180,6 +183,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     session.close();
     reader.discard();
     outbox.discard();
+    returnSparePageIfSent();
     waiting.forEach(each -> memory.release(each.bytes()));
     waiting.clear();
     for (Running each : running) {
@@ -248,6 +252,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     progressed = true;
     sends++;
     deadlocked = false;
+    returnSparePageIfSent();
     if (!waiting.isEmpty() || unfinished != null || !channel.config().isAutoRead()) {
       wake();
     }
@@ -380,7 +385,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void fetchPage(PagedResult paged) {
-    if (memory.tryTakeFromReserve(EventFragments.PAGE_BYTES)) {
+    if (memory.tryTakeFromReserve(EventFragments.PAGE_BYTES) || tryTakeSparePage(paged)) {
       unfinished = null;
       Running first = running.remove();
       running.addFirst(running(first.command(), paged.fetch()));
@@ -392,6 +397,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             wake();
           };
       channel.eventLoop().schedule(again, MEMORY_POLL_MS, MILLISECONDS);
+    }
+  }
+
+  private boolean tryTakeSparePage(PagedResult paged) {
+    boolean taken = outbox.bytes() == 0 && memory.tryTakeSparePage(EventFragments.PAGE_BYTES);
+    onSparePage = taken ? paged : onSparePage;
+    return taken;
+  }
+
+  private void returnSparePageIfSent() {
+    PagedResult paged = onSparePage;
+    if (paged != null
+        && (!channel.isActive()
+            || (outbox.bytes() == 0 && (paged.equals(unfinished) || paged.isComplete())))) {
+      onSparePage = null;
+      memory.returnSparePage();
     }
   }
 

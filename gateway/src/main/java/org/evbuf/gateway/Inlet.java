@@ -140,7 +140,7 @@ final class Inlet extends ChannelInboundHandlerAdapter {
   }
 
   private void count(long bytes) {
-    memory.release(countedBytes - bytes);
+    memory.addUnparsed(bytes - countedBytes);
     countedBytes = bytes;
   }
 }

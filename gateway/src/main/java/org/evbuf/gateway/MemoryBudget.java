@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
@@ -36,6 +37,9 @@ final class MemoryBudget {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
+  private final AtomicLong unparsedBytes = new AtomicLong();
+  private final AtomicBoolean sparePageTaken = new AtomicBoolean();
+
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
@@ -52,6 +56,27 @@ final class MemoryBudget {
 
   boolean tryTakeFromReserve(long bytes) {
     return tryTake(bytes, limitBytes + RESERVE_BYTES / 2);
+  }
+
+  /**
+   * Takes a page whether or not it fits, for one reply at a time. The reserve may be held by
+   * commands that wait behind unfinished replies.
+   */
+  boolean tryTakeSparePage(long bytes) {
+    boolean free = sparePageTaken.compareAndSet(false, true);
+    take(free ? bytes : 0);
+    return free;
+  }
+
+  /** Its bytes are released as any others are. */
+  void returnSparePage() {
+    sparePageTaken.set(false);
+  }
+
+  /** Counts more or, if negative, fewer bytes of batches that have yet to get room. */
+  void addUnparsed(long bytes) {
+    unparsedBytes.addAndGet(bytes);
+    release(-bytes);
   }
 
   /** Claims drain the cluster, so small ones pass the limit. They leave room for their pages. */
@@ -94,8 +119,9 @@ final class MemoryBudget {
     }
   }
 
+  /** What waiting batches hold doesn't count, since only their turns free it. */
   private boolean tryTakeForKeys(int bytes) {
-    return tryTake(bytes, limitBytes + KEYS_RESERVE_BYTES);
+    return tryTake(bytes, limitBytes + KEYS_RESERVE_BYTES + unparsedBytes.get());
   }
 
   /** Counts memory that is taken whether or not it fits. */

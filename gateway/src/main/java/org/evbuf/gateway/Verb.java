@@ -206,7 +206,9 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
       ALL.stream().collect(Collectors.toUnmodifiableMap(Verb::name, verb -> verb));
 
   static @Nullable Verb named(byte[] name) {
-    return BY_NAME.get(new String(name, StandardCharsets.ISO_8859_1).toUpperCase(Locale.ROOT));
+    return name.length > Arguments.MAX_KEYWORD_BYTES
+        ? null
+        : BY_NAME.get(new String(name, StandardCharsets.ISO_8859_1).toUpperCase(Locale.ROOT));
   }
 
   /** PING and its like say nothing of which cluster the connection means. */
