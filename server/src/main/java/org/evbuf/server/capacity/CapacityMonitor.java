@@ -59,6 +59,7 @@ public final class CapacityMonitor {
 
   private boolean outgrown;
   private boolean overfull;
+  private boolean crowdedByNumbers;
   private long storedBeforeBytes;
   private long changedMs;
   private BitSet votedIn = new BitSet();
@@ -115,6 +116,7 @@ public final class CapacityMonitor {
     long cleanBytes = records.snapshot().cleanBytes();
     storedBytes = 0;
     long keptBytes = 0;
+    long numbersBytes = 0;
     long builtEvents = 0;
     long builtBytes = 0;
     long payloadBytes = 0;
@@ -125,6 +127,7 @@ public final class CapacityMonitor {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       keptBytes += replica.queries().keptBytes();
+      numbersBytes += replica.queries().finishedBytes();
       builtEvents += replica.queries().unheldEvents();
       builtBytes += replica.queries().builtBytes();
       payloadBytes += replica.payloads().storedBytes() + replica.payloads().lackingBytes();
@@ -183,6 +186,7 @@ public final class CapacityMonitor {
     Room whole =
         new Room(onDisk + diskRoomBytes + space.openSegmentsRoomBytes(), inMemory + indexRoomBytes);
     countMovedIn(whole.diskBytes());
+    crowdedByNumbers = 4 * numbersBytes >= Math.min(whole.diskBytes(), whole.heapBytes());
     shares.survey(
         replicas.ofEvents(),
         whole.plus(new Room(excessOnDisk, excessBytes)),
@@ -320,6 +324,7 @@ public final class CapacityMonitor {
         Math.min(ordinary.heapBytes(), Math.min(headroomBytes, ordinary.diskBytes()) / 2)
             / 4
             / groups,
+        crowdedByNumbers,
         load.get());
   }
 
@@ -349,7 +354,7 @@ public final class CapacityMonitor {
     return warning.raised() || intake != NodeHealth.Intake.ALL;
   }
 
-  /** Of the open runs that have a share, and events here. */
+  /** Of the runs that have a share, and events here. */
   public Collection<ShareSignal> shares() {
     return shares.signals();
   }

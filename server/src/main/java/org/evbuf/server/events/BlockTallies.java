@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ final class BlockTallies extends Item {
   private final Map<Long, OfRun> byRun = new LinkedHashMap<>();
 
   private final List<BlockTally> unlinked = new ArrayList<>();
+  private final Map<Long, Long> heapBytesByRun = new HashMap<>();
   private long savedBytes;
   private long heapBytes;
   private long runBytes;
@@ -93,7 +95,9 @@ final class BlockTallies extends Item {
 
   private void count(BlockTally tally, long sign) {
     savedBytes += sign * tally.bytes();
-    heapBytes += sign * tally.heapBytes();
+    long bytes = sign * tally.heapBytes();
+    heapBytes += bytes;
+    heapBytesByRun.merge(tally.run, bytes, (had, more) -> had + more == 0 ? null : had + more);
   }
 
   private void onRunsChanged() {
@@ -186,6 +190,11 @@ final class BlockTallies extends Item {
   /** The heap beyond {@link #LASTING_BYTES}. */
   long excessBytes() {
     return Math.max(0, heapBytes + runBytes - LASTING_BYTES);
+  }
+
+  /** How much of that the run answers for. */
+  long excessBytesOf(long run) {
+    return Math.min(excessBytes(), heapBytesByRun.getOrDefault(run, 0L));
   }
 
   Footprint footprint() {

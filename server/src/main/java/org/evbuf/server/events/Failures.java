@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
@@ -29,6 +30,11 @@ record Failures(int count, List<Long> workers, long firstToken, boolean confirme
 
   /** At the longest back-off, these take about an hour. */
   private static final int UNCONFIRMED_EXTRA = 160;
+
+  Failures {
+    // Boxed, the names of eight workers would take most of what the event does.
+    workers = new LongImmutableList(workers);
+  }
 
   /** From formats 1 and 2, which named two workers and counted up to three. */
   static Failures ofExpiries(int expiries, int workers, long firstWorker, long lastWorker) {

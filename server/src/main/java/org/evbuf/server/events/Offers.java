@@ -241,13 +241,15 @@ public final class Offers {
 
   /**
    * Forgets the offers that haven't been repeated since the last call, and ends their events'
-   * grants. Returns whether any was of an unbuilt event.
+   * grants. Returns the subdetectors that have let one of an unbuilt event lapse.
    */
-  public boolean lapse() {
-    boolean any = false;
+  public BitSet lapse() {
+    BitSet lapsed = new BitSet();
     for (long event : List.copyOf(byEvent.keySet())) {
       OfEvent offers = Objects.requireNonNull(byEvent.get(event));
-      any |= !offers.sent.equals(offers.refused) && isUnbuilt(event);
+      if (isUnbuilt(event)) {
+        offers.refused.stream().filter(each -> !offers.sent.get(each)).forEach(lapsed::set);
+      }
       offers.refused.and(offers.sent);
       if (!offers.renewed.subdetectors.equals(offers.offered.subdetectors)) {
         offers.granted = false;
@@ -260,7 +262,7 @@ public final class Offers {
       offers.renewed = new Sum();
       offers.sent.clear();
     }
-    return any;
+    return lapsed;
   }
 
   public boolean isEmpty() {

@@ -357,6 +357,11 @@ public final class Queries {
     return sumOfRuns(run -> run.keptBytes);
   }
 
+  /** What the numbers of finished events take, of the runs that have events or many numbers. */
+  public long finishedBytes() {
+    return sumOfRuns(Run::finishedBytes);
+  }
+
   private long sumOfRuns(ToLongFunction<Run> part) {
     long sum = 0;
     for (Run run : index.active.inUse()) {
@@ -370,16 +375,21 @@ public final class Queries {
     void accept(RunConfig config, Room room, Room deleted);
   }
 
-  /** Deleted events in a default retry window don't count, as they give way to other runs. */
+  /**
+   * Deleted events in a default retry window don't count, as they give way to other runs. Nor do
+   * the finished numbers and tallies that a group may always keep.
+   */
   public void forEachRunWithShare(ShareListener listener) {
-    for (Run run : index.active.inUse()) {
+    for (Run run : index.blocks.excessBytes() > 0 ? index.active.all() : index.active.inUse()) {
       if (run.config().settings().hasShare()) {
         Footprint taken = Footprint.of(run);
         long indexBytes = taken.heldBytes() - run.finishedBytes();
-        Room deleted =
+        long recordBytes = RetryWindow.mergeableBytes(run) + index.blocks.excessBytesOf(run.number);
+        Room inWindow =
             run.config().settings().retryWindowGivesWay()
                 ? Room.NONE
                 : new Room(2 * taken.goneSnapshotBytes(), taken.goneBytes());
+        Room deleted = inWindow.plus(new Room(recordBytes, recordBytes));
         listener.accept(
             run.config(),
             new Room(run.payloadBytes + indexBytes, indexBytes).plus(deleted),

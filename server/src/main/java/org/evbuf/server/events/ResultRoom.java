@@ -34,8 +34,9 @@ public final class ResultRoom {
    *
    * @param freeBytes of the room for new events, which is 0 or less in a full buffer
    * @param backlogBytes of the room beyond that
+   * @param nearlyFull whether one of them is 85% full
    */
-  public record Credit(long freeBytes, long backlogBytes) {}
+  public record Credit(long freeBytes, long backlogBytes, boolean nearlyFull) {}
 
   /** The room of a result whose entry has yet to be applied. */
   public static final class Booking {
@@ -55,7 +56,7 @@ public final class ResultRoom {
   private final EventIndex index;
   private final long[] bookedLoanBytes = new long[Stages.MOST_FILTERS];
   private long bookedBytes;
-  private Credit credit = new Credit(Long.MAX_VALUE, Long.MAX_VALUE);
+  private Credit credit = new Credit(Long.MAX_VALUE, Long.MAX_VALUE, false);
   private int reserveBytes;
 
   private LongToIntFunction sharePermille = run -> 0;
@@ -193,16 +194,19 @@ public final class ResultRoom {
       run.results.onRoomy(stage, index.clockMs.getAsLong());
     }
     long claims = (long) run.claimedIn(stage) + index.promised.size;
-    return (stalls || (claims > 0 && !fitsClaims(run, stage, (claims + 1) * eachBytes)))
+    return (credit.nearlyFull || isNearShare(run))
+        && (stalls || (claims > 0 && !fitsClaims(run, stage, (claims + 1) * eachBytes)))
         && index.active.all().stream()
             .anyMatch(other -> other.number != run.number && needsWorkers(other, choice));
   }
 
   /** A share that is nearly full may be used up by the time of the verdicts. */
   private boolean fitsClaims(Run run, int stage, long bytes) {
-    return fits(run, stage, bytes)
-        && (sharePermille.applyAsInt(run.number) < BusySignal.FALL_PERMILLE
-            || bytes <= backlogAtShareBytes(run));
+    return fits(run, stage, bytes) && (!isNearShare(run) || bytes <= backlogAtShareBytes(run));
+  }
+
+  private boolean isNearShare(Run run) {
+    return sharePermille.applyAsInt(run.number) >= BusySignal.FALL_PERMILLE;
   }
 
   private boolean lacksRoom(Run run) {

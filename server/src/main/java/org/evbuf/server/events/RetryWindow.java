@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongToIntFunction;
 import org.evbuf.protocol.RunSettings;
 
 /**
@@ -22,6 +23,8 @@ final class RetryWindow {
 
   private final EventIndex index;
   private final int stepEvents;
+  private boolean roomForNumbers;
+  private LongToIntFunction sharePermille = run -> 0;
 
   RetryWindow(EventIndex index, int stepEvents) {
     this.index = index;
@@ -36,11 +39,27 @@ final class RetryWindow {
     }
   }
 
-  /** The fill is that of the group's fullest replica. */
+  void followRoomForNumbers(boolean enough, LongToIntFunction sharePermille) {
+    roomForNumbers = enough;
+    this.sharePermille = sharePermille;
+  }
+
+  /**
+   * A span may shut new events out for good. So there is none unless the numbers themselves help to
+   * fill a node or a share. The fill is that of the group's fullest replica.
+   */
   void addMerges(int fillPermille, List<Command> commands) {
-    if (fillPermille >= MERGE_PERMILLE) {
-      index.active.inUse().forEach(run -> run.shares().forEach(share -> merge(share, commands)));
+    boolean fillANode = fillPermille >= MERGE_PERMILLE && !roomForNumbers;
+    for (Run run : index.active.inUse()) {
+      if (mayMerge(run) && (fillANode || fillItsShare(run))) {
+        run.shares().forEach(share -> merge(share, commands));
+      }
     }
+  }
+
+  private boolean fillItsShare(Run run) {
+    return sharePermille.applyAsInt(run.number) >= MERGE_PERMILLE
+        && 4 * run.finishedBytes() >= run.payloadBytes + Footprint.of(run).heldBytes();
   }
 
   /**
@@ -106,7 +125,11 @@ final class RetryWindow {
   }
 
   static boolean mayMerge(Run run) {
-    return run.finishedBytes() > MAX_FINISHED_BYTES;
+    return mergeableBytes(run) > 0;
+  }
+
+  static long mergeableBytes(Run run) {
+    return Math.max(0, run.finishedBytes() - MAX_FINISHED_BYTES);
   }
 
   private void merge(Share share, List<Command> commands) {

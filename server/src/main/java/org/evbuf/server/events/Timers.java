@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -81,6 +82,14 @@ public final class Timers {
   /** Takes, by run, for how long its share of the buffer has been nearly used up. */
   public void followShares(LongUnaryOperator fullForMs) {
     shareFullForMs = fullForMs;
+  }
+
+  /**
+   * Takes whether every replica has room for the numbers of finished events, and by run how much of
+   * its share it has taken.
+   */
+  public void followRoomForNumbers(boolean enough, LongToIntFunction sharePermille) {
+    retryWindow.followRoomForNumbers(enough, sharePermille);
   }
 
   /** The log entry for a command that is being proposed. */

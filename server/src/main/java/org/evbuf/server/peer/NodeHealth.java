@@ -16,6 +16,7 @@ import org.evbuf.server.store.Room;
  * @param ordinaryBytes how much one of its groups may put above its last reserve before hearing
  *     from it again
  * @param backlogBytes how much of that the results after one stage of a run may take in a group
+ * @param crowdedByNumbers whether the numbers of finished events take a quarter of its room
  */
 public record NodeHealth(
     long mapVersion,
@@ -27,6 +28,7 @@ public record NodeHealth(
     long goneShareBytes,
     long ordinaryBytes,
     long backlogBytes,
+    boolean crowdedByNumbers,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -39,6 +41,7 @@ public record NodeHealth(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
+          false,
           NodeLoad.UNKNOWN);
 
   /**
@@ -121,6 +124,7 @@ public record NodeHealth(
         goneShareBytes,
         ordinaryBytes,
         any,
+        crowdedByNumbers,
         load);
   }
 
@@ -136,6 +140,7 @@ public record NodeHealth(
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.min(ordinaryBytes, other.ordinaryBytes),
         Math.min(backlogBytes, other.backlogBytes),
+        crowdedByNumbers || other.crowdedByNumbers,
         load);
   }
 }

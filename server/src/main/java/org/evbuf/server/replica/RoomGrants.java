@@ -1,6 +1,7 @@
 package org.evbuf.server.replica;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ public final class RoomGrants {
     final Map<Long, Grant> grantByEvent = new HashMap<>();
     long periodMs = LEAST_PERIOD_MS;
     long periodStartMs;
+
+    /** The subdetectors whose offers have lapsed since the period was last lengthened. */
+    final BitSet lapsed = new BitSet();
+
     long retryAtMs;
 
     OfRun(Offers offers) {
@@ -90,6 +95,11 @@ public final class RoomGrants {
     if (events.queries().active(run)) {
       OfRun state = byRun.computeIfAbsent(run, first -> new OfRun(newOffers(run)));
       state.periodStartMs = state.offers.isEmpty() ? clockMs.getAsLong() : state.periodStartMs;
+      if (state.lapsed.get(subdetector)) {
+        // Its readout hasn't died. It is slow, and needs longer.
+        state.periodMs *= 2;
+        state.lapsed.clear();
+      }
       changed |= state.offers.onRefused(event, subdetector, length);
     }
   }
@@ -176,8 +186,7 @@ public final class RoomGrants {
     for (OfRun state : byRun.values()) {
       if (!state.offers.isEmpty() && nowMs - state.periodStartMs > state.periodMs) {
         state.periodStartMs = nowMs;
-        // A readout may have died since it offered. Or it is slow, and needs longer.
-        state.periodMs *= state.offers.lapse() ? 2 : 1;
+        state.lapsed.or(state.offers.lapse());
       }
       state.grantByEvent.keySet().stream()
           .filter(event -> !state.offers.awaitsGranted(event))

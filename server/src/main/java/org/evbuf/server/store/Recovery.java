@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
  */
 public final class Recovery {
-  /** Before it, no room was set aside for results. Before 5, checkpoints could use up any. */
-  private static final int FIRST_ACCOUNTED_FORMAT = 6;
+  /** Before it, less room was set aside for results. Before 5, checkpoints could use up any. */
+  private static final int FIRST_ACCOUNTED_FORMAT = 11;
 
   private final Disk disk;
   private final StoreSizes sizes;

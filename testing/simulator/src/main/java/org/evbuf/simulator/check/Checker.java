@@ -104,10 +104,12 @@ public final class Checker {
 
   public void onFull() {
     wasFull = true;
+    headStarts.onFull();
   }
 
   void onShareFull(long run) {
     run(run).shareWasFull = true;
+    headStarts.onShareFull(run);
   }
 
   public void onSalvage() {

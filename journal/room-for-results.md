@@ -1,0 +1,38 @@
+# Room for results
+
+**The problem.** An event grows after it is admitted: a verdict's result stays in every replica's index. So the verdict that frees room needs room.
+Until 0.13.0 a full group had one reserve for each stage, less all results in that stage. Testers, who were models, showed three faults:
+
+- [A quarantine refilled the reserve](bugs/moved-results-refill-the-reserve.md), so results had no bound.
+- [One run's results counted against all](bugs/stuck-results-stop-other-runs.md), and its refused verdicts occupied a shared farm.
+- [No share bounded them](bugs/results-and-deleted-events-pass-a-share.md).
+
+| Option | Outcome |
+|---|---|
+| Each run declares its largest result, which every event pays as it begins | Tried. It needs a setting, and one buffer paused at 7,000 events where 31,000 fitted |
+| Each claim pays its stage's largest result, by a log entry | Tried. Seven scripts passed. Reserves grew by 56%, and two runs without later workers could exhaust one |
+| One reserve for all stages, lent to an event until it is deleted | Reasoned only. Two events a group would move at a time, however small their results |
+| **Bound each run's backlog, and record which results borrow** | Chosen. It has no setting and no further log entry |
+
+## The rules in full
+
+`ResultRoom` has them all. A stage's *backlog* is its run's results in all later stages of one group.
+
+1. A run that has room for new events has room for results.
+2. Otherwise the backlog may grow, from where it stood when the stage last had room for claims, by a quarter of the group's part of the room above the last reserve. Each stuck run so leaves most of that to the next.
+   At its share a run also gets no more than a sixteenth of its payloads and results, or 34 KiB if that is more.
+3. Failing that, a result borrows from its stage's reserve of 34 KiB, if the backlog is within that, or within half of it beside other runs. Nothing is lent for a held stage.
+   The entry says which results borrow, and the event owes the reserve until its result is replaced or deleted. Every replica sets aside what is not lent.
+4. From 85% of a node or of its share on, a claim passes a run by if its stage's largest result would not fit for each claim that is out, and another run that the worker serves can use it.
+
+Archivers need no room. A stage whose later stages are empty has no backlog and all its reserve. So a full buffer drains from the last stage backward.
+
+## What failed
+
+- With one limit for claims and verdicts, a worker's loop filled with verdicts that had fitted when their events were claimed. Two stuck runs then stopped a farm of two slots. Hence verdicts are measured from the last time with room, and claims from zero with a margin of two.
+- A reserve of three largest results made `ReturningFullScenarioTest`'s events no longer fit.
+- Half of the reserve for a lone run was too little beside an overfull replica.
+
+## Cost
+
+Reserves are 7% larger, and each packet between nodes has 8 more bytes. Workers that serve several runs give a run without room for results no deletes either, while another run needs them.
