@@ -13,4 +13,4 @@ With six copies of the test on four cores, seven runs of 12 fail. So do six of 1
 
 **Meanwhile.** Repeat them.
 
-**Test.** That one, unchanged. It passes where it has the cores, so it is not marked as expected to fail.
+**Test.** `FullBufferFailoverScenarioTest.aPutThatMeetsAFailoverIsRefused` freezes the owner of a full buffer, and gets the same answer.

@@ -6,7 +6,9 @@ import static org.evbuf.simulator.Scenario.RUN;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.events.RunConfig;
@@ -99,6 +101,42 @@ class StoppedPartnerScenarioTest {
     slot.stop(slot.standIn);
     Simulation simulation = scenario.simulation;
     return simulation.await(simulation.operator().ledger(RUN, first, last)).answer();
+  }
+
+  @Test
+  void anOfferToAStoppedHomeAndStandInEndsSoon() {
+    JudgedSlot slot = new JudgedSlot();
+    assertThat(offerMsWithout(slot, slot.home, slot.standIn)).isLessThan(400);
+  }
+
+  /** A gateway answers in order, so its writer's other fragments wait as long. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stopped-judges-delay-healthy-groups.md",
+      withExceptions = AssertionError.class)
+  void anOfferToAHomeWhoseJudgesAreStoppedEndsSoon() {
+    JudgedSlot slot = new JudgedSlot();
+    assertThat(offerMsWithout(slot, slot.referee, slot.standIn)).isLessThan(400);
+  }
+
+  /** Of the last of several, by when the client knows of the outage. */
+  private static long offerMsWithout(JudgedSlot slot, int group, int otherGroup) {
+    slot.stop(group);
+    slot.stop(otherGroup);
+    Scenario scenario = slot.scenario;
+    long tookMs = 0;
+    for (long round = 10; round < 15; round++) {
+      long startMs = scenario.simulation.timeline().nowMs();
+      CompletableFuture<PutResult> result = new CompletableFuture<>();
+      scenario
+          .readout
+          .unchecked()
+          .relay()
+          .offer("tracker", RUN, slot.event(round), 0, new byte[8], result::complete);
+      scenario.passUntil(result::isDone);
+      tookMs = scenario.simulation.timeline().nowMs() - startMs;
+    }
+    return tookMs;
   }
 
   @Test
