@@ -55,11 +55,23 @@ class SuccessorScenarioTest {
     assertThat(askedToStand).isNotEmpty().doesNotContain(mute.host());
   }
 
-  /** Most of its links work, that to the owner too. So only a failed handover gives it away. */
+  @Test
+  void anOwnerThatMustLeavePassesOverASuccessorWhoseDataReachesOnlyIt() {
+    SimNode mute = firstSuccessor();
+    network.cutDataLinks((from, to) -> from == mute.host() && followers.contains(to));
+
+    takeOwnerOut();
+
+    assertThat(askedToStand).isNotEmpty().doesNotContain(mute.host());
+  }
+
+  /** All its links seem to work, so only a failed handover gives it away. */
   @Test
   void anOwnerThatMustLeaveTriesAnotherOnceASuccessorHasFailedToTakeOver() {
     SimNode mute = firstSuccessor();
-    network.cutDataLinks((from, to) -> from == mute.host() && followers.contains(to));
+    long id = mute.report().id();
+    network.distort(
+        packet -> packet.to() == id && asksToStand(packet) ? packet.with(List.of()) : packet);
 
     takeOwnerOut();
     assertThat(askedToStand).contains(mute.host());
