@@ -18,6 +18,7 @@ import org.evbuf.protocol.ClusterMap.Shape;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.FileDisk;
+import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.store.UnusableDiskException;
 
 /**
@@ -105,8 +106,7 @@ final class ClusterFolder implements AutoCloseable {
       return true;
     }
     try (FileDisk disk = DataFolder.openReadOnly(dataOf(node))) {
-      StoredGroups stored =
-          new StoredGroups(disk, DataFolder.sizesOf(dataOf(node), disk.sizeBytes()));
+      StoredGroups stored = new StoredGroups(disk, StoreSizes.of(disk));
       return stored.groups().isEmpty() && stored.damage().isEmpty();
     } catch (IOException | UncheckedIOException | UnusableDiskException unreadable) {
       return false;

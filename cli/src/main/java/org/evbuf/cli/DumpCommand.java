@@ -1,6 +1,7 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,10 @@ import org.evbuf.archive.Volumes;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.events.StoredEvents;
 import org.evbuf.server.inspect.StoredGroups;
+import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.DumpReceiptFile;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.StoreSizes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,12 +62,16 @@ final class DumpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--out must lie outside the data folder, or the dump would be wiped with it");
     }
-    Dumped dumped = node.read((disk, sizes) -> dump(new StoredGroups(disk, sizes)));
+    Dumped dumped = node.rescue(this::dump);
     output.print(text(dumped), dumped);
     return dumped.intact || dumped.released ? Exit.OK : Exit.FAILED;
   }
 
-  private Dumped dump(StoredGroups stored) throws IOException {
+  private Dumped dump(Disk disk, StoreSizes sizes) throws IOException {
+    if (disk.sizeBytes() > Files.size(DataFolder.fileIn(node.dir))) {
+      unread.add("the data file has lost its end");
+    }
+    StoredGroups stored = new StoredGroups(disk, sizes);
     Dump dump = new Dump(out);
     if (!stored.damage().isEmpty()) {
       unread.add(stored.damage());

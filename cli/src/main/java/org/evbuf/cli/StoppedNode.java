@@ -20,8 +20,17 @@ final class StoppedNode {
 
   /** No node can start on the folder meanwhile. */
   <T> T read(Reader<T> reader) throws IOException {
-    try (FileDisk disk = DataFolder.openReadOnly(dir)) {
-      return reader.read(disk, DataFolder.sizesOf(dir, disk.sizeBytes()));
+    return read(DataFolder.openReadOnly(dir), reader);
+  }
+
+  /** Likewise, and even if the file has lost its end. The disk is then larger than the file. */
+  <T> T rescue(Reader<T> reader) throws IOException {
+    return read(DataFolder.openForRescue(dir), reader);
+  }
+
+  private <T> T read(FileDisk disk, Reader<T> reader) throws IOException {
+    try (disk) {
+      return reader.read(disk, StoreSizes.of(disk));
     } catch (UnusableDiskException | IllegalArgumentException e) {
       throw new Failure("can't use the data in " + dir + ": " + e.getMessage(), e);
     }

@@ -1,19 +1,21 @@
 package org.evbuf.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import org.evbuf.protocol.net.DurableFiles;
 import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.FileShape;
 import org.evbuf.server.store.StoreSizes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,7 @@ public final class DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final int FILL_BYTES = 4 << 20;
 
-  /** Only beside a file that has been enlarged. */
+  /** Only beside a file that has been enlarged, which can be read without it. */
   private static final String MADE_BYTES_NAME = "capacity";
 
   /** An empty file, once all that an enlarging has added has its blocks. */
@@ -45,12 +47,36 @@ public final class DataFolder {
    * process closes the file after opening it in another way.
    */
   public static FileDisk openReadOnly(Path folder) throws IOException {
+    return FileDisk.forReading(readOnlyFile(folder));
+  }
+
+  /** As {@link #openReadOnly}, but with zeros in the place of an end that the file has lost. */
+  public static FileDisk openForRescue(Path folder) throws IOException {
+    DataFile file = readOnlyFile(folder);
+    try {
+      long missingBytes = shapeOf(file).missingBytes(file.sizeBytes());
+      return FileDisk.forReading(new PaddedFile(file, file.sizeBytes() + missingBytes));
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private static FileShape shapeOf(DataFile file) throws IOException {
+    try {
+      return FileShape.of(FileDisk.forReading(file));
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static DataFile readOnlyFile(Path folder) throws IOException {
     if (!Files.isRegularFile(fileIn(folder))) {
       throw new IOException(folder + " holds no node's data");
     }
     Closeable lock = FolderLock.take(folder, true);
     try {
-      return FileDisk.forReading(new ChannelFile(fileIn(folder), Set.of(READ), lock));
+      return new ChannelFile(fileIn(folder), Set.of(READ), lock);
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -71,7 +97,9 @@ public final class DataFolder {
     try {
       if (!Files.exists(file)) {
         create(folder, sizeBytes);
-      } else if (capacityBytes != NodeOptions.AS_ON_DISK && !hasHad(folder, sizeBytes)) {
+      } else if (capacityBytes != NodeOptions.AS_ON_DISK
+          && sizeBytes > StoreSizes.fileBytes(Files.size(file))) {
+        // A smaller one passes, so that a node's old settings still start it after a resize.
         throw new IOException(
             "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or enlarge it with `evbuf node resize`"
                 .formatted(folder, Files.size(file), sizeBytes));
@@ -80,7 +108,7 @@ public final class DataFolder {
       addLastBlock(folder);
       allocateAddedPart(folder);
       // Every time, since an earlier start may have died between the rename and its sync.
-      syncNames(folder);
+      DurableFiles.syncNames(folder);
       return new AnchoredFile(
           new ChannelFile(file, Set.of(READ, WRITE), lock),
           file,
@@ -92,21 +120,9 @@ public final class DataFolder {
     }
   }
 
-  /** So a node's old settings still start it after a {@link #resize}. */
-  private static boolean hasHad(Path folder, long sizeBytes) throws IOException {
-    long presentBytes = Files.size(fileIn(folder));
-    long firstBytes = StoreSizes.fileBytes(madeBytes(folder, presentBytes));
-    return sizeBytes >= firstBytes && sizeBytes <= StoreSizes.fileBytes(presentBytes);
-  }
-
   /** The capacity with which a node starts in this folder, if it is given this one. */
   public static long capacityBytes(Path folder, long givenBytes) {
     return Math.max(givenBytes, fileIn(folder).toFile().length());
-  }
-
-  /** Those of the store in a folder's file, which has {@code fileBytes}. */
-  public static StoreSizes sizesOf(Path folder, long fileBytes) throws IOException {
-    return StoreSizes.forCapacity(fileBytes, madeBytes(folder, fileBytes));
   }
 
   /**
@@ -116,10 +132,11 @@ public final class DataFolder {
   public static void resize(Path folder, long capacityBytes) throws IOException {
     openReadOnly(folder).close();
     long presentBytes;
+    long sizeBytes;
     try (DataFile file = open(folder, NodeOptions.AS_ON_DISK)) {
       presentBytes = file.sizeBytes();
+      sizeBytes = StoreSizes.fileBytes(capacityBytes, shapeOf(file).segmentBytes());
     }
-    long sizeBytes = StoreSizes.fileBytes(capacityBytes, madeBytes(folder, presentBytes));
     if (sizeBytes < presentBytes) {
       throw new IOException(
           "%s has %,d MiB, and can only grow. To shrink a node, drain it and start it on an empty folder"
@@ -157,15 +174,11 @@ public final class DataFolder {
             "the data in %s needs %,d MiB more, and %,d MiB are free there"
                 .formatted(folder, (moreBytes + FILL_BYTES) >> 20, freeBytes >> 20));
       }
-      Path draft = draftIn(folder);
-      Files.deleteIfExists(draft);
-      Files.writeString(
-          Files.createFile(draft, OwnerOnly.FILE),
-          madeBytes(folder, out.sizeBytes()) + "\n",
-          StandardOpenOption.SYNC);
-      Files.move(draft, folder.resolve(MADE_BYTES_NAME), StandardCopyOption.ATOMIC_MOVE);
       Files.deleteIfExists(folder.resolve(ALLOCATED_NAME));
-      syncNames(folder);
+      DurableFiles.writeFor(
+          file,
+          folder.resolve(MADE_BYTES_NAME),
+          (madeBytes(folder, out.sizeBytes()) + "\n").getBytes(UTF_8));
       long lastBlock = out.sizeBytes() - Disk.BLOCK_BYTES;
       ByteBuffer superblock = ChannelFile.allocate(Disk.BLOCK_BYTES);
       out.read(lastBlock, superblock);
@@ -214,10 +227,9 @@ public final class DataFolder {
 
   /** A file from before format 4 may lack the block for the last superblock. */
   private static void addLastBlock(Path folder) throws IOException {
-    Path file = fileIn(folder);
-    long sizeBytes = StoreSizes.fileBytes(madeBytes(folder, Files.size(file)));
-    if (Files.size(file) < sizeBytes) {
-      try (DataFile out = new ChannelFile(file, Set.of(WRITE), () -> {})) {
+    try (DataFile out = new ChannelFile(fileIn(folder), Set.of(READ, WRITE), () -> {})) {
+      long sizeBytes = StoreSizes.fileBytes(out.sizeBytes(), shapeOf(out).segmentBytes());
+      if (out.sizeBytes() == sizeBytes - Disk.BLOCK_BYTES) {
         out.write(sizeBytes - Disk.BLOCK_BYTES, ChannelFile.allocate(Disk.BLOCK_BYTES));
         out.force();
       }
@@ -268,24 +280,6 @@ public final class DataFolder {
       out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - at)));
     }
     out.force();
-  }
-
-  /**
-   * The folder and those above it may be new, and a power cut would take the file with them. Above
-   * its mount point none is new, and a file system there may have no fsync.
-   */
-  static void syncNames(Path folder) throws IOException {
-    Object device = Files.getAttribute(folder, "unix:dev");
-    for (Path each = folder.toRealPath();
-        each != null
-            && device.equals(Files.getAttribute(each, "unix:dev"))
-            && Files.isWritable(each)
-            && Files.isReadable(each);
-        each = each.getParent()) {
-      try (FileChannel directory = FileChannel.open(each)) {
-        directory.force(true);
-      }
-    }
   }
 
   private static Path draftIn(Path folder) {

@@ -149,7 +149,6 @@ public final class Node implements AutoCloseable {
     Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(ioThreads));
     Link.Deputy deputy =
         (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
-    StoreSizes sizes = DataFolder.sizesOf(options.dataFolder(), disk.sizeBytes());
     markers = wiring.markers(options.dataFolder());
     DumpReceipt dumped = DumpReceiptFile.take(options.dataFolder());
     Runnable recovery =
@@ -160,7 +159,7 @@ public final class Node implements AutoCloseable {
                   options.zone(),
                   options.seeds(),
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
-                  sizes.withRing(SHARE.ringBytes(disk.sizeBytes())),
+                  StoreSizes.of(disk).withRing(SHARE.ringBytes(disk.sizeBytes())),
                   ByteLimits.DEFAULT,
                   warming,
                   new KernelProcessors(Path.of("/"), clockMs),

@@ -23,13 +23,22 @@ public record StoreSizes(
   private static final int READ_BLOCK_BYTES = 8 << 10;
 
   public static StoreSizes forCapacity(long capacityBytes) {
-    return forCapacity(capacityBytes, capacityBytes);
+    // One or three of the largest records fit, with their tables.
+    return withSegments(
+        capacityBytes, (capacityBytes < 4L << 30 ? 1 : 3) * (Limits.MAX_BATCH_BYTES + (256 << 10)));
   }
 
   /** A file that has grown keeps the segments that it was made with. */
-  public static StoreSizes forCapacity(long capacityBytes, long madeBytes) {
-    // One or three of the largest records fit, with their tables.
-    int segmentBytes = (madeBytes < 4L << 30 ? 1 : 3) * (Limits.MAX_BATCH_BYTES + (256 << 10));
+  public static StoreSizes of(Disk disk) {
+    FileShape shape = FileShape.of(disk);
+    if (shape.missingBytes(disk.sizeBytes()) > 0) {
+      throw new UnusableDiskException(
+          "the data file has lost its end. Copy it again, or save its events with `evbuf dump` and empty the folder");
+    }
+    return withSegments(disk.sizeBytes(), shape.segmentBytes());
+  }
+
+  private static StoreSizes withSegments(long capacityBytes, int segmentBytes) {
     long ringBytes = Math.min(capacityBytes / 4, 256 << 20);
     return new StoreSizes(
         segmentBytes,
@@ -52,13 +61,13 @@ public record StoreSizes(
    * that the segments would leave none for the last superblock.
    */
   public static long fileBytes(long capacityBytes) {
-    return fileBytes(capacityBytes, capacityBytes);
+    return fileBytes(capacityBytes, forCapacity(capacityBytes).segmentBytes);
   }
 
-  /** Likewise, for a file that was made with {@code madeBytes}. */
-  public static long fileBytes(long capacityBytes, long madeBytes) {
+  /** Likewise, for a file that has such segments already. */
+  public static long fileBytes(long capacityBytes, int segmentBytes) {
     long bytes = capacityBytes - capacityBytes % Disk.BLOCK_BYTES;
-    long leftBytes = (bytes - SuperblockCopies.LEADING_BYTES) % forCapacity(madeBytes).segmentBytes;
+    long leftBytes = (bytes - SuperblockCopies.LEADING_BYTES) % segmentBytes;
     return leftBytes == 0 ? bytes + Disk.BLOCK_BYTES : bytes;
   }
 

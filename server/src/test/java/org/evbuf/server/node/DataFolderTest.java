@@ -154,8 +154,6 @@ class DataFolderTest {
     assertThatTheFileHasNoHole();
     DataFolder.open(folder, SIZE_BYTES).close();
     DataFolder.open(folder, wholeSegments).close();
-    assertThat(DataFolder.sizesOf(folder, 1L << 40).segmentBytes())
-        .isEqualTo(StoreSizes.forCapacity(SIZE_BYTES).segmentBytes());
   }
 
   @Test
