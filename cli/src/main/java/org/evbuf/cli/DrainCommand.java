@@ -75,14 +75,19 @@ final class DrainCommand extends ClientCommand {
     return String.join(", ", names());
   }
 
-  private Set<Long> identities(ClusterMap map) {
+  Set<Long> identities(ClusterMap map) {
     return Stream.concat(
-            NodeNames.of(map, words).stream().map(name -> NodeNames.identities(map, name)),
+            NodeNames.of(words).stream().map(name -> named(map, name)),
             zones.stream().map(zone -> NodeNames.inZone(map, zone)))
         // An earlier disk at an address may have been declared lost, and stays so.
         .flatMap(nodes -> nodes.stream().filter(node -> !node.lost() || nodes.size() == 1))
         .map(ClusterMap.Node::id)
         .collect(Collectors.toSet());
+  }
+
+  private static List<ClusterMap.Node> named(ClusterMap map, String name) {
+    List<ClusterMap.Node> server = NodeNames.onServer(map, name);
+    return server.isEmpty() ? NodeNames.identities(map, name) : server;
   }
 
   /** Moving a large replica may take hours, so it is not the time that ends the wait. */

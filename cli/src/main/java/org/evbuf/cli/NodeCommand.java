@@ -35,6 +35,10 @@ final class NodeCommand implements Callable<Integer> {
       description = "Its disk space, such as 35G, taken at once. Required at the first start.")
   long capacityBytes = NodeOptions.AS_ON_DISK;
 
+  /** From {@code evbuf server}, so that the cluster knows which nodes are yet to join. */
+  @Option(names = "--next-on-server", hidden = true)
+  String nextOnServer = "";
+
   @Mixin final NodeNetwork network = new NodeNetwork();
 
   @Override
@@ -42,7 +46,7 @@ final class NodeCommand implements Callable<Integer> {
     if (dir == null) {
       throw new IllegalArgumentException("a node needs a data folder: give --dir");
     }
-    NodeOptions options = network.optionsOf(dir, capacityBytes);
+    NodeOptions options = network.optionsOf(dir, capacityBytes).withNextOnServer(nextOnServer);
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
     try (Node node = WarmUp.startNode(options, Wiring.DIRECT);
         NodeEndpoint endpoint = network.metricsPort.given() ? serveHttp(node, options) : null;

@@ -28,6 +28,14 @@ final class NodeNames {
         .toList();
   }
 
+  /** All that a server has had, but for those declared lost. Empty if there is no such server. */
+  static List<ClusterMap.Node> onServer(ClusterMap map, String name) {
+    Servers servers = new Servers(map);
+    return map.nodes().stream()
+        .filter(node -> servers.at(node.address()).equals(name) && !node.lost())
+        .toList();
+  }
+
   /** By address or id, oldest first: an address has several if its disk was replaced. */
   static List<ClusterMap.Node> identities(ClusterMap map, String name) {
     List<ClusterMap.Node> nodes =
@@ -40,14 +48,13 @@ final class NodeNames {
     return nodes;
   }
 
-  /** Those that were declared lost don't count, nor those taken away beside others that stay. */
+  /** Those that were declared lost don't count. */
   static List<ClusterMap.Node> inZone(ClusterMap map, String zone) {
     List<ClusterMap.Node> nodes =
         map.nodes().stream().filter(node -> node.zone().equals(zone) && !node.lost()).toList();
     if (nodes.isEmpty()) {
       throw new Failure("the cluster has no zone " + zone + "; `evbuf status` lists them");
     }
-    List<ClusterMap.Node> present = nodes.stream().filter(node -> !node.away()).toList();
-    return present.isEmpty() ? nodes : present;
+    return nodes;
   }
 }

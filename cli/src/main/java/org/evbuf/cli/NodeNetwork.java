@@ -69,10 +69,11 @@ final class NodeNetwork {
   }
 
   /** For {@code evbuf node}, as that node of a server whose first has these options. */
-  List<String> argumentsOf(int node, NodeOptions first) {
+  List<String> argumentsOf(int node, int nodes, NodeOptions first) {
     List<String> arguments = new ArrayList<>();
     arguments.add("--listen=" + Addresses.plusPorts(first.listen(), node));
     arguments.add("--advertise=" + Addresses.plusPorts(first.advertise(), node));
+    arguments.add("--next-on-server=" + Addresses.plusPorts(first.advertise(), (node + 1) % nodes));
     arguments.add("--zone=" + first.zone());
     first.seeds().forEach(seed -> arguments.add("--seeds=" + seed));
     if (metricsPort.given()) {

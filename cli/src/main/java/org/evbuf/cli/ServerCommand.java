@@ -175,7 +175,7 @@ final class ServerCommand implements Callable<Integer> {
       supervisor.keepRunning(
           Addresses.plusPorts(first.advertise(), node),
           folders.get(node),
-          network.argumentsOf(node, first));
+          network.argumentsOf(node, layout.nodes(), first));
     }
     supervisor.awaitStop();
   }

@@ -83,9 +83,18 @@ final class WaitCommand extends ClientCommand {
             .filter(report -> status.map().node(report.id()).isPresent())
             .map(NodeReport::address)
             .collect(Collectors.toSet());
-    return Stream.concat(
+    Servers servers = new Servers(status.map());
+    List<String> names = NodeNames.of(newNodes);
+    Stream<String> announced =
+        reports.stream()
+            .filter(report -> names.contains(servers.at(report.address())))
+            .map(report -> report.kin().nextOnServer())
+            .filter(address -> !address.isEmpty());
+    return Stream.of(
             NodeNames.of(status.map(), newNodes).stream(),
+            announced,
             reports.stream().map(NodeReport::address))
+        .flatMap(addresses -> addresses)
         .filter(address -> !joined.contains(address))
         .findFirst()
         .map(address -> address + " has not joined; check its --seeds, and how it names itself");

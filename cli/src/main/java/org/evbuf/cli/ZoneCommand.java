@@ -78,7 +78,8 @@ final class ZoneCommand {
      * all its remaining members do.
      */
     private static int ratePercent(ClusterMap map) {
-      List<ClusterMap.Node> nodes = map.nodes().stream().filter(node -> !node.draining()).toList();
+      List<ClusterMap.Node> nodes =
+          map.nodes().stream().filter(ClusterMap.Node::inService).toList();
       long remaining = nodes.stream().filter(node -> !node.out()).count();
       int replicas = map.shape().replicas();
       return (int)

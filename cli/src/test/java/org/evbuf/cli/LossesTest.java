@@ -253,6 +253,7 @@ class LossesTest {
         List.of(),
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
-        List.of());
+        List.of(),
+        NodeReport.Kin.NONE);
   }
 }

@@ -12,9 +12,16 @@ class NodeNamesTest {
   private static final ClusterMap.Node PRESENT = new ClusterMap.Node(2, "b:1", "d", false);
 
   @Test
-  void aZoneMeansANodeThatWasTakenAwayOnlyIfItHasNoOther() {
-    assertThat(NodeNames.inZone(mapOf(TAKEN_AWAY, PRESENT), "d")).containsExactly(PRESENT);
-    assertThat(NodeNames.inZone(mapOf(TAKEN_AWAY), "d")).containsExactly(TAKEN_AWAY);
+  void theUndoOfAZoneOrServerAlsoMeansItsNodesThatAreNotBackYet() {
+    ClusterMap map =
+        mapOf(PRESENT, new ClusterMap.Node(3, "b:2", "d", true).goneAway(), TAKEN_AWAY);
+    DrainCommand byZone = new DrainCommand();
+    byZone.zones = List.of("d");
+    DrainCommand byServer = new DrainCommand();
+    byServer.words = List.of("b");
+
+    assertThat(byZone.identities(map)).containsExactlyInAnyOrder(1L, 2L, 3L);
+    assertThat(byServer.identities(map)).containsExactlyInAnyOrder(2L, 3L);
   }
 
   @Test

@@ -174,6 +174,23 @@ class ServerIT {
   }
 
   @Test
+  void theWaitForANewServerLastsUntilAllItsNodesHaveJoined() throws Exception {
+    for (int server = 0; server < 3; server++) {
+      start(server, FIRST_START);
+    }
+    stop(awaitNodes(start(3, FIRST_START)));
+    shell.evbuf("cluster init --nodes 6 --wait 2m").ok();
+    Path late = Files.move(folder.resolve("b3/node1"), folder.resolve("late"));
+    start(3, "");
+    shell.evbuf("cluster wait " + address(6)).ok();
+
+    shell.evbuf("cluster wait s3 --wait 15s").exits(Exit.FAILED, address(7) + " has not joined");
+
+    Files.move(late, folder.resolve("b3/node1"));
+    shell.evbuf("cluster wait s3").ok();
+  }
+
+  @Test
   void aServerThatCanStartNoNodeExits() throws Exception {
     Shell.Job server = awaitNodes(start(0, FIRST_START));
     Files.move(folder.resolve("a0"), folder.resolve("a-unmounted"));

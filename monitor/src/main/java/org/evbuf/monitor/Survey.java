@@ -155,7 +155,8 @@ final class Survey {
       boolean replaced = last.isEmpty() && sample.heardAt(node.address());
       if (last.isPresent()) {
         nodes.add(describe(node, last.get().report()));
-      } else if (!node.lost() && (inGroups.contains(node.id()) || !(node.draining() || replaced))) {
+      } else if (!node.lost()
+          && (inGroups.contains(node.id()) || (node.inService() && !replaced))) {
         nodes.add(
             new Summary.Node(
                 Words.id(node.id()),

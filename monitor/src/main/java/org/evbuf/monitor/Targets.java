@@ -36,7 +36,7 @@ final class Targets {
             .collect(Collectors.toSet());
     Map<String, Group> byAddress = new LinkedHashMap<>();
     for (ClusterMap.Node node : map.nodes()) {
-      if (!node.lost() && (!node.draining() || inGroups.contains(node.id()))) {
+      if (!node.lost() && (node.inService() || inGroups.contains(node.id()))) {
         String address = node.address();
         byAddress.put(
             address,

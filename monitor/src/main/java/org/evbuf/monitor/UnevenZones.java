@@ -25,7 +25,7 @@ public record UnevenZones(int lostPermille, List<String> limiting, String text) 
   /** Says nothing while a node is silent, since its room is unknown. */
   static Optional<UnevenZones> of(Sample sample) {
     List<ClusterMap.Node> staying =
-        sample.map().nodes().stream().filter(node -> !node.draining()).toList();
+        sample.map().nodes().stream().filter(ClusterMap.Node::inService).toList();
     List<NodeReport> reports =
         staying.stream()
             .flatMap(node -> sample.fresh(node.id()).stream())

@@ -232,7 +232,8 @@ final class ModelCluster {
         List.of(),
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
-        List.of());
+        List.of(),
+        NodeReport.Kin.NONE);
   }
 
   ClusterMap map() {
@@ -376,7 +377,8 @@ final class ModelCluster {
         changingOwner,
         recent(repairing > 0),
         costs(node),
-        forgotten.stream().filter(logged -> logged.group() == node).toList());
+        forgotten.stream().filter(logged -> logged.group() == node).toList(),
+        NodeReport.Kin.NONE);
   }
 
   private NodeReport.Costs costs(int node) {
@@ -410,7 +412,8 @@ final class ModelCluster {
         report.changingOwner(),
         recent,
         report.costs(),
-        report.forgotten());
+        report.forgotten(),
+        NodeReport.Kin.NONE);
   }
 
   /** Gives each node 160 events that have long waited for the subdetector. */

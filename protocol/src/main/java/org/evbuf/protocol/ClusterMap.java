@@ -69,7 +69,7 @@ public record ClusterMap(
    * @param lost an operator has declared it lost. The record stays, so that it is never heard again
    * @param outUntilMs when its zone's time out ends by the controller's clock, since 1970; or 0
    * @param away it was drained, and has then fallen silent. The record stays, so that it is still
-   *     draining if it returns
+   *     draining if it returns. Only its return ends this, even if the drain is undone
    */
   public record Node(
       long id,
@@ -100,6 +100,11 @@ public record ClusterMap(
       return lost || away;
     }
 
+    /** Whether it is meant to be up, and to hold replicas. */
+    public boolean inService() {
+      return !draining && !away;
+    }
+
     /** It has reported from there. The time out of a zone that it has left is no longer its own. */
     public Node heardAt(String newAddress, String newZone) {
       return new Node(
@@ -107,7 +112,7 @@ public record ClusterMap(
     }
 
     public Node withDraining(boolean newDraining) {
-      return new Node(id, address, zone, newDraining, lost, outUntilMs, away && newDraining);
+      return new Node(id, address, zone, newDraining, lost, outUntilMs, away);
     }
 
     public Node withOutUntilMs(long newOutUntilMs) {

@@ -30,7 +30,19 @@ public record NodeReport(
     List<Integer> changingOwner,
     RecentCounts recent,
     Costs costs,
-    List<LoggedRun> forgotten) {
+    List<LoggedRun> forgotten,
+    Kin kin) {
+
+  /**
+   * The nodes that it has to do with.
+   *
+   * @param erased the identities that its data file had before, the latest first
+   * @param nextOnServer the address of its server's next node, and after the last the first; or
+   *     empty
+   */
+  public record Kin(List<Long> erased, String nextOnServer) {
+    public static final Kin NONE = new Kin(List.of(), "");
+  }
 
   /**
    * What the whole cluster costs the detector, as far as this node knows.

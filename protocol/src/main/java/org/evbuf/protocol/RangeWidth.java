@@ -53,7 +53,7 @@ public final class RangeWidth {
    * groups, and so gains most.
    */
   private static int bestEvents(ClusterMap map, int subdetectors, EventBytes size) {
-    long nodes = map.nodes().stream().filter(node -> !node.draining()).count();
+    long nodes = map.nodes().stream().filter(ClusterMap.Node::inService).count();
     int events = nodes >= LARGE_CLUSTER_NODES ? 128 : 64;
     long most = Math.max(1, Long.highestOneBit(MAX_RANGE_BYTES / size.least));
     long least =

@@ -104,7 +104,8 @@ class AccountsTest {
                         List.of(),
                         RecentCounts.NONE,
                         NodeReport.Costs.NONE,
-                        List.of()))
+                        List.of(),
+                        NodeReport.Kin.NONE))
             .map(report -> new Reply.Heard(report, 0))
             .toList();
     Reply.Reports all = new Reply.Reports(1, 1, heard);

@@ -205,7 +205,8 @@ public final class Reporter {
             failedPuts(),
             refusals.byRun(),
             gossip.shares()),
-        forgotten());
+        forgotten(),
+        new NodeReport.Kin(store.log().erased(), settings.nextOnServer()));
   }
 
   private List<LoggedRun> forgotten() {

@@ -14,6 +14,7 @@ import org.evbuf.server.support.ByteLimits;
  * @param seeds addresses of nodes to ask for the cluster; its own may be among them
  * @param indexBytes the heap that its index may take
  * @param warming whether its process is still compiling its code, and so too slow for an owner
+ * @param nextOnServer see {@link org.evbuf.protocol.NodeReport.Kin}
  */
 public record NodeSettings(
     String address,
@@ -24,7 +25,22 @@ public record NodeSettings(
     ByteLimits limits,
     BooleanSupplier warming,
     Processors processors,
-    DumpReceipt dumped) {
+    DumpReceipt dumped,
+    String nextOnServer) {
+  /** For a node that no server has started. */
+  public NodeSettings(
+      String address,
+      String zone,
+      List<String> seeds,
+      long indexBytes,
+      StoreSizes sizes,
+      ByteLimits limits,
+      BooleanSupplier warming,
+      Processors processors,
+      DumpReceipt dumped) {
+    this(address, zone, seeds, indexBytes, sizes, limits, warming, processors, dumped, "");
+  }
+
   /** For a node that needs no warm-up, and was never dumped. */
   public NodeSettings(
       String address,

@@ -78,11 +78,7 @@ public final class Planner {
       Node old = known.get(report.id());
       Node node =
           old == null
-              ? new Node(
-                  report.id(),
-                  report.address(),
-                  report.zone(),
-                  inheritsDrain(map, liveness, report))
+              ? new Node(report.id(), report.address(), report.zone(), inheritsDrain(map, report))
               : old.heardAt(report.address(), report.zone());
       if (!node.equals(old) && edit.nodes().size() < MAX_RECORDS_PER_EDIT) {
         edit.nodes().add(node);
@@ -91,11 +87,11 @@ public final class Planner {
   }
 
   /** A node that gives up an untrusted disk takes a new identity with no operator's word. */
-  private static boolean inheritsDrain(ClusterMap map, NodeLiveness liveness, NodeReport report) {
-    return map.nodes().stream()
-        .filter(old -> old.address().equals(report.address()))
-        .reduce((older, newer) -> newer)
-        .filter(old -> old.draining() && !old.lost() && liveness.untrusted(old.id()))
+  private static boolean inheritsDrain(ClusterMap map, NodeReport report) {
+    return report.kin().erased().stream()
+        .flatMap(id -> map.node(id).stream())
+        .findFirst()
+        .filter(old -> old.draining() && !old.lost())
         .isPresent();
   }
 

@@ -226,7 +226,8 @@ final class UntrustedNode implements NodeState {
         List.of(),
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
-        List.of());
+        List.of(),
+        NodeReport.Kin.NONE);
   }
 
   @Override

@@ -163,7 +163,8 @@ public final class Node implements AutoCloseable {
                   ByteLimits.DEFAULT,
                   warming,
                   new KernelProcessors(Path.of("/"), clockMs),
-                  dumped);
+                  dumped,
+                  options.nextOnServer());
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();

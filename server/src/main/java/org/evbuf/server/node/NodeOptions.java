@@ -19,6 +19,7 @@ import org.evbuf.protocol.net.ListenHost;
  * @param zone no two replicas of a group share one; empty for the advertised host, or on loopback
  *     for a zone of its own
  * @param seeds a few nodes of its cluster; its own address may be among them
+ * @param nextOnServer see {@link org.evbuf.protocol.NodeReport.Kin}
  */
 public record NodeOptions(
     Path dataFolder,
@@ -27,7 +28,8 @@ public record NodeOptions(
     String advertise,
     String zone,
     List<String> seeds,
-    Credentials credentials) {
+    Credentials credentials,
+    String nextOnServer) {
 
   public static final long AS_ON_DISK = 0;
 
@@ -40,24 +42,32 @@ public record NodeOptions(
   /** A node with no seeds and no credentials. */
   public static NodeOptions of(Path dataFolder, long capacityBytes, String listen) {
     return new NodeOptions(
-        dataFolder, capacityBytes, listen, "", "", List.of(), Credentials.none(Role.NODE));
+        dataFolder, capacityBytes, listen, "", "", List.of(), Credentials.none(Role.NODE), "");
   }
 
   public NodeOptions withAdvertise(String address) {
-    return new NodeOptions(dataFolder, capacityBytes, listen, address, zone, seeds, credentials);
+    return new NodeOptions(
+        dataFolder, capacityBytes, listen, address, zone, seeds, credentials, nextOnServer);
   }
 
   public NodeOptions withZone(String name) {
-    return new NodeOptions(dataFolder, capacityBytes, listen, advertise, name, seeds, credentials);
+    return new NodeOptions(
+        dataFolder, capacityBytes, listen, advertise, name, seeds, credentials, nextOnServer);
   }
 
   public NodeOptions withSeeds(List<String> addresses) {
     return new NodeOptions(
-        dataFolder, capacityBytes, listen, advertise, zone, addresses, credentials);
+        dataFolder, capacityBytes, listen, advertise, zone, addresses, credentials, nextOnServer);
+  }
+
+  public NodeOptions withNextOnServer(String address) {
+    return new NodeOptions(
+        dataFolder, capacityBytes, listen, advertise, zone, seeds, credentials, address);
   }
 
   public NodeOptions withCredentials(Credentials own) {
-    return new NodeOptions(dataFolder, capacityBytes, listen, advertise, zone, seeds, own);
+    return new NodeOptions(
+        dataFolder, capacityBytes, listen, advertise, zone, seeds, own, nextOnServer);
   }
 
   /**

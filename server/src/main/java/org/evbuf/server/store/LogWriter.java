@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.support.Invariant;
@@ -101,6 +102,11 @@ public final class LogWriter {
   /** The promises up to this sequence are synced, and a superblock says so. */
   public long durableSequence() {
     return durable.sequence();
+  }
+
+  /** The identities whose logs this one was begun over, the latest first. */
+  public List<Long> erased() {
+    return superblocks.erased();
   }
 
   /** Whether this log was begun over that node's, whose promises are therefore gone for good. */

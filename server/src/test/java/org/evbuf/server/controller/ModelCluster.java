@@ -38,6 +38,7 @@ final class ModelCluster {
   ClusterMap map;
   LongUnaryOperator usableBytes = node -> 1L << 30;
   RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
+  private final Map<Long, List<Long>> erased = new HashMap<>();
   private final Map<Long, Node> nodes = new HashMap<>();
   private final int nodesPerZone;
   private long nowMs;
@@ -68,6 +69,12 @@ final class ModelCluster {
   Node wipe(long id) {
     up.remove(id);
     return start(new Node(nodes.size() + 1L, nodes.get(id).address(), nodes.get(id).zone(), false));
+  }
+
+  /** The node gives up its untrusted disk by itself. */
+  Node rejoin(long id) {
+    erased.put(nodes.size() + 1L, List.of(id));
+    return wipe(id);
   }
 
   void restartIn(long id, String zone) {
@@ -234,6 +241,7 @@ final class ModelCluster {
         List.of(),
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
-        List.of());
+        List.of(),
+        new NodeReport.Kin(erased.getOrDefault(node.id(), List.of()), ""));
   }
 }

@@ -119,6 +119,8 @@ class PlannerTest {
 
     cluster.order(new Request.Drain(6, false));
     assertThat(node(6).draining()).isFalse();
+    cluster.settle();
+    assertThat(node(6).retired()).as("nobody looks for a node that may never return").isTrue();
     cluster.up.add(6L);
     cluster.settle();
 
@@ -130,8 +132,9 @@ class PlannerTest {
     drainAndStop(5);
     drainAndStop(6);
     cluster.liveness.distrust(5);
+    cluster.changeController();
 
-    long rejoined = cluster.wipe(5).id();
+    long rejoined = cluster.rejoin(5).id();
     long replacement = cluster.wipe(6).id();
     cluster.settle();
 

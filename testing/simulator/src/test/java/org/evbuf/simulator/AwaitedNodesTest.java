@@ -47,7 +47,8 @@ class AwaitedNodesTest {
         node.changingOwner(),
         node.recent(),
         node.costs(),
-        node.forgotten());
+        node.forgotten(),
+        NodeReport.Kin.NONE);
   }
 
   private static NodeReport.Replica awaiting(NodeReport.Replica replica, long witness) {
