@@ -15,7 +15,7 @@ unit, file of settings and ports. The status showed eight of 24 nodes, and a dra
 - Only the set-up makes the nodes' folders. A missing one then means a drive that isn't mounted, and no empty node takes the place of a good one.
 - Four cores a node is a rule of thumb, and no sweep has tested it. Nodes aren't pinned to cores or memory banks, and that wasn't tried.
 - The map has no record of servers. A server is the nodes of one host and one zone, so nothing stored has changed, and a zone can still be a rack.
-  The price is that `cluster wait` can't know how many nodes a new server will have.
+  So `cluster wait` learns of a new server's nodes [from their reports](bugs/wait-ends-before-a-server-has-joined.md).
 
 ## What three servers of eight nodes showed
 

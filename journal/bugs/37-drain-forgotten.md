@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** The controller dropped the record of a node that was drained and silent, and the order with it.
 
 **Fix.** The record stays, marked `away` until the node reports again. `drain --undo` works meanwhile. A drained node that gives up an untrusted disk passes the drain
-to its new identity, if the controller that let it rejoin is still in office. One that an operator starts on an empty folder doesn't, since that is how a capacity is changed.
+to its new identity. At first that [needed the same controller](cut-in-a-rejoin-ends-a-drain.md). One that an operator starts on an empty folder doesn't, since that is how a capacity is changed.
 
 Keeping the record unmarked would have been simpler. But stopped nodes would then have held places in the busy signal's gossip, counted as unreachable, and been dialled by every client.
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A zone's name stood for the records of such nodes too.
 
-**Fix.** It does so only if the zone has no other node. A stopped node beside running ones is taken back by its own name.
+**Fix.** An undo leaves such a node marked as away until it reports. The first fix left it out of the order, which [skipped nodes that were only late](drain-undo-skips-late-nodes.md).
 
-**Tests.** `NodeNamesTest`.
+**Tests.** `PlannerTest.aDrainCanBeUndoneWhileItsNodeIsAway`.
