@@ -90,12 +90,16 @@ class YoungGroupScenarioTest {
   void aTrialsOperatorHelpsSuchAVoterThatComesBackBehindACut() {
     start(1);
     scenario.cluster.addNodes(1);
+    SimNode late = scenario.cluster.nodes().get(4);
+    passUntil(() -> late.map().version() > 0);
+    Runnable resume = late.disk().stall();
     passUntil(() -> scenario.cluster.map().groups().size() > group);
     List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
-    SimNode late = founders.get(0);
+    assertThat(founders).startsWith(late);
     SimNode dead = founders.get(2);
     long deadId = dead.report().id();
     late.cutPower();
+    resume.run();
     drain(deadId, true);
     passUntil(() -> !record().members().learners().isEmpty());
     dead.cutPower();
