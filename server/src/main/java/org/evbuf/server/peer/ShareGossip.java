@@ -54,10 +54,12 @@ public final class ShareGossip {
             .filter(share -> share.fillPermille() >= BusySignal.FALL_PERMILLE)
             .map(ShareSignal::run)
             .toList();
+    // Owners serve such a run differently, so all should begin to at once.
+    boolean anyNewlyFull = !fullSinceMs.keySet().containsAll(full);
     fullSinceMs.keySet().retainAll(full);
     full.forEach(run -> fullSinceMs.putIfAbsent(run, nowMs));
     mergedMs = nowMs;
-    return !alarms.equals(before);
+    return anyNewlyFull || !alarms.equals(before);
   }
 
   private static Alarm alarmOf(News news) {
