@@ -128,9 +128,10 @@ class PlantedBugTest {
     LEAVING_A_SPAN_OUT_OF_ITS_BLOCK(
         new Catcher(CombinedFeaturesScenarioTest.class, "throughAPowerCut", "a stream's count"),
         new Patch(
-            "events.BlockTally",
-            "streamsOf",
-            "if ($1.keepToken != 0L) return java.util.Arrays.asList($1.stream.split(\",\"));")),
+            "events.StreamTally",
+            "add",
+            "if ($1.keepToken != 0L) { String[] own = $1.stream.split(\",\");"
+                + " for (int i = 0; i < own.length; i++) add(own[i], 1L); return; }")),
     ENDING_A_RUN_BEFORE_ITS_LAST_STAGE(
         new Catcher(
             CombinedFeaturesScenarioTest.class,
