@@ -13,13 +13,14 @@ import java.util.regex.Pattern;
  * through a link or a second mount, and only a real one outlasts that.
  */
 final class Leaving {
-  private static final Pattern SUFFIX = Pattern.compile("\\.[-0-9a-f]+\\.leaving$");
+  private static final Pattern SUFFIX = Pattern.compile("\\.[-0-9a-f]+\\.leaving(\\.h5|\\.json)?$");
 
   private Leaving() {}
 
-  /** Returns where the file is now. */
+  /** Returns where the file is now. It keeps its extension, by which readers look for it. */
   static Path begin(Path file) throws IOException {
-    String name = nameOf(file) + "." + UUID.randomUUID() + ".leaving";
+    String own = nameOf(file);
+    String name = own + "." + UUID.randomUUID() + ".leaving" + own.substring(own.lastIndexOf('.'));
     return Files.move(file, file.resolveSibling(name), ATOMIC_MOVE);
   }
 

@@ -41,16 +41,18 @@ public final class Volumes {
   public record Volume(String mountPoint, Object device) {}
 
   /**
-   * The mount points at one moment.
+   * The volumes that are expected at one moment.
    *
-   * @param absent each that should be mounted and isn't, with the files that say so
+   * @param wanted each mount point that should be mounted, with the files that say so
    */
-  record Mounts(List<String> mounted, Map<String, String> absent) {
+  record Mounts(MountTable table, Map<String, String> wanted) {
     /** The mount points above a folder, which needn't exist. It fails if any is absent. */
     List<String> require(Path folder) throws IOException {
       String real = realPath(folder) + "/";
-      for (Map.Entry<String, String> each : absent.entrySet()) {
-        if (real.startsWith(each.getKey() + "/")) {
+      // Only now, since that look has mounted a volume that is mounted on demand.
+      List<String> mounted = table.points();
+      for (Map.Entry<String, String> each : wanted.entrySet()) {
+        if (real.startsWith(each.getKey() + "/") && !mounted.contains(each.getKey())) {
           throw new IOException(
               "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
                   .formatted(each.getKey(), each.getValue()));
@@ -136,16 +138,15 @@ public final class Volumes {
       list.points().forEach(point -> listed.merge(point, list.file().toString(), Volumes::both));
     }
     expected.putAll(listed);
-    Map<String, String> absent = new HashMap<>(expected);
+    Map<String, String> wanted = new HashMap<>(expected);
     List<String> mounted = mounts.points();
     for (String point : fstab.points()) {
       String real = mounted.contains(point) ? point : realPoint(point);
-      absent.put(real, listed.merge(real, fstab.file().toString(), Volumes::both));
+      wanted.put(real, listed.merge(real, fstab.file().toString(), Volumes::both));
       noted.add(real);
     }
     expected.putAll(listed);
-    mounted.forEach(absent::remove);
-    return new Mounts(mounted, absent);
+    return new Mounts(mounts, wanted);
   }
 
   private static String both(String file, String other) {

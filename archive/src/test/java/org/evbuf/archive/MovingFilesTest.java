@@ -145,6 +145,15 @@ class MovingFilesTest {
   }
 
   @Test
+  void readersFindTheFileOfAMoverThatWasStopped() throws Exception {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    Leaving.begin(file);
+    assertThat(file.getParent()).isDirectoryContaining("glob:**.h5");
+    Mover.between(kept, tape).moveAll();
+    assertThat(tape.resolve(kept.relativize(file))).exists();
+  }
+
+  @Test
   void theFileOfAMoverThatWasKilledIsMovedAgain() throws Exception {
     Path file = Events.store(kept, "muons", LongStream.of(1), 1);
     Files.move(file, Path.of(file + "." + UUID.randomUUID() + ".leaving"));

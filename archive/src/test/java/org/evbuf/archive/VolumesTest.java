@@ -133,6 +133,15 @@ class VolumesTest {
   }
 
   @Test
+  void aVolumeCountsThoughOnlyAWalkThroughItHasMountedIt() throws IOException {
+    list("fstab", point);
+    unmount();
+    Volumes.Mounts beforeTheWalk = volumes().mounts();
+    list("mounts", point);
+    assertThat(beforeTheWalk.require(kept)).contains(point.toString());
+  }
+
+  @Test
   void aVolumeThatGoesDuringAFileFailsIt() throws IOException {
     ArchiveFolder folder = start(point, synced -> unmount());
     assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("is not mounted");

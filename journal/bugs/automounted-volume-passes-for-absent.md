@@ -1,0 +1,11 @@
+# A volume that is mounted on demand passed for absent
+
+Status: fixed
+
+**Found by** the tester of the archive's fixes, a model, by reading. No release had it, and it was not tried with a real automounter.
+
+**Cause.** The table of mounts was read before the first look at the folder, which is what mounts such a volume. A mover or replay used one reading for its whole walk.
+
+**Fix.** It is read after each look.
+
+**Test.** `VolumesTest.aVolumeCountsThoughOnlyAWalkThroughItHasMountedIt`.
