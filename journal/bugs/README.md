@@ -4,29 +4,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 
 ## Open
 
-| | Bug | Meanwhile |
-|--:|---|---|
-| 1 | [The full load is not lossless](01-full-load-not-lossless.md) | |
-| 2 | [A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) | |
-| 3 | [Three nodes near their capacity collapse](03-collapse-near-capacity.md) | Obey the busy signal |
-| 9 | [A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) | Give all nodes one size |
-| 11 | [In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) | Keep a node's worth of room |
-| 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) | |
-| 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) | Close the run |
-| 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) | Allow [the bounds' sum](../../docs/operations.md#size) |
-| | [Background jobs on its neighbours hide a starved node](background-jobs-hide-a-starved-node.md) | |
-| | [A kill stalled the puts of seven starved nodes for 14 s](kill-stalls-seven-starved-nodes.md) | |
-| | [A full buffer with large results drains slowly](large-results-drain-slowly.md) | |
-| | [A late readout that puts its subdetectors one by one can stop a full buffer](one-by-one-readout-stops-a-full-buffer.md) | Send all of an event's fragments at once |
-| | [A read times out at a distant new owner that is still fetching](read-ends-at-a-distant-new-owner.md) | Repeat them |
-| | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) | Give it more capacity |
-| | [A seed's shares don't fill in time for their check](shares-fill-too-slowly-for-their-check.md) | |
-| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) | |
-| | [Many senders that stop inside large batches hold other batches up](stalled-batches-hold-others-up.md) | |
-| | [On starved nodes, a put into a full buffer may end in doubt](starved-full-buffer-answers-unknown.md) | |
-| | [A starved machine's readouts don't recover in a large cluster](starved-readout-does-not-recover.md) | |
-| | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) | |
-| | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) | Log to a file |
+[The README](../../README.md#known-issues) lists them, worst first.
 
 ## Limits
 
@@ -34,92 +12,102 @@ No program can prevent these. Each file says why.
 
 | | Bug |
 |--:|---|
-| 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| 33 | [33. Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| | [A replay fails for events that its run finished long ago, even if filters had them whole](replay-cannot-vouch-for-finished-events.md) |
+| | [A former cluster with most of its nodes, or most of a client's seeds, still serves that client](former-cluster-that-is-mostly-up.md) |
+| | [Once finished events' numbers fill a node, a series that lags among them gets `TOO_LATE`](numbers-that-fill-a-node-are-merged.md) |
+| | [A mover can't tell whether a copier has yet to fill some tables of a file from 0.13.0 or earlier](old-files-have-unchecked-tables.md) |
+| | [A node answers `SAVED` for about a second while its file is being overwritten](overwrite-outruns-any-check.md) |
+| | [A `--ship` command that exits with 0 after a failed upload loses its file](ship-command-is-trusted.md) |
+| | [A machine that is restored with its memory serves old data until the other holder returns](snapshot-with-memory-forks-a-group.md) |
+| | [Results that nobody takes can use up the last room for other runs' results](stuck-runs-can-owe-a-whole-reserve.md) |
+| | [A terminate handler that is set between the last put and the exception runs first](terminate-handler-after-the-last-put.md) |
+| | [An archiver writes beneath an unmounted volume that nothing on its machine lists](volume-that-nothing-lists.md) |
 
 ## Fixed
 
 | | Bug |
 |--:|---|
-| 4 | [A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
-| 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
-| 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
-| 7 | [A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
-| 8 | [A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
-| 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
-| 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
-| 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
-| 15 | [An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
-| 17 | [Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
-| 18 | [Refusals below the capacity](18-unexplained-refusals.md) |
-| 19 | [A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
-| 21 | [Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
-| 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
-| 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
-| 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
-| 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
-| 26 | [Late changes of behaviour had no test](26-changes-without-tests.md) |
-| 27 | [The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
-| 28 | [The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
-| 29 | [Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
-| 30 | [The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
-| 31 | [A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
-| 32 | [Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
-| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
-| 35 | [A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
-| 36 | [A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
-| 37 | [A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
-| 38 | [Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
-| 39 | [Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
-| 40 | [A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
-| 41 | [Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
-| 42 | [One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
-| 43 | [One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
-| 44 | [Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
-| 45 | [A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
-| 46 | [A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
-| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
-| 48 | [Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
-| 49 | [A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
-| 50 | [A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
-| 51 | [The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
-| 52 | [An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
-| 53 | [An acknowledged order was not yet in force](53-orders-in-force.md) |
-| 54 | [Events were marked `SPACE` too soon](54-space-too-soon.md) |
-| 55 | ["Nothing was done" after something was](55-refused-but-done.md) |
-| 55 | [Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
-| 56 | [A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
-| 57 | [In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
-| 58 | [One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
-| 58 | [The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
-| 59 | [Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
-| 60 | [One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
-| 61 | [A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
-| 62 | [A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
-| 63 | [Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
-| 64 | [A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
-| 65 | [An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
-| 66 | [A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
-| 67 | [When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
-| 68 | [A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
-| 69 | [Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
-| 70 | [One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
-| 71 | [With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
-| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
-| 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
-| 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
-| 75 | [Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
-| 76 | [Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
-| 77 | [Writers drop fragments at exit](77-writers-at-exit.md) |
-| 78 | [`close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
-| 79 | [With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
-| 80 | [One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
-| 81 | [A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
-| 82 | [Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
-| 83 | [A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
-| 84 | [Five more things that the status got wrong](84-false-status-left.md) |
-| 84 | [The page and the status said false things](84-false-status.md) |
-| 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
-| 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+| 4 | [4. A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
+| 5 | [5. `FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
+| 6 | [6. The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
+| 7 | [7. A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
+| 8 | [8. A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
+| 10 | [10. A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 13 | [13. A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
+| 14 | [14. A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
+| 15 | [15. An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
+| 17 | [17. Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
+| 18 | [18. Refusals below the capacity](18-unexplained-refusals.md) |
+| 19 | [19. A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
+| 21 | [21. Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
+| 22 | [22. Strangers can keep new links from opening](22-strangers-block-new-links.md) |
+| 23 | [23. The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
+| 24 | [24. The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
+| 25 | [25. Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
+| 26 | [26. Late changes of behaviour had no test](26-changes-without-tests.md) |
+| 27 | [27. The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
+| 28 | [28. The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
+| 29 | [29. Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
+| 30 | [30. The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
+| 31 | [31. A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
+| 32 | [32. Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
+| 34 | [34. Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
+| 35 | [35. A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
+| 36 | [36. A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
+| 37 | [37. A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
+| 38 | [38. Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
+| 39 | [39. Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
+| 40 | [40. A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
+| 41 | [41. Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
+| 42 | [42. One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
+| 43 | [43. One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
+| 44 | [44. Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
+| 45 | [45. A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
+| 46 | [46. A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
+| 47 | [47. A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
+| 48 | [48. Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
+| 49 | [49. A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
+| 50 | [50. A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
+| 51 | [51. The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
+| 52 | [52. An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
+| 53 | [53. An acknowledged order was not yet in force](53-orders-in-force.md) |
+| 54 | [54. Events were marked `SPACE` too soon](54-space-too-soon.md) |
+| 55 | [55. "Nothing was done" after something was](55-refused-but-done.md) |
+| 55 | [55. Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
+| 56 | [56. A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
+| 57 | [57. In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
+| 58 | [58. One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
+| 58 | [58. The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
+| 59 | [59. Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
+| 60 | [60. One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
+| 61 | [61. A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
+| 62 | [62. A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
+| 63 | [63. Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
+| 64 | [64. A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
+| 65 | [65. An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
+| 66 | [66. A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
+| 67 | [67. When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
+| 68 | [68. A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
+| 69 | [69. Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
+| 70 | [70. One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
+| 71 | [71. With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
+| 72 | [72. An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
+| 73 | [73. A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
+| 74 | [74. A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
+| 75 | [75. Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
+| 76 | [76. Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
+| 77 | [77. Writers drop fragments at exit](77-writers-at-exit.md) |
+| 78 | [78. `close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
+| 79 | [79. With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
+| 80 | [80. One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
+| 81 | [81. A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
+| 82 | [82. Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
+| 83 | [83. A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
+| 84 | [84. Five more things that the status got wrong](84-false-status-left.md) |
+| 84 | [84. The page and the status said false things](84-false-status.md) |
+| 85 | [85. Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
+| 86 | [86. `cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
 | | [An action by token that looks its run up is overtaken by one on the `Claim`](action-by-token-is-overtaken.md) |
 | | [An operator's call outlives its deadline](admin-call-outlives-its-deadline.md) |
 | | [Files beneath an unmounted volume, or in a folder named `s3:`, count as archived](archive-beneath-a-volume.md) |
@@ -129,7 +117,7 @@ No program can prevent these. Each file says why.
 | | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
 | | [An archiver whose disk hangs keeps its events from healthy archivers](archivers-disk-hangs.md) |
 | | [Balancing destroys an only copy that is unreadable for a minute](balancing-leaves-unreadable-copies.md) |
-| | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
+| | [A stock Redis client's late change of a setting undoes one that was made since it connected](bare-order-arrives-late.md) |
 | | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
 | | [The ledgers of blocks take uncounted room, until a node stops](block-ledgers-take-uncounted-room.md) |
 | | [After its clients were cut off for a second, a node lent a group](brief-cut-lends-a-group.md) |
@@ -303,7 +291,6 @@ No program can prevent these. Each file says why.
 | | [Marks through a gateway were off by one, or were never answered](relayed-order-leaves-the-loop.md) |
 | | [A removed owner that reboots keeps its old copy for ever](removed-owner-keeps-its-copy.md) |
 | | [The repeat of a large put in doubt is never sent if its comparisons use up the deadline](repeat-is-never-sent.md) |
-| | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
 | | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
 | | [One readout's resends get past a share](resends-get-past-a-share.md) |
@@ -423,3 +410,99 @@ No program can prevent these. Each file says why.
 | | [C++ and Python writers redial a gateway that has only stopped reading](writer-redials-a-gateway-that-stops-reading.md) |
 | | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
 | | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |
+| | [A mover and a replay take an absent stream's folder for empty](absent-stream-passes-for-empty.md) |
+| | [An archiver's thread dies or hangs, and its health stays good](archive-thread-fails-unnoticed.md) |
+| | [After a salvage, an archiver deletes events that it never wrote](archiver-deletes-events-it-never-wrote.md) |
+| | [An archiver without a home forgets its volume](archiver-forgets-its-volume.md) |
+| | [Archivers remove each other's drafts](archivers-remove-live-drafts.md) |
+| | [Every user can read archives and dumps](archives-are-readable-by-all.md) |
+| | [A volume that is mounted on demand passed for absent](automounted-volume-passes-for-absent.md) |
+| | [A batch within the stated limits is refused](batch-within-the-limits-is-refused.md) |
+| | [A node's read cache erases saved events from a peer](cache-keeps-old-blocks.md) |
+| | [A large loop's claims leave no memory for its verdicts](claims-leave-no-memory-for-verdicts.md) |
+| | [The summary doesn't count what a writer's close gives up](close-gives-up-uncounted.md) |
+| | [A run with closed blocks but no block size stops its owners](closed-blocks-without-a-size.md) |
+| | [C++ sends freed memory as a run's stages](cpp-command-outlives-its-words.md) |
+| | [A change of controller during a rejoin ended a drain](cut-in-a-rejoin-ends-a-drain.md) |
+| | [One cut link kept the last copy away, and blocked drains and repairs](cut-link-keeps-copies-away.md) |
+| | [One cut link made a healthy group refuse all its new events](cut-link-refuses-a-slot.md) |
+| | [One fragment that is never resent makes all later grants last twice as long](dead-readout-prolongs-grants.md) |
+| | [A dense block's ledger doesn't list its one missing event](dense-block-lists-no-missing-event.md) |
+| | [`drain --undo` of a zone or server skipped the nodes that weren't back yet](drain-undo-skips-late-nodes.md) |
+| | [`dump` gave nothing from a file that had lost its end](dump-refuses-a-shortened-file.md) |
+| | [One flipped bit drops a whole group from a dump](dump-stops-at-damage.md) |
+| | [The example readout can't restart after the retry window](example-readout-cannot-restart.md) |
+| | [A few nodes of a former cluster confirm a new client's puts](former-cluster-confirms-puts.md) |
+| | [An archiver writes beneath a volume that fstab names through a link](fstab-volume-behind-a-link.md) |
+| | [One stream's full volume holds up the others](full-stream-holds-others-up.md) |
+| | [A running gateway serves no new program once its seed is dead](gateway-needs-its-dead-seed.md) |
+| | [After a power cut, groups wait for an identity that their own node has erased](groups-wait-for-an-erased-identity.md) |
+| | [`inspect` says INTACT of a rotten, saved fragment](inspect-misses-the-last-put.md) |
+| | [An interrupted first `cluster start` erased what had been saved](interrupted-start-erases-saved-data.md) |
+| | [An interrupted upload counts as shipped](interrupted-upload-counts-as-shipped.md) |
+| | [An item that outgrows a segment stops every node, at every start](item-outgrows-a-segment.md) |
+| | [After an update of Java, a server restarted no node and an archiver shipped nothing](java-update-ends-restarts.md) |
+| | [After a salvage, JavaScript's Redis clients round tokens](javascript-rounds-tokens.md) |
+| | [Large events outlast a worker's timeout, and fail unseen](large-events-outlast-the-timeout.md) |
+| | [A late grant goes to a later claim](late-grant-goes-to-a-later-claim.md) |
+| | [A terminate handler that is newer than a C++ writer drops its buffer](later-terminate-handler-drops-the-buffer.md) |
+| | [A block's ledger is dropped before its manifest is written](ledgers-go-before-their-manifests.md) |
+| | [Without a locale, files are shipped to a garbled name](letters-lost-without-a-locale.md) |
+| | [One mistaken command freezes or ends a gateway](long-word-freezes-a-gateway.md) |
+| | [A volume's `lost+found` fails a mover and a replay](lost-and-found-fails-the-mover.md) |
+| | [A manifest lists a file that the archiver has removed](manifest-lists-a-removed-file.md) |
+| | [A manifest is shipped without its files](manifest-shipped-without-its-files.md) |
+| | [The map's versions outrun their era](map-versions-outrun-their-era.md) |
+| | [Quarantined events' results wedge a full buffer](moved-results-refill-the-reserve.md) |
+| | [A mover files runs under a link's name](mover-files-under-a-links-name.md) |
+| | [A mover takes a file that has its length but not its bytes](mover-takes-a-half-filled-file.md) |
+| | [A new run gets `NO_MAJORITY` in a buffer that is 35% full](new-run-waits-for-garbage.md) |
+| | [A new run's ledger lacks its stages](new-runs-ledger-lacks-its-stages.md) |
+| | [One cut link made a node without neighbours pass for dead](node-without-neighbours-passes-for-dead.md) |
+| | [One lost write erases saved events from healthy nodes](old-record-passes-for-an-entry.md) |
+| | [An old writer's fragments enter a cluster that was formed anew](old-writer-reaches-a-new-cluster.md) |
+| | [One node that couldn't start kept `cluster start` from running the others](one-bad-node-stops-cluster-start.md) |
+| | [Only copies lie in files that no manifest lists](only-copies-in-no-manifest.md) |
+| | [Workers' pipelines stop a gateway for good](pipelined-reads-stop-a-gateway.md) |
+| | [A power cut emptied new credentials](power-cut-empties-credentials.md) |
+| | [A power cut in a server's first start left it without nodes](power-cut-strands-a-new-server.md) |
+| | [The printed reader skips linked folders](printed-reader-skips-links.md) |
+| | [A Python readout returns, exits with 0 and drops its buffer](python-grandchild-drops-its-buffer.md) |
+| | [Python keeps events in the wrong stream](python-misnames-an-enums-stream.md) |
+| | [A busy Python worker misses SIGTERM](python-worker-misses-sigterm.md) |
+| | [A copy is read back from memory, and not from its disk](read-back-never-reaches-the-disk.md) |
+| | [A data file that had grown past 4G opened only beside its `capacity` note](recovered-file-needs-its-capacity-note.md) |
+| | [A replay counts events that have no fragment](replay-counts-empty-events.md) |
+| | [A replay exits with 0 for events that it did not put](replay-vouches-by-counts.md) |
+| | [A replay waits for room that its own events hold](replay-waits-for-its-own-events.md) |
+| | [A delete that was reported as refused takes effect later](reported-verdict-is-sent-again.md) |
+| | [In a full buffer, a resend of a lost fragment gets `SAVED` and stores nothing](resend-is-saved-and-mends-nothing.md) |
+| | [A gateway's restart fails events that were claimed ahead](restart-forgets-give-backs.md) |
+| | [Results and deleted events take a run far past its share](results-and-deleted-events-pass-a-share.md) |
+| | [A returned event hides its run's older ones](returned-event-hides-older-ones.md) |
+| | [A worker may not count a run, and seven calls outside a role are answered](roles-differ-from-the-manual.md) |
+| | [A lagging series' new events get `TOO_LATE` once the buffer has been 75% full](roomy-buffer-shuts-out-a-lagging-series.md) |
+| | [After root's `dump --release` the node wouldn't start, and `inspect` said INTACT](roots-receipt-stops-a-node.md) |
+| | [After very many claims, a salvage issues a token twice](salvage-repeats-tokens-of-a-long-count.md) |
+| | [A salvaged block's manifest is called complete](salvaged-manifest-is-complete.md) |
+| | [A sample misses waiting events, and gives partly freed ones as complete](sample-is-not-the-newest-complete.md) |
+| | [Scans with a wide `WITH` exhaust a gateway's heap](selections-exhaust-a-gateway.md) |
+| | [`evbuf server` counted a disk once for each mount](server-counts-one-disk-twice.md) |
+| | [A replaced drive came back with the capacity from before a resize](server-forgets-a-resize.md) |
+| | [`evbuf server` ended a node that wasn't its own](server-stops-a-containers-node.md) |
+| | [A seed's shares didn't fill in time for their check](shares-fill-too-slowly-for-their-check.md) |
+| | [One archiver runs several `--ship` commands at once](ship-commands-overlap.md) |
+| | [`--move-only --ship` deletes the only copy of a file behind a link](ship-removes-the-only-copy.md) |
+| | [After a machine's snapshot is restored, the intact holder is overwritten unnoticed](snapshot-overwrites-the-intact-holder.md) |
+| | [Archiving small blocks under many kept spans fills the buffer](span-streams-fill-the-tallies.md) |
+| | [A stalled log stops shipping](stalled-log-stops-shipping.md) |
+| | [With a stalled log, the libraries don't reconnect](stalled-log-stops-the-libraries.md) |
+| | [A large cluster's status outgrows a frame](status-outgrows-a-frame.md) |
+| | [A stopped mover hid the file that it was shipping](stopped-mover-hides-a-file.md) |
+| | [One run's untaken results stop another run's drain](stuck-results-stop-other-runs.md) |
+| | [A run's summary counts no CONFLICT or FINISHED](summary-omits-refused-puts.md) |
+| | [A passing read error beside a torn write shuts an intact disk out](torn-batch-shuts-a-disk-out.md) |
+| | [An untrusted disk is emptied though it has the only copy](untrusted-disk-is-emptied-unread.md) |
+| | [`cluster wait SERVER` returned before all the server's nodes had joined](wait-ends-before-a-server-has-joined.md) |
+| | [A burst of batches stops a gateway's puts for good](waiting-batches-stop-a-gateway.md) |
+| | [A leave-out or `--full-after` waits for events that nobody takes](waits-count-on-untaken-events.md) |
