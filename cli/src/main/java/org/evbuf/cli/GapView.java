@@ -18,6 +18,9 @@ record GapView(
   private static final int RANGES_IN_JSON = 256;
   private static final int RANGES_IN_TEXT = 5;
 
+  /** A group that starts empty has a gap in every run that there ever was. */
+  private static final int MANY_GAPS = 1_000;
+
   record Range(BigInteger firstEvent, BigInteger lastEvent) {
     String text() {
       return firstEvent.equals(lastEvent) ? firstEvent.toString() : firstEvent + "-" + lastEvent;
@@ -29,27 +32,28 @@ record GapView(
   }
 
   static List<GapView> of(List<Gap> gaps, long firstEvent, long lastEvent) {
+    int most = gaps.size() > MANY_GAPS ? RANGES_IN_TEXT : RANGES_IN_JSON;
     return gaps.stream()
-        .map(gap -> of(gap, firstEvent, lastEvent))
+        .map(gap -> of(gap, firstEvent, lastEvent, most))
         .sorted(Comparator.comparingLong(GapView::run).thenComparingInt(GapView::group))
         .toList();
   }
 
-  private static GapView of(Gap gap, long firstEvent, long lastEvent) {
-    List<Gap.Range> ranges = gap.ranges(firstEvent, lastEvent, RANGES_IN_JSON + 1);
+  private static GapView of(Gap gap, long firstEvent, long lastEvent, int most) {
+    List<Gap.Range> ranges = gap.ranges(firstEvent, lastEvent, most + 1);
     return new GapView(
         gap.placement().run(),
         gap.group(),
         gap.salvagedMs(),
         Values.unsigned(gap.firstEvent()),
         ranges.stream()
-            .limit(RANGES_IN_JSON)
+            .limit(most)
             .map(
                 each ->
                     new Range(
                         Values.unsigned(each.firstEvent()), Values.unsigned(each.lastEvent())))
             .toList(),
-        ranges.size() > RANGES_IN_JSON);
+        ranges.size() > most);
   }
 
   /** A paragraph to append, or nothing if there is no gap. */

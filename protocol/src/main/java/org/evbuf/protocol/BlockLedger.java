@@ -9,7 +9,7 @@ import java.util.TreeMap;
  *
  * @param span its event numbers
  * @param closed no fragment gets in any more, so its begun, missing and incomplete events are final
- * @param salvaged a salvage may have lost events of it, which then count as missing
+ * @param salvaged a salvage may have lost verdicts of its run, or events, which count as missing
  */
 public record BlockLedger(
     EventSpans.Span span, boolean closed, boolean salvaged, BlockCounts counts) {

@@ -22,7 +22,6 @@ import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -159,8 +158,7 @@ final class NodeAbsences {
             .map(heard -> heard.report().address())
             .collect(Collectors.toSet());
     boolean salvaged =
-        status.map().groups().stream()
-            .anyMatch(group -> group.members().index() >>> Membership.GENERATION_SHIFT != 0);
+        status.map().groups().stream().anyMatch(group -> group.members().generation() != 0);
     return Futures.all(
             status.map().nodes().stream()
                 .filter(node -> salvaged || !node.retired())

@@ -39,9 +39,6 @@ public final class Bootstrap {
   /** A node that has just started gives its seeds this long to tell it of a cluster. */
   private static final long LISTEN_MS = 500;
 
-  /** A group that starts empty has a gap in every run that there ever was. */
-  private static final int MAX_LISTED_GAPS = 20;
-
   private final NodeSettings settings;
   private final LongSupplier clockMs;
   private final RandomGenerator random;
@@ -154,9 +151,7 @@ public final class Bootstrap {
     replica.salvage(generation, survivors);
     replicas.relist();
     List<Gap> gaps =
-        replica instanceof EventReplica heir
-            ? heir.events().lastSalvage().lastGaps(MAX_LISTED_GAPS)
-            : List.of();
+        replica instanceof EventReplica heir ? heir.events().lastSalvage().gaps() : List.of();
     checkpointer.request(() -> caller.accept(new Reply.Gaps(gaps)));
   }
 

@@ -123,7 +123,7 @@ final class BlockTallies extends Item {
         new BlockLedger(
             new EventSpans.Span(first, last),
             run.config().shutsOut(first),
-            index.salvage.gapsOf(run.number).anyMatch(gap -> gap.mayHaveLost(first, last)),
+            index.salvage.touched(run.number),
             tallyOf(run, block).counts(held, tallies == null ? List.of() : tallies.spanStreams)));
   }
 

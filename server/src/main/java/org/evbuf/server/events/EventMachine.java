@@ -163,7 +163,7 @@ public final class EventMachine implements StateMachine {
 
   @Nullable Event eventLacking(PayloadKey key) {
     Event event = index.find(key.run(), key.event());
-    return event != null && event.lacks(key.subdetector()) && key.isOf(event) ? event : null;
+    return event != null && key.isOf(event) && event.lacks(key.subdetector()) ? event : null;
   }
 
   /**

@@ -2,7 +2,9 @@ package org.evbuf.server.events;
 
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -11,15 +13,19 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.RunRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica whose log has ended for good, as when its group was salvaged elsewhere.
  */
 public final class Remains {
   private final EventMachine machine;
+  private final long lastAppliedOrder;
+  private final Set<Long> closing = new HashSet<>();
 
   public Remains(EventMachine machine) {
     this.machine = machine;
+    lastAppliedOrder = machine.index.counters.orders;
   }
 
   /**
@@ -36,21 +42,44 @@ public final class Remains {
   }
 
   /**
-   * Takes in the fragments and keeps of the next unapplied entry, which may have been acknowledged.
-   * The rest is left out, since a delete that never committed must free nothing, and such a close
-   * must hide no gap.
+   * Takes in the fragments, marks and keeps of the next unapplied entry, which may have been
+   * acknowledged. The rest is left out, since a delete that never committed must free nothing, and
+   * such a close must hide no gap. A put behind a close saves nothing, whether or not the two
+   * committed.
    */
   public void takeIn(byte[] entry, long valuesPosition) {
     Command command = entry.length == 0 ? null : Stamped.commandOf(entry);
-    if ((command instanceof Command.Put put && machine.index.runs.get(put.run()) != null)
-        || (command instanceof Command.Configure terms
-            && (!terms.config().closed() || machine.queries().closed(terms.config().run())))) {
+    if (command instanceof Command.Configure terms
+        && terms.config().closed()
+        && !machine.queries().closed(terms.config().run())) {
+      closing.add(terms.config().run());
+    } else if (command instanceof Command.Put put && closing.contains(put.run())) {
+      if (valuesPosition != EventMachine.NO_VALUES) {
+        machine.keepPayloadsOf(entry, valuesPosition);
+      }
+    } else if (command instanceof Command.Configure || isPutOrMark(command)) {
       machine.apply(entry, valuesPosition);
     } else if (command instanceof Command.Act act) {
       takeInKeeps(act.actions(), action -> Decision.NO_RESULT);
     } else if (command instanceof Command.ActWithResults act) {
       takeInKeeps(act.actions(), act.results()::get);
     }
+  }
+
+  /** Of a run that it knows. */
+  private boolean isPutOrMark(@Nullable Command command) {
+    return (command instanceof Command.Put put && knows(put.run()))
+        || (command instanceof Command.MarkSpan span && knows(span.run()))
+        || (command instanceof Command.Mark mark && knows(mark.span().run()))
+        || command instanceof Command.MarkEvents
+        // Since entries are left out, later orders may mean other events here than at the owner.
+        || (command instanceof Command.MarkOldest oldest
+            && knows(oldest.run())
+            && oldest.throughOrder() <= lastAppliedOrder);
+  }
+
+  private boolean knows(long run) {
+    return machine.index.runs.get(run) != null;
   }
 
   private void takeInKeeps(List<Action> actions, IntFunction<byte[]> resultOf) {

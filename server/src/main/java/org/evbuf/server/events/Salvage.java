@@ -28,6 +28,9 @@ public final class Salvage extends Item {
   /** More than a checkpoint takes for a gap, or for a survivor. */
   private static final int ITEM_BYTES = 64;
 
+  /** The slot of a gap that holds no events: its run was closed, but may have lost verdicts. */
+  private static final int VERDICTS_ONLY = Integer.MAX_VALUE;
+
   private static final class GapItem extends Item {
     Gap gap;
 
@@ -73,6 +76,17 @@ public final class Salvage extends Item {
                 .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group))),
             index.active.all().stream().map(Run::config).filter(config -> !config.closed()))
         .forEach(config -> addGaps(group, config));
+    for (Run run : index.active.inUse()) {
+      if (!touched(run.number) && run.events.held().iterator().hasNext()) {
+        index.snapshot.touch(
+            set(new Gap(group, nowMs, 0, 0, run.config().placement(), VERDICTS_ONLY)));
+      }
+    }
+  }
+
+  /** Whether the run was unfinished at a salvage, which may have cost it events or verdicts. */
+  boolean touched(long run) {
+    return gapsByRun.containsKey(run);
   }
 
   /** A run that the controller has restored may be older than the salvage, though no map had it. */
@@ -181,13 +195,14 @@ public final class Salvage extends Item {
     }
   }
 
-  /** Those of the highest runs. */
-  public List<Gap> lastGaps(int most) {
-    return gapItems().limit(most).map(item -> item.gap).toList();
+  public List<Gap> gaps() {
+    return gapsByRun.keySet().stream().flatMap(this::gapsOf).toList();
   }
 
   Stream<Gap> gapsOf(long run) {
-    return gapsByRun.getOrDefault(run, Map.of()).values().stream().map(item -> item.gap);
+    return gapsByRun.getOrDefault(run, Map.of()).values().stream()
+        .map(item -> item.gap)
+        .filter(gap -> gap.slot() != VERDICTS_ONLY);
   }
 
   private Stream<GapItem> gapItems() {

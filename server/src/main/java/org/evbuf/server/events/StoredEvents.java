@@ -5,10 +5,10 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
@@ -22,7 +22,7 @@ public final class StoredEvents {
   private final Recovery disk;
   private final Map<Command.Key, Held> held = new LinkedHashMap<>();
 
-  /** The machine must have taken in its unapplied puts, as {@link Remains} does. */
+  /** The machine must have taken in its unapplied entries, as {@link Remains} does. */
   public StoredEvents(EventMachine machine, Recovery disk) {
     this.disk = disk;
     index = machine.index;
@@ -30,6 +30,25 @@ public final class StoredEvents {
     for (Run run : index.runs.from(0)) {
       run.events.held().forEach(event -> held.put(event.key(), new Held(event)));
     }
+  }
+
+  /** The events that a mark or a verdict could move on. */
+  public static Set<Command.Key> undecidedIn(EventMachine machine) {
+    return machine.index.active.inUse().stream()
+        .flatMap(run -> run.events.held().stream())
+        .filter(StoredEvents::isUndecided)
+        .map(Event::key)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isUndecided(Event event) {
+    return event.state == EventState.FILLING || event.state == EventState.CLAIMED;
+  }
+
+  /** Takes what {@link #undecidedIn} gave before the unapplied entries were taken in. */
+  public void noteUndecided(Set<Command.Key> undecided) {
+    held.forEach(
+        (key, each) -> each.unconfirmed |= undecided.contains(key) && !isUndecided(each.event));
   }
 
   /** In key order. */
@@ -50,25 +69,31 @@ public final class StoredEvents {
     for (PayloadKey key : PayloadKey.ofEntry(entry)) {
       Held event = held.get(new Command.Key(key.run(), key.event()));
       if (event != null) {
-        event.unappliedPut = true;
+        event.unconfirmed = true;
       }
     }
     Command command = entry.length == 0 ? null : Stamped.commandOf(entry);
     if (command instanceof Command.Act act) {
-      noteVerdicts(act.actions(), action -> Decision.NO_RESULT);
+      act.actions().forEach(this::noteIfDelete);
     } else if (command instanceof Command.ActWithResults act) {
-      noteVerdicts(act.actions(), act.results()::get);
+      act.actions().forEach(this::noteIfDelete);
+    } else if (command instanceof Command.Configure terms && terms.config().closed()) {
+      for (Held each : held.values()) {
+        each.unconfirmed |=
+            each.event.run.number == terms.config().run() && each.event.state == EventState.FILLING;
+      }
     }
   }
 
   /** A verdict's own entry shows that its claim was committed, so the token is in the index. */
-  private void noteVerdicts(List<Action> actions, IntFunction<byte[]> resultOf) {
-    for (int i = 0; i < actions.size(); i++) {
-      Action action = actions.get(i);
-      Held event = held.get(new Command.Key(action.run(), action.event()));
-      if (event != null) {
-        event.note(action, resultOf.apply(i));
-      }
+  private void noteIfDelete(Action action) {
+    Held found = held.get(new Command.Key(action.run(), action.event()));
+    if (found != null
+        && action.kind() == Action.Kind.DELETE
+        && found.event.token != 0
+        && action.token() == found.event.token
+        && !found.event.isSpared()) {
+      found.unappliedDelete = true;
     }
   }
 
@@ -90,9 +115,8 @@ public final class StoredEvents {
   public final class Held implements StoredEvent {
     private final Event event;
     private final BitSet damaged = new BitSet(0);
-    private Optional<Decision> decision;
-    private boolean unappliedPut;
-    private boolean unappliedKeep;
+    private final Optional<Decision> decision;
+    private boolean unconfirmed;
     private boolean unappliedDelete;
 
     private Held(Event event) {
@@ -103,17 +127,6 @@ public final class StoredEvents {
                   ? event.run.keptSpans.streamsOf(event, false, "")
                   : event.streams(),
               event.result);
-    }
-
-    private void note(Action action, byte[] result) {
-      if (event.token == 0 || action.token() != event.token || unappliedKeep || unappliedDelete) {
-        return;
-      }
-      unappliedDelete = action.kind() == Action.Kind.DELETE && !event.isSpared();
-      unappliedKeep = action.kind() == Action.Kind.KEEP && event.isWithFilter();
-      if (unappliedKeep) {
-        decision = Decision.of(event.run.keptSpans.streamsOf(event, true, action.stream()), result);
-      }
     }
 
     @Override
@@ -143,14 +156,12 @@ public final class StoredEvents {
       if (event.state == EventState.FILLING) {
         return Progress.FILLING;
       }
-      return unappliedKeep || event.isKept() || event.isSpared()
-          ? Progress.KEPT
-          : Progress.UNFILTERED;
+      return event.isKept() || event.isSpared() ? Progress.KEPT : Progress.UNFILTERED;
     }
 
     @Override
     public boolean unconfirmed() {
-      return unappliedPut || unappliedKeep || unappliedDelete;
+      return unconfirmed || unappliedDelete;
     }
 
     @Override

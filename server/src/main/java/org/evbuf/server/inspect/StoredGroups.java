@@ -2,6 +2,7 @@ package org.evbuf.server.inspect;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.controller.GroupLosses;
+import org.evbuf.server.events.Command;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.StoredEvents;
 import org.evbuf.server.raft.Generation;
@@ -98,10 +100,12 @@ public final class StoredGroups {
     if (!loaded.hasCheckpoint || replica == null) {
       return Group.unreadable(loaded.damage);
     }
-    DumpReceipt receipt = loaded.state.prepareDump();
     EventMachine machine = replica.replicaState().machine();
+    Set<Command.Key> undecided = StoredEvents.undecidedIn(machine);
+    DumpReceipt receipt = loaded.state.prepareDump();
     machine.followMap(common.state.map.map());
     StoredEvents events = new StoredEvents(machine, loaded.state.recovery);
+    events.noteUndecided(undecided);
     loaded.state.unapplied(group).forEach(entry -> events.noteUnapplied(entry.command));
     return new Group(
         Optional.of(events),
@@ -130,6 +134,10 @@ public final class StoredGroups {
    */
   public boolean mayHoldMoreThan(List<Long> generations) {
     boolean listed = common.hasCheckpoint || !groups.isEmpty();
+    if (groups.tailSet(generations.size()).stream().anyMatch(this::mayHoldEvents)) {
+      // A salvaged controller has forgotten that group, so no owner has spoken for it.
+      return true;
+    }
     return IntStream.range(0, generations.size())
         .filter(
             group ->
@@ -137,6 +145,12 @@ public final class StoredGroups {
         .anyMatch(
             group ->
                 !listed || (groups.contains(group) && mayHoldMore(group, generations.get(group))));
+  }
+
+  private boolean mayHoldEvents(int group) {
+    Group stored = read(group);
+    return !stored.damage.isEmpty()
+        || stored.events.stream().anyMatch(each -> !each.held().isEmpty());
   }
 
   private boolean mayHoldMore(int group, long generation) {

@@ -9,7 +9,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.StoredEvent;
@@ -18,11 +20,20 @@ import org.evbuf.server.store.Recovery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** What a dump learns of verdicts. */
+/** What a dump learns of verdicts and marks. */
 class StoredEventsTest extends GroupFixture {
-  private StoredEvents stored() {
-    return new StoredEvents(machine, new Recovery(disk, store.sizes()));
+  private StoredEvents stored(Command... unapplied) {
+    List<byte[]> entries =
+        Stream.of(unapplied).map(each -> Stamped.CODEC.encode(timers.stamp(each))).toList();
+    Set<Command.Key> undecided = StoredEvents.undecidedIn(machine);
+    Remains remains = new Remains(machine);
+    entries.forEach(entry -> remains.takeIn(entry, EventMachine.NO_VALUES));
+    StoredEvents events = new StoredEvents(machine, new Recovery(disk, store.sizes()));
+    events.noteUndecided(undecided);
+    entries.forEach(events::noteUnapplied);
+    return events;
   }
 
   @Test
@@ -36,8 +47,7 @@ class StoredEventsTest extends GroupFixture {
                 new Action(Action.Kind.DELETE, RUN, 0, event(0).token, ""),
                 new Action(Action.Kind.DELETE, RUN, 1, event(1).token, ""),
                 new Action(Action.Kind.KEEP, RUN, 2, event(1).token, "stale")));
-    StoredEvents stored = stored();
-    stored.noteUnapplied(Stamped.CODEC.encode(timers.stamp(verdicts)));
+    StoredEvents stored = stored(verdicts);
     assertThat(stored.held())
         .extracting(StoredEvent::progress, StoredEvent::unconfirmed, held -> held.grant().stream())
         .containsExactly(
@@ -61,11 +71,50 @@ class StoredEventsTest extends GroupFixture {
             List.of(
                 new Action(Action.Kind.KEEP, RUN, 1, event(1).token, "muons"),
                 new Action(Action.Kind.KEEP, RUN, 2, event(2).token, "")));
-    StoredEvents stored = stored();
-    stored.noteUnapplied(Stamped.CODEC.encode(timers.stamp(keeps)));
+    StoredEvents stored = stored(keeps);
     assertThat(stored.held())
         .extracting(held -> held.grant().stream())
         .containsExactly("nova", "muons,nova", "_default,nova", "");
+  }
+
+  static List<Command> marks() {
+    return List.of(
+        new Command.MarkSpan(RUN, 0, 0),
+        new Command.Mark(new Command.MarkSpan(RUN, 0, 0), 1, Incomplete.MARKED),
+        new Command.MarkOldest(RUN, 1, Incomplete.MARKED),
+        new Command.MarkEvents(RUN, List.of(0L), Incomplete.MARKED));
+  }
+
+  @ParameterizedTest
+  @MethodSource("marks")
+  void anUnappliedMarkIsDumpedInDoubtAndShutsLaterPutsOut(Command mark) {
+    put(0, 0);
+    put(1, 0);
+
+    assertThat(stored(mark, putOf(0, 1)).held())
+        .extracting(StoredEvent::progress, StoredEvent::unconfirmed, each -> each.saved().length)
+        .containsExactly(tuple(Progress.UNFILTERED, true, 1), tuple(Progress.FILLING, false, 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("marks")
+  void aDumpDoubtsSuchAMarkByItself(Command mark) {
+    put(0, 0);
+
+    assertThat(stored(mark).held()).singleElement().matches(StoredEvent::unconfirmed);
+  }
+
+  @Test
+  void anUnappliedCloseShutsLaterPutsOutToo() {
+    put(0, 0);
+
+    assertThat(stored(new Command.Configure(config(9, true)), putOf(1, 0)).held())
+        .singleElement()
+        .matches(StoredEvent::unconfirmed);
+  }
+
+  private static Command putOf(long event, int subdetector) {
+    return new Command.Put(RUN, fragment(event, subdetector, "late").table());
   }
 
   @ParameterizedTest

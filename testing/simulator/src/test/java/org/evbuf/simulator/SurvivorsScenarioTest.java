@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage's heir lacks payloads that another running node holds. */
 @Tag("slow")
@@ -73,6 +74,28 @@ public class SurvivorsScenarioTest {
     scenario.pass(10_000);
 
     assertKept(EVENTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/saved-means-one-disk-after-a-salvage.md",
+      withExceptions = AssertionError.class)
+  void aPutThatIsSavedMeanwhileIsOnTwoDisks() {
+    Runnable rejoin = leaveToALearner(false);
+    cutHolderFromHeir();
+    rejoin.run();
+    salvageAndAwaitTheHolder();
+    salvageTheOtherGroups();
+    scenario.cluster.addNodes(2);
+    scenario.pass(10_000);
+
+    Answer answer = scenario.put(EVENTS + 1, 0, new byte[8]);
+
+    assertThat(answer).isIn(Answer.SAVED, Answer.NO_MAJORITY, Answer.UNKNOWN);
+    if (answer == Answer.SAVED) {
+      assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(EVENTS + 1, 0)))
+          .hasSizeGreaterThan(1);
+    }
   }
 
   @Test

@@ -1,0 +1,106 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.client.Admin;
+import org.evbuf.client.NodeSurvey;
+import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Gap;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a salvage says that it has cost. */
+class SalvageAccountScenarioTest {
+  private static final int BLOCK = 4;
+
+  private final Scenario scenario =
+      new Scenario(3, RunSettings.of(1).withRangeWidth(4096).withBlockSize(BLOCK));
+  private final Admin admin = scenario.simulation.newClient(Role.OPERATOR).unchecked().admin();
+  private final SimNode heir = scenario.cluster.nodes().get(2);
+
+  @Test
+  void itListsTheGapsOfEveryRun() {
+    List<Long> runs = LongStream.range(RUN, RUN + 25).boxed().toList();
+    runs.stream().skip(1).forEach(run -> scenario.await(admin.openRun(run, RunSettings.of(1))));
+    stopTheHeir();
+
+    assertThat(salvage()).map(gap -> gap.placement().run()).containsAll(runs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/salvage-gives-no-account-of-runs-it-never-heard-of.md",
+      withExceptions = AssertionError.class)
+  void andOfOneThatTheHeirHasYetToHearOf() {
+    stopTheHeir();
+    scenario.await(admin.openRun(RUN + 1, RunSettings.of(1)));
+
+    scenario.pass(3_000);
+    scenario
+        .simulation
+        .network()
+        .cut(
+            (from, to) -> isNode(from) && isNode(to) && (from == heir.host() || to == heir.host()));
+    scenario.cluster.nodes().get(0).kill();
+
+    assertThat(salvageAtTheHeir()).map(gap -> gap.placement().run()).contains(RUN + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockThatHasLostOnlyVerdictsSaysSo(boolean closed) {
+    LongStream.range(0, BLOCK).forEach(scenario::save);
+    if (closed) {
+      scenario.await(admin.closeRun(RUN));
+    }
+    stopTheHeir();
+    scenario.drain();
+    assertThat(scenario.await(admin.blockLedger(RUN, 0)).salvaged()).isFalse();
+
+    assertThat(salvage().isEmpty()).as("no event may be gone").isEqualTo(closed);
+    heir.cutPower();
+    heir.start();
+    scenario.pass(10_000);
+
+    assertThat(scenario.await(admin.blockLedger(RUN, 0))).matches(BlockLedger::salvaged);
+  }
+
+  private void stopTheHeir() {
+    scenario.pass(10_000);
+    heir.kill();
+    scenario.pass(3_000);
+  }
+
+  private List<Gap> salvage() {
+    scenario.cluster.upNodes().forEach(SimNode::kill);
+    return salvageAtTheHeir();
+  }
+
+  private boolean isNode(Host host) {
+    return !scenario.simulation.clientHosts().contains(host);
+  }
+
+  private List<Gap> salvageAtTheHeir() {
+    heir.start();
+    scenario.pass(5_000);
+    scenario.simulation.checker().onSalvage();
+    NodeSurvey survey = scenario.await(admin.survey());
+    List<Gap> gaps = new ArrayList<>();
+    for (ClusterMap.Group group : heir.map().groups()) {
+      gaps.addAll(
+          scenario.await(admin.salvage(heir.host().address(), group.id(), List.of(), survey)));
+    }
+    return gaps;
+  }
+}
