@@ -56,14 +56,7 @@ final class Formation {
 
   /** Nor does it wait for a node whose process has ended. */
   List<NodeReport> awaitMembersBut(Predicate<String> ended) throws InterruptedException {
-    return awaitNodes(
-        ended,
-        address ->
-            admin.map().join().nodes().stream()
-                .filter(node -> node.address().equals(address))
-                .reduce((older, newer) -> newer)
-                .filter(ClusterMap.Node::lost)
-                .isPresent());
+    return awaitNodes(ended, address -> NodeNames.isLost(admin.map().join(), address));
   }
 
   private List<NodeReport> awaitNodes(Predicate<String> ended, Predicate<String> excused)

@@ -36,6 +36,15 @@ final class NodeNames {
         .toList();
   }
 
+  /** Whether the newest node at the address was declared lost. */
+  static boolean isLost(ClusterMap map, String address) {
+    return map.nodes().stream()
+        .filter(node -> node.address().equals(address))
+        .reduce((older, newer) -> newer)
+        .filter(ClusterMap.Node::lost)
+        .isPresent();
+  }
+
   /** By address or id, oldest first: an address has several if its disk was replaced. */
   static List<ClusterMap.Node> identities(ClusterMap map, String name) {
     List<ClusterMap.Node> nodes =

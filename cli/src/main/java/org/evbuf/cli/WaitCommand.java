@@ -89,7 +89,7 @@ final class WaitCommand extends ClientCommand {
         reports.stream()
             .filter(report -> names.contains(servers.at(report.address())))
             .map(report -> report.kin().nextOnServer())
-            .filter(address -> !address.isEmpty());
+            .filter(address -> !address.isEmpty() && !NodeNames.isLost(status.map(), address));
     return Stream.of(
             NodeNames.of(status.map(), newNodes).stream(),
             announced,
