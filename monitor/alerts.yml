@@ -60,7 +60,7 @@ groups:
 
       # These are the counts of the runs' summaries. Clients report them, so it also fires if the puts never reach a node.
       - alert: EvbufPutsFailing
-        expr: max by (cause) (evbuf_failed_puts_total) - max by (cause) (last_over_time(evbuf_failed_puts_total[1h] offset 30s)) > 0
+        expr: max by (cause) (evbuf_failed_puts_total) - (max by (cause) (evbuf_failed_puts_total offset 30s) or max by (cause) (last_over_time(evbuf_failed_puts_total[1h] offset 30s))) > 0
         labels: { severity: critical }
         annotations:
           summary: Puts end unsaved ({{ $labels.cause }}). Run evbuf status for the cause.

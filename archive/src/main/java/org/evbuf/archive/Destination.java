@@ -3,8 +3,10 @@ package org.evbuf.archive;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** Where a {@link Mover} takes files. */
 sealed interface Destination {
@@ -47,11 +49,20 @@ sealed interface Destination {
   record Remote(Shipper shipper) implements Destination {
     @Override
     public boolean take(Path file, Path name) throws IOException {
-      if (Files.isSymbolicLink(file) || (int) Files.getAttribute(file, "unix:nlink") > 1) {
+      if (Files.isSymbolicLink(file)
+          || (int) Files.getAttribute(file, "unix:nlink") > 1
+          || !Files.isWritable(file)) {
         // The command may be about to overwrite the file's other name, and so the file itself.
+        // And only a writable file can be locked.
         Path whole = file.toAbsolutePath();
         new ArchiveFolder(whole.resolveSibling("")).addCopy(whole, whole);
       }
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        return Leaving.tryLock(channel, false) && ship(file, name);
+      }
+    }
+
+    private boolean ship(Path file, Path name) throws IOException {
       Path leaving = Leaving.begin(file);
       try {
         shipper.ship(leaving, name);

@@ -3,6 +3,8 @@ package org.evbuf.archive;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -22,6 +24,22 @@ final class Leaving {
     String own = nameOf(file);
     String name = own + "." + UUID.randomUUID() + ".leaving" + own.substring(own.lastIndexOf('.'));
     return Files.move(file, file.resolveSibling(name), ATOMIC_MOVE);
+  }
+
+  /** Whether a running mover is shipping it. A second upload could spoil what the first stores. */
+  static boolean isBeingShipped(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return !tryLock(channel, true);
+    }
+  }
+
+  /** The lock lasts until the channel is closed. */
+  static boolean tryLock(FileChannel channel, boolean shared) throws IOException {
+    try {
+      return channel.tryLock(0, Long.MAX_VALUE, shared) != null;
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return false;
+    }
   }
 
   /** Gives the file its name back, if it was leaving, and returns where it is now. */

@@ -189,6 +189,9 @@ public final class Mover {
       Batch.Key stream = ArchiveFile.requireIntact(any);
       file = ownPath(paths, stream.run(), stream.stream());
     }
+    if (Leaving.isBeingShipped(file)) {
+      throw new IOException("another mover is shipping it");
+    }
     file = Leaving.undo(file);
     if (destination.take(file, from.relativize(file))) {
       LOG.info("Moved {}", file);

@@ -23,9 +23,7 @@ final class Refusals {
 
   /** Returns whether other folders may still work. */
   synchronized boolean onRefused(Path folder) {
-    if (!alone.contains(folder)) {
-      recent.add(folder);
-    }
-    return recent.size() <= 1;
+    boolean failsAgain = !alone.contains(folder) && !recent.add(folder);
+    return !failsAgain && recent.size() <= 1;
   }
 }

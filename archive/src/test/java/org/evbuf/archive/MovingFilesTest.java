@@ -7,8 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,6 +144,16 @@ class MovingFilesTest {
     Files.createSymbolicLink(kept.resolve("older"), tape);
     Mover.between(kept, tape).moveAll();
     assertThat(moved).exists();
+  }
+
+  @Test
+  void aMoverLeavesTheFileThatAnotherIsShipping() throws Exception {
+    Path leaving = Leaving.begin(Events.store(kept, "muons", LongStream.of(1), 1));
+    try (FileChannel shipping = FileChannel.open(leaving, StandardOpenOption.WRITE)) {
+      shipping.lock();
+      assertThat(Mover.between(kept, tape).moveAll().files()).isZero();
+    }
+    assertThat(leaving).exists();
   }
 
   @Test

@@ -181,13 +181,21 @@ class ServerIT {
     stop(awaitNodes(start(3, FIRST_START)));
     shell.evbuf("cluster init --nodes 6 --wait 2m").ok();
     Path late = Files.move(folder.resolve("b3/node1"), folder.resolve("late"));
-    start(3, "");
+    Shell.Job added = start(3, "");
     shell.evbuf("cluster wait " + address(6)).ok();
 
     shell.evbuf("cluster wait s3 --wait 15s").exits(Exit.FAILED, address(7) + " has not joined");
 
     Files.move(late, folder.resolve("b3/node1"));
     shell.evbuf("cluster wait s3").ok();
+
+    stop(added);
+    Files.move(folder.resolve("b3/node1"), late);
+    start(3, "");
+    await()
+        .atMost(Shell.PATIENCE)
+        .untilAsserted(() -> shell.evbuf("node declare-lost --yes " + address(7)).ok());
+    shell.evbuf("cluster wait s3 --wait 2m").ok();
   }
 
   @Test

@@ -139,7 +139,7 @@ public final class DataFolder {
     }
     if (sizeBytes < presentBytes) {
       throw new IOException(
-          "%s has %,d MiB, and can only grow. To shrink a node, drain it and start it on an empty folder"
+          "%s has %,d MiB, and can only grow. To shrink a node, drain it and start it on an empty folder. Under `evbuf server` or `cluster start`, also take it out of capacities.json in their --dir"
               .formatted(folder, presentBytes >> 20));
     } else if (sizeBytes > presentBytes) {
       enlarge(folder, sizeBytes - presentBytes);

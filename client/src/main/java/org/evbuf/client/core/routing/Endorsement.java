@@ -4,18 +4,21 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.QueryHandler;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /**
- * Whether most seeds, or most of the map's nodes, have ever answered for the client's cluster. Its
- * first map may come from the only seed that is up, and that may have missed a forming anew. A few
- * such nodes still have majorities of some groups, and would confirm puts that nobody will read.
+ * Whether most seeds, most of the map's nodes, or most of every group have ever answered for the
+ * client's cluster. Its first map may come from the only seed that is up, and that may have missed
+ * a forming anew. A few such nodes still have majorities of some groups, and would confirm puts
+ * that nobody will read.
  */
 final class Endorsement {
   private final ConnectionPool connections;
@@ -43,7 +46,7 @@ final class Endorsement {
             .filter(address -> !retired.contains(address))
             .map(connections::at)
             .toList();
-    given = mostOf(nodes);
+    given = mostOf(nodes) || mostOfEveryGroup(mapIndex.map);
     if (!given) {
       Stream.concat(connections.seeds().stream(), nodes.stream()).forEach(this::ask);
     }
@@ -57,6 +60,16 @@ final class Endorsement {
 
   private boolean mostOf(List<NodeConnection> nodes) {
     return nodes.stream().filter(endorsers::contains).count() > nodes.size() / 2;
+  }
+
+  /** Zones may differ in size, so one dead zone may hold most nodes. */
+  private boolean mostOfEveryGroup(ClusterMap map) {
+    Set<Long> ids =
+        map.nodes().stream()
+            .filter(node -> !node.retired() && endorsers.contains(connections.at(node.address())))
+            .map(ClusterMap.Node::id)
+            .collect(Collectors.toSet());
+    return map.groups().stream().allMatch(group -> group.members().isQuorum(ids::contains));
   }
 
   private void ask(NodeConnection node) {
