@@ -101,3 +101,13 @@ tests:
           - { labels: '{alertname="EvbufMajorityLost"}', value: 1 }
           - { labels: '{alertname="EvbufPutsFailing"}', value: 1 }
           - { labels: '{alertname="EvbufQuarantinedEvents"}', value: 1 }
+
+  # A cluster is formed anew, and its few failures are far below its forerunner's total.
+  - interval: 15s
+    input_series:
+      - { series: 'evbuf_failed_puts_total{instance="former",cause="full"}', values: 90000+0x8 stale }
+      - { series: 'evbuf_failed_puts_total{instance="present",cause="full"}', values: _x12 0+0x60 0+10x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="EvbufPutsFailing",alertstate="firing"})
+        eval_time: 21m
+        exp_samples: [{ labels: "{}", value: 1 }]

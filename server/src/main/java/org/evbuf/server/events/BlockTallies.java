@@ -2,7 +2,6 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,6 @@ final class BlockTallies extends Item {
   private final Map<Long, OfRun> byRun = new LinkedHashMap<>();
 
   private final List<BlockTally> unlinked = new ArrayList<>();
-  private final Map<Long, Long> heapBytesByRun = new HashMap<>();
   private long savedBytes;
   private long heapBytes;
   private long runBytes;
@@ -97,7 +95,6 @@ final class BlockTallies extends Item {
     savedBytes += sign * tally.bytes();
     long bytes = sign * tally.heapBytes();
     heapBytes += bytes;
-    heapBytesByRun.merge(tally.run, bytes, (had, more) -> had + more == 0 ? null : had + more);
   }
 
   private void onRunsChanged() {
@@ -192,9 +189,18 @@ final class BlockTallies extends Item {
     return Math.max(0, heapBytes + runBytes - LASTING_BYTES);
   }
 
-  /** How much of that the run answers for. */
+  /** How much of that the run answers for. No worker could free its final ledgers. */
   long excessBytesOf(long run) {
-    return Math.min(excessBytes(), heapBytesByRun.getOrDefault(run, 0L));
+    OfRun tallies = byRun.get(run);
+    if (tallies == null || excessBytes() == 0) {
+      return 0;
+    }
+    return Math.min(
+        excessBytes(),
+        tallies.byBlock.descendingMap().values().stream()
+            .takeWhile(tally -> !tally.isFinal())
+            .mapToLong(BlockTally::heapBytes)
+            .sum());
   }
 
   Footprint footprint() {

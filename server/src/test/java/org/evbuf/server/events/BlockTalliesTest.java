@@ -14,6 +14,7 @@ import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Block 0's only event awaits an archiver, while more blocks finish than a group keeps for good.
@@ -102,6 +103,27 @@ class BlockTalliesTest extends GroupFixture {
 
     leap(BlockRetention.CROWDED_KEPT_MS, 1000);
     assertThat(machine.queries().footprint().heldBytes()).isLessThan(16 << 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/crowded-ledgers-last-a-minute.md",
+      withExceptions = AssertionError.class)
+  void ledgersThatCrowdANodeStillOutlastAnHour() {
+    drainAndRetire();
+    allGroupsFinishBelow(BLOCKS);
+    leap(3_600_000, 750);
+
+    assertThat(countsOf(1)).isPresent();
+  }
+
+  @Test
+  void aRunAnswersForItsLedgersOnlyUntilTheyAreFinal() {
+    assertThat(machine.index.blocks.excessBytesOf(RUN)).isPositive();
+    act(grant(Queue.KEPT), Action.Kind.DELETE);
+    allGroupsFinishBelow(BLOCKS);
+
+    assertThat(machine.index.blocks.excessBytesOf(RUN)).isZero();
   }
 
   private void drainAndRetire() {
