@@ -274,7 +274,7 @@ class WorkerScenariosTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CPP", "PYTHON"})
-  void aKeepThatTheGatewayHasNoMemoryForCostsNoLease(Language language) throws Exception {
+  void aKeepGoesThroughThoughTheGatewayHasNoMemoryLeft(Language language) throws Exception {
     put(1, "wait keep=16000");
     Gateway gateway = site.gateway(Role.WORKER);
     environment = Map.of("EVBUF_GATEWAY", "127.0.0.1:" + gateway.address().getPort());
@@ -283,8 +283,7 @@ class WorkerScenariosTest {
       int allBytes = site.options(Role.WORKER).memoryBytes();
       gateway.memory.take(allBytes);
       worker.send("go");
-      Thread.sleep(2 * LEASE_MS);
-      assertThat(worker.lines("outcome")).isEmpty();
+      worker.await("outcome");
       gateway.memory.release(allBytes);
       assertEachFinishedAtItsFirstTry(worker);
     }
