@@ -287,6 +287,10 @@ public final class CapacityMonitor {
 
   /** It also tells the node's ledger what is free. */
   public NodeHealth health() {
+    if (intake == NodeHealth.Intake.ALL && diskRoomBytes() <= 0) {
+      // A new segment counts at once, but the garbage in the one that it closed only in a survey.
+      survey();
+    }
     long lateBytes = lateBytes();
     // Between two surveys, a burst could use up the room that is kept for events that have begun.
     narrowIntake(diskRoomBytes() <= 0, lateBytes);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nobody takes out of the buffer stays within bounds, and holds up nothing else. */
 class StuckRunsScenarioTest {
@@ -128,6 +129,23 @@ class StuckRunsScenarioTest {
 
     scenario.pass(40_000);
     assertThat(claim(RUN)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/head-start-yields-without-room-for-results.md",
+      withExceptions = AssertionError.class)
+  void aRunWithoutRoomForResultsKeepsItsHeadStart() {
+    start(RunSettings.of(1).withRangeWidth(1).withStages(STAGES).withHeadStartMs(600_000));
+    buffer.open(OTHER, RunSettings.of(1).withRangeWidth(1));
+    putSmall(RUN, 300, 1);
+    buffer.clog(OTHER, 0);
+    for (int event = 0, refusals = 0; refusals < 12; event++) {
+      Claim claim = scenario.await(client.claim(RUN, event, FILTER)).orElseThrow();
+      refusals = pass(claim, 900) == Answer.OK ? 0 : refusals + 1;
+    }
+
+    assertThat(scenario.await(client.claim(FILTER)).get(0).grant().run()).isEqualTo(RUN);
   }
 
   private void start(RunSettings settings) {
