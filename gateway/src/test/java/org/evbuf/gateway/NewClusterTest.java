@@ -10,9 +10,31 @@ import org.evbuf.protocol.Role;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster behind a running gateway is emptied and formed anew. */
 class NewClusterTest {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/early-writer-is-tied-to-a-dead-cluster.md",
+      withExceptions = AssertionError.class)
+  void aLibraryThatConnectedWhileNoNodeRanGetsTheNewCluster(@TempDir Path folder)
+      throws IOException {
+    try (Site site = new Site(LocalCluster.start(folder, 1))) {
+      Gateway gateway = site.gateway(Role.OPERATOR);
+      try (Wire old = Wire.to(gateway)) {
+        putAndClaim(old, "old");
+      }
+      site.cluster.stop(0);
+      try (Wire early = Wire.to(gateway)) {
+        early.ask("EV.CLUSTER");
+        site.cluster.formAnew();
+
+        assertThat(early.ask("EV.OPEN 2 1")).isEqualTo("+OK");
+      }
+    }
+  }
+
   @Test
   void newConnectionsGetTheNewClusterAndOldOnesAreRefused(@TempDir Path folder) throws IOException {
     try (Site site = new Site(LocalCluster.start(folder, 3))) {
