@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.StoredEvent;
@@ -26,6 +27,10 @@ final class Events {
   }
 
   private static Grant grant(long event, int subdetectors, int present) {
+    return grant(event, subdetectors, present, Optional.empty());
+  }
+
+  static Grant grant(long event, int subdetectors, int present, Optional<Decision> decision) {
     return new Grant(
         7,
         event,
@@ -37,7 +42,7 @@ final class Events {
         IntStream.range(present, subdetectors).toArray(),
         NONE,
         false,
-        Optional.empty(),
+        decision,
         List.of(),
         false,
         0,

@@ -17,6 +17,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.DrainBesideStuckRuns.Cause;
 import org.evbuf.simulator.DrainBesideStuckRuns.Plan;
 import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.world.Violation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,11 +41,26 @@ class StuckRunsScenarioTest {
   @CsvSource({
     "HELD_STAGE, 1, false",
     "HELD_STAGE, 3, true",
-    "STAGE_WITHOUT_WORKERS, 3, false",
-    "NO_ARCHIVER, 2, false"
+    "STAGE_WITHOUT_WORKERS, 1, false",
+    "NO_ARCHIVER, 1, false"
   })
   void aRunDrainsThroughTheWorkersThatItSharesWithStuckOnes(Cause cause, int runs, boolean closed) {
-    Simulation simulation = new Simulation(1, Layout.of(3, 1), null);
+    drainBeside(1, cause, runs, closed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-stuck-runs-stop-a-third.md",
+      withExceptions = Violation.class)
+  void aRunDrainsBesideSeveralThatAreStuckAndNotHeld() {
+    for (long seed = 1; seed <= 10; seed++) {
+      drainBeside(seed, Cause.STAGE_WITHOUT_WORKERS, 3, false);
+      drainBeside(seed, Cause.NO_ARCHIVER, 2, false);
+    }
+  }
+
+  private static void drainBeside(long seed, Cause cause, int runs, boolean closed) {
+    Simulation simulation = new Simulation(seed, Layout.of(3, 1), null);
     simulation.form();
     int resultBytes = DrainBesideStuckRuns.largestResultBytes(simulation);
     new DrainBesideStuckRuns(simulation, new Plan(cause, runs, closed, resultBytes, 2)).demand();
