@@ -13,6 +13,7 @@ import static org.evbuf.monitor.Words.verb;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RunRecord;
 
 /** What is wrong with the nodes, the groups and their space. Each method adds what it finds. */
 final class ClusterFindings {
@@ -222,8 +224,22 @@ final class ClusterFindings {
       found.add(
           shed
               ? acute("shedding", (long) refused, text + "in an overload", LOWER_LOAD)
-              : acute(Finding.REFUSING, 0, text + "for lack of space", makeRoom()));
+              : lackOfSpace(text));
     }
+  }
+
+  private Finding lackOfSpace(String refused) {
+    for (Summary.Run run : facts.runs()) {
+      Summary.Share share = run.share();
+      if (share != null && share.busy() && facts.fill().permille() < NEARLY_FULL_PERMILLE) {
+        return acute(
+            Finding.REFUSING,
+            0,
+            refused + "as run " + run.run() + " has used up its share",
+            StageFindings.freeShare(run, share));
+      }
+    }
+    return acute(Finding.REFUSING, 0, refused + "for lack of space", makeRoom());
   }
 
   void busy() {
@@ -243,11 +259,32 @@ final class ClusterFindings {
           1,
           "too many groups have no owner",
           mayGoOnWithoutStopped()
-              ? "To take data without those groups, open a new run or raise this one's --max-stopped."
+              ? goOnWithoutStopped()
               : "Only the return of those groups will lower the busy signal.");
     } else if (nearlyFull) {
       found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, makeRoom()));
     }
+  }
+
+  /** The signal stays up while any open run has too many stopped groups. */
+  private String goOnWithoutStopped() {
+    List<Long> runs =
+        map.runTable().unclosed().stream()
+            .filter(run -> run.state() == RunRecord.State.OPEN)
+            .filter(
+                run ->
+                    Arrays.stream(map.groupListOf(run))
+                        .anyMatch(
+                            group ->
+                                facts.groups().withoutMajority().contains(group)
+                                    || facts.groups().waiting().contains(group)))
+            .map(RunRecord::run)
+            .toList();
+    return runs.isEmpty()
+        ? "The signal falls once the groups have owners."
+        : "To take data without those groups, open a new run and close "
+            + named("run", runs)
+            + ". The close lowers the signal, though it can't finish until the groups are back. A higher --max-stopped lowers it too, but puts for those groups then fail.";
   }
 
   private void addBusy(BusySignal.Cause cause, long weight, String why, String advice) {

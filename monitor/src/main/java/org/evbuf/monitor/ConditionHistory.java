@@ -52,6 +52,9 @@ final class ConditionHistory {
   /** False until the first update. */
   private boolean watching;
 
+  /** If so, the next poll may wait long for the cluster to come back. */
+  private boolean wasUnreachable;
+
   /** Whether stopped groups held the busy signal up at the last update. */
   private boolean stopped;
 
@@ -153,7 +156,8 @@ final class ConditionHistory {
     long lastMs = state.updatedMs;
     Set<String> present = findings.stream().map(Finding::key).collect(Collectors.toSet());
     boolean unreachable = present.contains(Finding.UNREACHABLE);
-    watching &= nowMs - lastMs <= SHORTEST_GAP_MS || unreachable;
+    watching &= nowMs - lastMs <= (wasUnreachable ? TAIL_MS : SHORTEST_GAP_MS) || unreachable;
+    wasUnreachable = unreachable;
     if (!watching && lastMs != 0) {
       bridgeGap(lastMs, nowMs, present);
     }

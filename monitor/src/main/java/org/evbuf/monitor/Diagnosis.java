@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -177,13 +178,20 @@ final class Diagnosis {
   }
 
   private static Summary healthy(Summary.Facts facts) {
+    String holds =
+        facts.runs().stream()
+            .flatMap(run -> StageFindings.holdOf(facts, run).stream())
+            .limit(CLAUSES_IN_SENTENCE)
+            .map(hold -> "; " + hold)
+            .collect(Collectors.joining());
     if (isMoving(facts.perSecond())) {
       String backlog =
           facts.waits().oldestReadyMs() >= EventFindings.BACKLOG_AFTER_MS
                   && EventFindings.isCatchingUp(facts.perSecond())
               ? "; the farm is catching up on " + count(facts.ledger().ready(), "event")
               : "";
-      return new Summary(State.FLOWING, flow(facts) + backlog + ".", false, List.of(), facts);
+      return new Summary(
+          State.FLOWING, flow(facts) + backlog + holds + ".", false, List.of(), facts);
     }
     List<Long> open =
         facts.runs().stream()
@@ -197,7 +205,8 @@ final class Diagnosis {
             : "no readout is sending to "
                 + Words.named("run", open)
                 + (filling > 0 ? " (" + count(filling, "event") + " left half built)" : "");
-    return new Summary(State.IDLE, "The buffer is idle: " + why + ".", false, List.of(), facts);
+    return new Summary(
+        State.IDLE, "The buffer is idle: " + why + holds + ".", false, List.of(), facts);
   }
 
   private static boolean isMoving(Rates rates) {

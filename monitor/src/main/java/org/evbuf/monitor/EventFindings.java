@@ -10,15 +10,13 @@ import static org.evbuf.monitor.Words.number;
 import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
-import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClientName;
-import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RunRecord;
 
-/** What holds events up: readouts, filters and archivers. Each method adds what it finds. */
+/** What holds events up: readouts and filters. Each method adds what it finds. */
 final class EventFindings {
   /** Events that are ready for this long are a backlog, and no longer just in passing. */
   static final long BACKLOG_AFTER_MS = 2_000;
@@ -28,8 +26,6 @@ final class EventFindings {
 
   /** A farm must beat its input by this much to be catching up, and not just by chance. */
   private static final double CATCHING_UP = 1.05;
-
-  private static final long UNARCHIVED_AFTER_MS = 30_000;
 
   /** Rates are two seconds old, so only by now do they show why a backlog began. */
   private static final long SLOW_AFTER_MS = BACKLOG_AFTER_MS + 2_000;
@@ -79,7 +75,7 @@ final class EventFindings {
       long stuck = silenceExplainsStuck(run) ? run.stuck().events() : 0;
       String detail =
           stuck > 0
-              ? count(stuck, "event") + " stuck" + countdown(facts.ledger().filling())
+              ? count(stuck, "event") + " stuck" + Countdown.of(facts, facts.ledger().filling())
               : "missing from "
                   + verb(silent.size(), "", "up to ")
                   + count(run.lacking().get(0).events(), "recent event");
@@ -91,16 +87,10 @@ final class EventFindings {
               run.run(),
               verb(silent.size(), "is", "are"),
               withCulprit(run, silent, detail));
-      String advice =
-          String.format(
-              "Restart the silent readout, or go on without it: evbuf run leave-out %s %s --from EVENT.",
-              run.run(),
-              silent.stream()
-                  .limit(MOST_SILENT)
-                  .sorted()
-                  .map(Object::toString)
-                  .collect(joining(",")));
-      found.add(acute("silent " + run.run(), stuck, text, advice).about(silent));
+      List<Integer> some = silent.stream().limit(MOST_SILENT).sorted().toList();
+      found.add(
+          acute("silent " + run.run(), stuck, text, ReadoutFindings.mendSilence(run, some))
+              .about(ReadoutFindings.blamed(run, silent)));
     }
   }
 
@@ -136,7 +126,7 @@ final class EventFindings {
                   "Resend the stuck events' fragments, or use evbuf mark-incomplete. evbuf run oldest "
                       + run.run()
                       + " lists them.")
-              .about(awaited));
+              .about(ReadoutFindings.blamed(run, awaited)));
     }
   }
 
@@ -164,39 +154,6 @@ final class EventFindings {
               0,
               "run " + run.run() + " goes on without " + named("subdetector", run.leftOut()),
               "Once its readout is mended, use evbuf run put-back."));
-    }
-  }
-
-  /** A hold is an operator's wish, until it costs the others their room. */
-  void holds(Summary.Run run) {
-    List<String> held = run.holds().stages();
-    if (!held.isEmpty()
-        && run.ledger().held() > 0
-        && facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE) {
-      found.add(
-          standing(
-              "held " + run.run(),
-              run.ledger().held(),
-              String.format(
-                  "run %s has %s in a nearly full buffer, and is held at %s",
-                  run.run(), count(run.ledger().held(), "event"), String.join(", ", held)),
-              "End the hold: evbuf run resume " + run.run() + "."));
-    }
-  }
-
-  void share(Summary.Run run) {
-    Summary.Share share = run.share();
-    if (share != null && share.busy()) {
-      found.add(
-          standing(
-              "share " + run.run(),
-              share.fillPermille(),
-              String.format(
-                  "run %s is told to pause, as it has taken %s of its share of the buffer",
-                  run.run(), Words.percent(share.fillPermille())),
-              "Filter and archive its events, or give it more: evbuf run change "
-                  + run.run()
-                  + " --max-fill PERCENT."));
     }
   }
 
@@ -305,7 +262,7 @@ final class EventFindings {
       return;
     }
     long ready = offered(facts) + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
-    String backlog = count(ready, "event") + " waiting" + countdown(ready);
+    String backlog = count(ready, "event") + " waiting" + Countdown.of(facts, ready);
     String speedUp = "Add workers, or lower the trigger rate.";
     if (rates.filtered() == 0) {
       boolean trying = facts.ledger().claimed() > 0 || facts.recent().failedClaims() > 0;
@@ -352,7 +309,7 @@ final class EventFindings {
   }
 
   /** If no put got through either, until the owners changed just now, then no claim could. */
-  private boolean claimsWereHeldUp() {
+  boolean claimsWereHeldUp() {
     boolean justBack =
         10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
             && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
@@ -397,50 +354,5 @@ final class EventFindings {
 
   static boolean isCatchingUp(Rates rates) {
     return rates.filtered() > CATCHING_UP * rates.built();
-  }
-
-  void archive() {
-    Ledger ledger = facts.ledger();
-    long waiting = ledger.kept() + ledger.quarantined();
-    boolean archiving = facts.perSecond().archived() > 0;
-    boolean filling =
-        facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE / 2
-            && 2 * waiting > ledger.held();
-    String backlog = " (" + count(waiting, "kept event") + " waiting" + countdown(waiting) + ")";
-    if (facts.runs().stream().anyMatch(Summary.Run::archivingFailed)) {
-      found.add(
-          standing(
-              "failing archiver",
-              waiting,
-              "an archiver fails to write its events" + backlog,
-              "Read the archiver's log, and check its disk."));
-    } else if (filling
-        || (!archiving
-            && facts.waits().oldestKeptMs() >= UNARCHIVED_AFTER_MS
-            && !claimsWereHeldUp())) {
-      found.add(
-          standing(
-              "archive",
-              waiting,
-              (archiving ? "archiving is too slow" : "nothing is being archived") + backlog,
-              "Start " + (archiving ? "another" : "an") + " archiver: evbuf archive --out DIR."));
-    }
-  }
-
-  /**
-   * To the busy signal, or to the first refusal if the trigger doesn't heed that. It is told only
-   * with the kind of events that the buffer has most of.
-   */
-  private String countdown(long events) {
-    Ledger ledger = facts.ledger();
-    long most =
-        Math.max(ledger.filling(), Math.max(ledger.ready(), ledger.kept() + ledger.quarantined()));
-    boolean busy = facts.busy().cause() == BusySignal.Cause.FULL;
-    long seconds = busy ? facts.fill().secondsUntilFull() : facts.fill().secondsUntilBusy();
-    return seconds > 0 && events >= most
-        ? (busy ? ", full" : ", the trigger stops")
-            + " in about "
-            + duration(Math.max(2, seconds) * 1000)
-        : "";
   }
 }

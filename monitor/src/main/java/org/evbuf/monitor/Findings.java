@@ -17,6 +17,7 @@ final class Findings {
     ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, found);
     SalvageFindings salvage = new SalvageFindings(sample, found);
     EventFindings events = new EventFindings(facts, traffic, found);
+    StageFindings stages = new StageFindings(facts, found);
     ReadoutFindings readouts = new ReadoutFindings(facts, found);
     // A holdup says what is silent or stuck, and more exactly.
     List<Summary.Run> moving =
@@ -33,14 +34,18 @@ final class Findings {
     }
     failed.refusedForGood(found);
     facts.runs().forEach(events::ranges);
-    facts.runs().forEach(events::share);
-    facts.runs().forEach(events::holds);
+    facts.runs().forEach(stages::share);
+    facts.runs().forEach(stages::holds);
     cluster.refusals();
     facts.runs().forEach(readouts::holdup);
     moving.forEach(events::silent);
+    facts.runs().forEach(readouts::silentAlone);
     facts.runs().forEach(run -> events.hoarders(run, hoarders));
-    events.farm();
-    events.archive();
+    facts.runs().forEach(stages::unattended);
+    if (!stages.explainBacklog()) {
+      events.farm();
+    }
+    stages.archive(events.claimsWereHeldUp());
     cluster.busy();
     failed.otherCauses(traffic, found);
     if (!groupsStopped) {

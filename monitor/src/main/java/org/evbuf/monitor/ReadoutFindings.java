@@ -17,7 +17,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.evbuf.monitor.Readout.State;
 import org.evbuf.monitor.Summary.Gap;
 
@@ -74,14 +76,87 @@ final class ReadoutFindings {
     }
   }
 
+  /** The lowest event may be left from an old gap, while a dead readout's fill the buffer. */
   private void unoffered(Summary.Run run, Summary.Holdup holdup) {
-    add(
-        run,
-        holdup.unoffered(),
-        lacks(run, holdup) + ", which nobody offers",
-        goOnWithout(
-            run,
-            holdup.unoffered().stream().map(gap -> widenedIfSilent(run, holdup, gap)).toList()));
+    List<Gap> later =
+        ofSilent(run, holdup.suspects()).stream()
+            .filter(gap -> !subdetectors(holdup.unoffered()).contains(gap.subdetector()))
+            .toList();
+    List<Gap> gaps =
+        Stream.concat(
+                holdup.unoffered().stream(), later.stream().map(gap -> sinceSilence(run, gap)))
+            .map(gap -> widenedIfSilent(run, holdup, gap))
+            .toList();
+    String text = lacks(run, holdup) + ", which nobody offers";
+    if (later.isEmpty()) {
+      add(run, gaps, text, goOnWithout(run, gaps));
+    } else {
+      add(
+          run,
+          gaps,
+          text + ", and later ones lack " + named("subdetector", subdetectors(later)),
+          goOnWithout(run, ofSilent(run, gaps)));
+    }
+  }
+
+  /** Suspects come from a sample, which may lack the first events that a silent readout missed. */
+  private static Gap sinceSilence(Summary.Run run, Gap gap) {
+    BigInteger sampled = new BigInteger(gap.firstEvent());
+    BigInteger first =
+        firstMissed(run, List.of(gap.subdetector())).map(sampled::min).orElse(sampled);
+    return new Gap(gap.subdetector(), first.toString(), gap.lastEvent());
+  }
+
+  private static Optional<BigInteger> firstMissed(Summary.Run run, List<Integer> subdetectors) {
+    return readouts(run, subdetectors, State.SILENT).stream()
+        .map(each -> new BigInteger(each.lastEvent()).add(BigInteger.ONE))
+        .min(Comparator.naturalOrder());
+  }
+
+  /** A leave-out is spelt out only where a readout is known to be silent. */
+  static String mendSilence(Summary.Run run, List<Integer> subdetectors) {
+    List<Integer> sure =
+        subdetectors.stream().filter(each -> firstMissed(run, List.of(each)).isPresent()).toList();
+    return firstMissed(run, sure)
+        .map(
+            first ->
+                "Restart the silent readout, or go on without it: evbuf run leave-out %s %s --from %s"
+                    .formatted(
+                        run.run(),
+                        sure.stream().map(Object::toString).collect(joining(",")),
+                        first))
+        .orElse(
+            "Start any readout that evbuf readouts %s lacks. If one stays away, use evbuf run leave-out %s %s, from the event that evbuf run oldest %s lists first."
+                .formatted(
+                    run.run(),
+                    run.run(),
+                    subdetectors.stream().map(Object::toString).collect(joining(",")),
+                    run.run()));
+  }
+
+  /** The subdetectors and their silent readouts, whose names the history must keep. */
+  static List<String> blamed(Summary.Run run, List<Integer> subdetectors) {
+    return Stream.concat(
+            subdetectors.stream().map(Object::toString),
+            names(readouts(run, subdetectors, State.SILENT)).stream()
+                .map(name -> "readout " + name))
+        .toList();
+  }
+
+  /** With one subdetector, a silent readout leaves no half-built events to tell of it. */
+  void silentAlone(Summary.Run run) {
+    String culprit = culprit(run, List.of(0));
+    if (run.subdetectors() == 1
+        && !culprit.isEmpty()
+        && run.readouts().stream().anyMatch(each -> each.fragmentsPerSecond() > 0)) {
+      found.add(
+          standing(
+                  "silent readout " + run.run(),
+                  0,
+                  culprit + " of run " + run.run(),
+                  "Restart the silent readout, unless it was meant to stop.")
+              .about(blamed(run, List.of(0))));
+    }
   }
 
   private void awaitsRoom(Summary.Run run, Summary.Holdup holdup) {
@@ -167,7 +242,7 @@ final class ReadoutFindings {
                 run.ledger().filling(),
                 text + (culprit.isEmpty() ? "" : " (" + culprit + ")"),
                 first + advice)
-            .about(subdetectors));
+            .about(blamed(run, subdetectors)));
   }
 
   private static String lacks(Summary.Run run, Summary.Holdup holdup) {

@@ -15,6 +15,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.ShareSignal;
+import org.evbuf.protocol.Stages;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the nodes' shares of each run up, with every event counted once. */
@@ -147,7 +148,20 @@ final class RunTotals {
             record.settings().keptSpans().stream().map(Object::toString).toList()),
         record.settings().headStartMs(),
         record.settings().partialStreams(),
-        blocksOf(record.settings().blocks()));
+        blocksOf(record.settings().blocks()),
+        total.filtering().backlogs().stream()
+            .map(each -> backlogOf(record.settings().stages(), each))
+            .toList());
+  }
+
+  private static Summary.Backlog backlogOf(Stages stages, NodeReport.Backlog total) {
+    return new Summary.Backlog(
+        stages.nameOf(total.stage()),
+        stages.holds(total.stage()),
+        total.events(),
+        total.oldestMs(),
+        Math.min(total.oldestMs(), total.sinceClaimMs()),
+        total.streams());
   }
 
   private static Summary.@Nullable Blocks blocksOf(Blocks blocks) {

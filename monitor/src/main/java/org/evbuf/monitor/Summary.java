@@ -161,7 +161,17 @@ public record Summary(
       Holds holds,
       int headStartMs,
       List<PartialStream> partialStreams,
-      @Nullable Blocks blocks) {}
+      @Nullable Blocks blocks,
+      List<Backlog> backlogs) {}
+
+  /**
+   * What waits in one stage.
+   *
+   * @param unclaimedMs for how long events have waited with no worker holding or claiming any
+   * @param streams those of the oldest event, in the archivers' stage
+   */
+  public record Backlog(
+      String stage, boolean held, long events, long oldestMs, long unclaimedMs, String streams) {}
 
   /**
    * A run's blocks. The numbers are text, as JavaScript would round them.

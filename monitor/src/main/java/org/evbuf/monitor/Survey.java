@@ -63,7 +63,7 @@ final class Survey {
             (int) survey.worst(NodeReport.Gauges::slowestReadMs),
             survey.worst(NodeReport.Gauges::oldestReadyMs),
             survey.worst(NodeReport.Gauges::oldestKeptMs)),
-        survey.fill(rates),
+        survey.fill(rates, runs),
         busy,
         survey.failedPuts(FailedPuts::unserved),
         survey.failedPuts(RefusalCounts::closed),
@@ -111,7 +111,7 @@ final class Survey {
   }
 
   /** Payload costs more than its bytes in log and index, so the price of a permille is measured. */
-  private Summary.Fill fill(Rates rates) {
+  private Summary.Fill fill(Rates rates, List<Summary.Run> runs) {
     long capacityBytes = total(NodeReport.Gauges::capacityBytes);
     long storedBytes = total(NodeReport.Gauges::storedBytes);
     int fullest = (int) worst(NodeReport.Gauges::fillPermille);
@@ -131,7 +131,8 @@ final class Survey {
         capacityBytes,
         storedBytes,
         fullest,
-        secondsFor(BusySignal.RISE_PERMILLE - fullest, secondsPerPermille),
+        Countdown.withinShare(
+            runs, secondsFor(BusySignal.RISE_PERMILLE - fullest, secondsPerPermille)),
         secondsFor(1000 - fullest, secondsPerPermille),
         UnevenZones.of(sample).orElse(null));
   }

@@ -105,6 +105,14 @@ class BlameTest {
   }
 
   @Test
+  void theAdviceOfANewRunSaysToCloseTheOldOne() {
+    cluster.down.addAll(List.of(2, 3));
+    cluster.busy = BusySignal.Cause.STOPPED;
+    assertThat(after(5).advice())
+        .anyMatch(advice -> advice.contains("open a new run and close run 7"));
+  }
+
+  @Test
   void slowReadsAreNotCalledSlowSyncs() {
     cluster.readMs.put(4, 8_000);
     assertThat(after(2).sentence())
@@ -218,7 +226,7 @@ class BlameTest {
             false,
             List.of(),
             SeenEvents.NONE,
-            new NodeReport.Filtering(60_000, 60_000, 5, 0),
+            new NodeReport.Filtering(60_000, 60_000, 5, 0, List.of()),
             List.of(),
             List.of(),
             Optional.empty());

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusySignal.Cause;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,19 @@ class ConditionHistoryTest {
     assertThat(rows.get(1).refusedFragments()).isEqualTo(1_000);
     assertThat(rows.get(1).deadMs()).isEqualTo(20_000);
     assertThat(rows.get(1).causes().get(0)).startsWith("nothing is being archived");
+  }
+
+  @Test
+  void aSlowFirstAnswerAfterAnOutageIsNoGapInTheWatch() {
+    pass(5);
+    cluster.busy = BusySignal.Cause.STOPPED;
+    passUnwatched(5);
+    history.update(nowMs, Diagnosis.unreachable(new EvbufException(Answer.NO_MAJORITY, "")));
+    passUnwatched(4);
+    cluster.busy = BusySignal.Cause.NONE;
+    passUnwatched(3);
+    pass(20);
+    assertThat(history.episodes()).map(Episode.Row::deadMs).containsExactly(9_000L);
   }
 
   @Test

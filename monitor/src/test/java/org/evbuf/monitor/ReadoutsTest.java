@@ -45,13 +45,22 @@ class ReadoutsTest {
   }
 
   @Test
+  void anOldGapDoesNotHideADeadReadout() {
+    stopForLackOf(17);
+    readouts.all.get(23).silentMs = 60_000;
+    assertThat(status())
+        .contains("readout crate23:1 fell silent", "leave-out 7 2 --from 800 --through 950")
+        .doesNotContain("leave-out 7 17");
+  }
+
+  @Test
   void aDeadReadoutIsNamedAmongItsSubdetectorsTen() {
     cluster.lacking[17] = 60;
     readouts.all.get(173).silentMs = 2_000;
     assertThat(status())
         .contains(
             "subdetector 17 of run 7 is silent (readout crate173:1 fell silent after event 598000;")
-        .contains("1 silent, 399 ok");
+        .contains("1 silent, 399 ok", "leave-out 7 17 --from 598001");
   }
 
   @Test

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -286,15 +288,43 @@ public record NodeReport(
    *     groups'
    * @param withheld how many ready events are held, or wait out the run's claim-after time
    */
-  public record Filtering(long oldestReadyMs, long sinceClaimMs, long lastHeldMs, long withheld) {
-    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0, 0);
+  public record Filtering(
+      long oldestReadyMs,
+      long sinceClaimMs,
+      long lastHeldMs,
+      long withheld,
+      List<Backlog> backlogs) {
+    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0, 0, List.of());
 
     Filtering plus(Filtering other) {
       return new Filtering(
           Math.max(oldestReadyMs, other.oldestReadyMs),
           Math.min(sinceClaimMs, other.sinceClaimMs),
           Math.max(lastHeldMs, other.lastHeldMs),
-          withheld + other.withheld);
+          withheld + other.withheld,
+          List.copyOf(
+              Stream.concat(backlogs.stream(), other.backlogs.stream())
+                  .collect(
+                      Collectors.toMap(Backlog::stage, each -> each, Backlog::plus, TreeMap::new))
+                  .values()));
+    }
+  }
+
+  /**
+   * What waits in one of a run's stages.
+   *
+   * @param sinceClaimMs since a worker claimed from it: 0 while one holds a claim, and {@code
+   *     Long.MAX_VALUE} if none is known to have
+   * @param streams those of its oldest event, in the archivers' stage
+   */
+  public record Backlog(int stage, long events, long oldestMs, long sinceClaimMs, String streams) {
+    Backlog plus(Backlog other) {
+      return new Backlog(
+          stage,
+          events + other.events,
+          Math.max(oldestMs, other.oldestMs),
+          Math.min(sinceClaimMs, other.sinceClaimMs),
+          oldestMs >= other.oldestMs ? streams : other.streams);
     }
   }
 

@@ -42,7 +42,7 @@ function showCharts({ history, known: { now, facts }, summary: { state } }) {
   const refused = perSecond.refusedFragments;
   const inflow = `${bytes(perSecond.bytes)}/s in ${number(perSecond.fragments)} fragments/s`;
   drawRates(history, now, refused > 0 ? `${number(refused)} fragments/s refused · ${inflow}` : inflow);
-  drawWaits(history, now, `The oldest ready event has waited ${duration(waits.oldestReadyMs)}`);
+  drawWaits(history, now, `The oldest claimable event has waited ${duration(waits.oldestReadyMs)}`);
   drawBacklog(history, now, isCounted(now) ? `${number(ledger.claimed)} more are with workers` : UNCOUNTED);
   // While all is well, growth is only the rise and fall of events in passing.
   const [what, seconds] =
@@ -87,7 +87,7 @@ function runOf(run, counted) {
   const label = (field) => (field === "quarantined" ? "held in quarantine" : field);
   const counts = counted ? fields.map((field) => `${number(run.ledger[field])} ${label(field)}`).join(" · ") : UNCOUNTED;
   const title = element("b", "", `Run ${run.run}, ${run.state.toLowerCase()}`);
-  const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
+  const tally = `${run.subdetectors} subdetector${run.subdetectors === 1 ? "" : "s"}: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
   const terms = [
     ...(counted ? run.ledger.stages : []).map((stage) => `${stage.name}: ${number(stage.ready)} ready, ${number(stage.claimed)} claimed`),
     run.holds.stages.length && `held at ${run.holds.stages.join(", ")}`,

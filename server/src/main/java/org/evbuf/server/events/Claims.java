@@ -72,6 +72,7 @@ final class Claims {
     if (claim.queue() == Queue.READY) {
       event.run.claimedMs = index.counters.timeMs;
     }
+    event.run.stageClaimedMs[event.stage] = index.counters.timeMs;
     index.snapshot.touch(event);
     event.token = index.counters.nextToken(group);
     event.claimMoment = claimMoment;

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
@@ -233,6 +234,9 @@ final class Run extends Item {
 
   /** When a filter last claimed an event, in log time, or -1. It is not saved. */
   long claimedMs = -1;
+
+  /** Likewise by stage, the archivers' included. */
+  final long[] stageClaimedMs = LongStream.generate(() -> -1).limit(Stages.ARCHIVE + 1).toArray();
 
   /** How long the last event that a filter finished had been held. It is not saved. */
   long lastHeldMs;

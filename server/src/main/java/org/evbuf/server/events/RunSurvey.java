@@ -13,6 +13,8 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.Stages;
 
 /**
  * What an owner says of its group's events, for one term. Times are in {@link LogClock log time}.
@@ -96,13 +98,37 @@ public final class RunSurvey {
             Math.max(0, nowMs - run.oldestOfferedMs()),
             run.claimedMs < 0 ? Long.MAX_VALUE : nowMs - run.claimedMs,
             run.lastHeldMs,
-            run.withheld()),
+            run.withheld(),
+            backlogs(run, nowMs)),
         ledger.claimed() > 0 ? overdue(run, nowMs) : List.of(),
         run.lastQuarantined.stream()
             .filter(event -> event.state != EventState.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
             .map(event -> event.number)
             .toList(),
         holdup);
+  }
+
+  private static List<NodeReport.Backlog> backlogs(Run run, long nowMs) {
+    List<NodeReport.Backlog> backlogs = new ArrayList<>();
+    for (int stage = 0; stage <= Stages.ARCHIVE; stage++) {
+      long claimedMs = run.claimedIn(stage) > 0 ? nowMs : run.stageClaimedMs[stage];
+      if (run.eventsIn(stage) > 0 || (claimedMs >= 0 && nowMs - claimedMs < STUCK_MS)) {
+        Event first = run.waitingIn(stage).first;
+        backlogs.add(
+            new NodeReport.Backlog(
+                stage,
+                (long) run.eventsIn(stage) - run.claimedIn(stage),
+                first == null ? 0 : Math.max(0, nowMs - first.sinceMs),
+                claimedMs < 0 ? Long.MAX_VALUE : Math.max(0, nowMs - claimedMs),
+                first == null || stage != Stages.ARCHIVE ? "" : streamsOf(first)));
+      }
+    }
+    return backlogs;
+  }
+
+  /** As an archiver would name them. */
+  private static String streamsOf(Event event) {
+    return event.streams().isEmpty() ? Runs.nameOfNoStream(event.quarantined) : event.streams();
   }
 
   /** The mean size of the newest event in each stage that has them built. */

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.SlowPut;
 
@@ -39,6 +40,10 @@ public record Holdup(Stage stage, String owner, long follower) {
     }
     long outsideMs = put.waitUs() / 1000 - (message == null ? 0 : message.tookMs());
     long loadMs = Math.max(outsideMs, (put.madeUs() - put.dueUs()) / 1000);
+    // However late the load made it, that is not why it found no majority.
+    if (put.answer() == Answer.NO_MAJORITY) {
+      loadMs = 0;
+    }
     // A prompt refusal is the owner's doing, whatever took longest.
     if (message == null || loadMs >= SlowPut.LEAST_MS) {
       parts.add(loadMs >= SlowPut.LEAST_MS ? Stage.LOAD : Stage.UNSENT, "", loadMs);

@@ -96,6 +96,13 @@ class PutCausesTest {
   }
 
   @Test
+  void aPutThatFoundNoMajorityIsNotTheLoadsThoughItWasMadeLate() {
+    tally.addLatePut(
+        new LatePut(0, 0, DUE_US, DUE_US + 300_000, DUE_US + 301_000, Answer.NO_MAJORITY, null));
+    assertThat(counts()).map(Count::cause).hasSize(1).doesNotContain(Cause.LOAD_MACHINE);
+  }
+
+  @Test
   void twoBadMembersAreTheCauseOnlyIfBothWereBadThen() {
     put(answered(0, 100, 1500, 1500), Answer.SAVED);
     starve("b", 5, 14);

@@ -1,0 +1,189 @@
+package org.evbuf.monitor;
+
+import static org.evbuf.monitor.Finding.acute;
+import static org.evbuf.monitor.Finding.standing;
+import static org.evbuf.monitor.Words.count;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.evbuf.protocol.Ledger;
+
+/** The stage, stream, hold or share that events wait for. Each method adds what it finds. */
+final class StageFindings {
+  private static final String ARCHIVE = "archive";
+  private static final long UNARCHIVED_AFTER_MS = 30_000;
+
+  /** Time enough for a shifter to end a hold. */
+  private static final long WARNING_S = 600;
+
+  private final Summary.Facts facts;
+  private final List<Finding> found;
+
+  StageFindings(Summary.Facts facts, List<Finding> found) {
+    this.facts = facts;
+    this.found = found;
+  }
+
+  /** Says where the run is held, if events wait there. */
+  static Optional<String> holdOf(Summary.Facts facts, Summary.Run run) {
+    long events =
+        run.backlogs().stream()
+            .filter(Summary.Backlog::held)
+            .mapToLong(Summary.Backlog::events)
+            .sum();
+    return events == 0
+        ? Optional.empty()
+        : Optional.of(
+            String.format(
+                "run %s is held at %s (%s waiting%s)",
+                run.run(),
+                String.join(", ", run.holds().stages()),
+                count(events, "event"),
+                Countdown.of(facts, events)));
+  }
+
+  /** A hold is an operator's wish, until it is about to cost the others their room. */
+  void holds(Summary.Run run) {
+    long seconds = facts.fill().secondsUntilBusy();
+    if (facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE / 2
+        || (seconds >= 0 && seconds <= WARNING_S)) {
+      holdOf(facts, run)
+          .ifPresent(
+              text ->
+                  found.add(standing("held " + run.run(), run.ledger().held(), text, resume(run))));
+    }
+  }
+
+  private static String resume(Summary.Run run) {
+    return "End the hold: evbuf run resume " + run.run() + ".";
+  }
+
+  void share(Summary.Run run) {
+    Summary.Share share = run.share();
+    if (share != null && share.busy()) {
+      found.add(
+          standing(
+              "share " + run.run(),
+              share.fillPermille(),
+              String.format(
+                  "run %s is told to pause, as it has taken %s of its share of the buffer",
+                  run.run(), Words.percent(share.fillPermille())),
+              freeShare(run, share)));
+    }
+  }
+
+  static String freeShare(Summary.Run run, Summary.Share share) {
+    return String.format(
+        "%s Or give it more room: evbuf run change %s --max-fill %s%%.",
+        run.backlogs().stream().anyMatch(Summary.Backlog::held)
+            ? resume(run)
+            : "Filter and archive the run's events.",
+        run.run(),
+        Math.min(100, 2 * share.percent()));
+  }
+
+  void unattended(Summary.Run run) {
+    for (Summary.Backlog backlog : run.backlogs()) {
+      if (isUnattended(run, backlog)) {
+        String stage = "stage " + backlog.stage() + " of run " + run.run();
+        found.add(
+            acute(
+                "no farm for " + stage,
+                backlog.events(),
+                String.format(
+                    "no worker claims %s (%s waiting%s)",
+                    stage, count(backlog.events(), "event"), Countdown.of(facts, backlog.events())),
+                "Start a worker for " + stage + "."));
+      }
+    }
+  }
+
+  /** Of a named stage. Its workers may only be busy with another run's older events. */
+  private boolean isUnattended(Summary.Run run, Summary.Backlog backlog) {
+    return !run.ledger().stages().isEmpty()
+        && !backlog.stage().equals(ARCHIVE)
+        && !backlog.held()
+        && backlog.unclaimedMs() >= EventFindings.BACKLOG_AFTER_MS
+        && facts.runs().stream()
+            .flatMap(other -> other.backlogs().stream())
+            .noneMatch(
+                other ->
+                    other.stage().equals(backlog.stage())
+                        && other.unclaimedMs() < EventFindings.BACKLOG_AFTER_MS
+                        && other.oldestMs() >= backlog.oldestMs());
+  }
+
+  /** Whether events wait long for filters, but only in stages that have no worker. */
+  boolean explainBacklog() {
+    List<Boolean> explained =
+        facts.runs().stream()
+            .flatMap(
+                run ->
+                    run.backlogs().stream()
+                        .filter(backlog -> !backlog.stage().equals(ARCHIVE) && !backlog.held())
+                        .filter(backlog -> backlog.oldestMs() >= EventFindings.BACKLOG_AFTER_MS)
+                        .map(backlog -> isUnattended(run, backlog)))
+            .toList();
+    return explained.contains(true) && !explained.contains(false);
+  }
+
+  void archive(boolean claimsWereHeldUp) {
+    Ledger ledger = facts.ledger();
+    List<Summary.Backlog> offered =
+        facts.runs().stream()
+            .flatMap(run -> run.backlogs().stream())
+            .filter(backlog -> backlog.stage().equals(ARCHIVE) && !backlog.held())
+            .toList();
+    Ledger unheld =
+        facts.runs().stream()
+            .filter(run -> !run.holds().stages().contains(ARCHIVE))
+            .map(Summary.Run::ledger)
+            .reduce(Ledger.EMPTY, Ledger::plus);
+    long waiting = unheld.kept() + unheld.quarantined();
+    boolean archiving = facts.perSecond().archived() > 0;
+    boolean filling =
+        facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE / 2
+            && 2 * waiting > ledger.held();
+    boolean overdue = facts.waits().oldestKeptMs() >= UNARCHIVED_AFTER_MS && !claimsWereHeldUp;
+    String backlog =
+        " ("
+            + count(waiting, unheld.kept() == 0 && waiting > 0 ? "quarantined event" : "kept event")
+            + " waiting"
+            + Countdown.of(facts, waiting)
+            + ")";
+    Optional<Summary.Backlog> oldest =
+        offered.stream()
+            .filter(each -> !each.streams().isEmpty())
+            .max(Comparator.comparingLong(Summary.Backlog::oldestMs));
+    if (facts.runs().stream().anyMatch(Summary.Run::archivingFailed)) {
+      found.add(
+          standing(
+              "failing archiver",
+              waiting,
+              "an archiver fails to write its events" + backlog,
+              "Read the archiver's log, and check its disk."));
+    } else if (archiving && (filling || overdue) && oldest.isPresent()) {
+      String streams = Words.plain(oldest.get().streams());
+      found.add(
+          standing(
+                  "archive",
+                  waiting,
+                  "events of stream "
+                      + streams
+                      + " have waited "
+                      + Words.duration(oldest.get().oldestMs())
+                      + " for an archiver"
+                      + backlog,
+                  "Start an archiver for them: evbuf archive --stream " + streams + " --out DIR.")
+              .about(List.of(streams)));
+    } else if (filling || (!archiving && overdue)) {
+      found.add(
+          standing(
+              "archive",
+              waiting,
+              (archiving ? "archiving is too slow" : "nothing is being archived") + backlog,
+              "Start " + (archiving ? "another" : "an") + " archiver: evbuf archive --out DIR."));
+    }
+  }
+}

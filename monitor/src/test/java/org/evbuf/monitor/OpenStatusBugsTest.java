@@ -1,0 +1,93 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Holdup;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the status should say, and doesn't yet. */
+class OpenStatusBugsTest {
+  private final ModelCluster cluster = new ModelCluster(5);
+  private final ModelReadouts readouts = new ModelReadouts();
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/status-misses-lost-puts-without-a-controller.md",
+      withExceptions = AssertionError.class)
+  void putsThatAreRefusedForGoodAreALossWhileTheControllerIsDown() {
+    cluster.controllerUp = false;
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    readouts.all.forEach(each -> each.refused = 400);
+    assertThat(readouts.diagnose(cluster).losing()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/status-gives-up-a-slow-resender.md",
+      withExceptions = AssertionError.class)
+  void aReadoutBetweenTwoSlowResendsIsNotLeftOut() {
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.busy = BusySignal.Cause.FULL;
+    cluster.strand(17);
+    cluster.filling = 91_000;
+    cluster.sinceCompleteMs = 25_000;
+    cluster.holdup =
+        Optional.of(
+            new Holdup(
+                100, List.of(17), 0, List.of(new Holdup.Suspect(17, 100, 900)), new long[0]));
+    readouts.all.get(173).refused = 50;
+    readouts.all.get(173).silentMs = 25_000;
+    assertThat(readouts.diagnose(cluster).advice()).noneMatch(each -> each.contains("leave-out"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/status-misses-a-small-hoarder.md",
+      withExceptions = AssertionError.class)
+  void aWorkerThatFailsAFewClaimsIsLookedFor() throws InterruptedException {
+    List<Long> asked = new ArrayList<>();
+    HoarderWatch watch =
+        new HoarderWatch(
+            (run, max) -> {
+              asked.add(run);
+              return CompletableFuture.completedFuture(List.of());
+            });
+    watch.at(cluster.sample());
+    cluster.ready = 60;
+    cluster.failingClaims = 6;
+    watch.at(cluster.sample());
+    assertThat(asked).contains(7L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wrong-readout-is-called-replaced.md",
+      withExceptions = AssertionError.class)
+  void aReadoutThatIsStillDeadIsNotCalledReplaced() {
+    readouts.all.get(172).silentMs = 60_000;
+    readouts.all.get(173).silentMs = 50_000;
+    readouts.add("successor-of-172", 17).knownMs = 10_000;
+    assertThat(readouts.diagnose(cluster).facts().runs().get(0).readouts())
+        .filteredOn(each -> each.name().equals("crate173:1"))
+        .map(Readout::state)
+        .containsExactly(Readout.State.SILENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/status-blames-workers-for-a-disk-stall.md",
+      withExceptions = AssertionError.class)
+  void workersAreNotBlamedForAStalledDisk() {
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.ready = 20;
+    cluster.oldestReadyMs = 2_500;
+    cluster.syncMs.put(4, 2_500);
+    assertThat(cluster.diagnose().sentence()).doesNotContain("no worker");
+  }
+}
