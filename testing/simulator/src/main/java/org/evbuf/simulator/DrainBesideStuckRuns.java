@@ -17,7 +17,6 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Violation;
 
 /**
@@ -44,16 +43,7 @@ final class DrainBesideStuckRuns {
     NO_ARCHIVER
   }
 
-  record Plan(Cause cause, int stuckRuns, boolean closed, int resultBytes, int slots) {
-    static Plan draw(SeededRandom random, int largestResultBytes) {
-      return new Plan(
-          random.pick(List.of(Cause.values())),
-          random.between(1, 3),
-          random.chance(0.3),
-          random.between(largestResultBytes / 4, largestResultBytes),
-          random.oneOf(2, 8));
-    }
-  }
+  record Plan(Cause cause, int stuckRuns, boolean closed, int resultBytes, int slots) {}
 
   private final Simulation simulation;
   private final Plan plan;
