@@ -411,6 +411,11 @@ No program can prevent these. Each file says why.
 | | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
 | | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |
 | | [A mover and a replay take an absent stream's folder for empty](absent-stream-passes-for-empty.md) |
+| | [The advice for shrinking a node didn't work under a server](advice-to-shrink-a-node-fails.md) |
+| | [The advice to open a new run left the trigger stopped](advised-new-run-leaves-the-signal-up.md) |
+| | [The alert on failed puts was blind for an hour after a forming anew](alert-is-blind-after-forming-anew.md) |
+| | [The alerts missed a short outage and a quarantine](alerts-miss-short-trouble.md) |
+| | [Another cluster empties a damaged disk](another-cluster-empties-a-damaged-disk.md) |
 | | [An archiver's thread dies or hangs, and its health stays good](archive-thread-fails-unnoticed.md) |
 | | [After a salvage, an archiver deletes events that it never wrote](archiver-deletes-events-it-never-wrote.md) |
 | | [An archiver without a home forgets its volume](archiver-forgets-its-volume.md) |
@@ -418,6 +423,7 @@ No program can prevent these. Each file says why.
 | | [Every user can read archives and dumps](archives-are-readable-by-all.md) |
 | | [A volume that is mounted on demand passed for absent](automounted-volume-passes-for-absent.md) |
 | | [A batch within the stated limits is refused](batch-within-the-limits-is-refused.md) |
+| | [The benchmark charged puts for stopped groups to its load machine](benchmark-blames-its-load-for-stopped-groups.md) |
 | | [A node's read cache erases saved events from a peer](cache-keeps-old-blocks.md) |
 | | [A large loop's claims leave no memory for its verdicts](claims-leave-no-memory-for-verdicts.md) |
 | | [The summary doesn't count what a writer's close gives up](close-gives-up-uncounted.md) |
@@ -427,16 +433,21 @@ No program can prevent these. Each file says why.
 | | [One cut link kept the last copy away, and blocked drains and repairs](cut-link-keeps-copies-away.md) |
 | | [One cut link made a healthy group refuse all its new events](cut-link-refuses-a-slot.md) |
 | | [One fragment that is never resent makes all later grants last twice as long](dead-readout-prolongs-grants.md) |
+| | [An archiver with dead storage kept events from a healthy one](dead-storage-never-pauses-an-archiver.md) |
+| | [One dead zone refused all new clients' puts](dead-zone-refuses-new-clients.md) |
 | | [A dense block's ledger doesn't list its one missing event](dense-block-lists-no-missing-event.md) |
 | | [`drain --undo` of a zone or server skipped the nodes that weren't back yet](drain-undo-skips-late-nodes.md) |
+| | [A dump confirms doubtful keeps, omits marks, and has refused puts](dump-misreads-unapplied-entries.md) |
 | | [`dump` gave nothing from a file that had lost its end](dump-refuses-a-shortened-file.md) |
 | | [One flipped bit drops a whole group from a dump](dump-stops-at-damage.md) |
 | | [The example readout can't restart after the retry window](example-readout-cannot-restart.md) |
+| | [Final ledgers kept an empty run busy](final-ledgers-fill-a-share.md) |
 | | [A few nodes of a former cluster confirm a new client's puts](former-cluster-confirms-puts.md) |
 | | [An archiver writes beneath a volume that fstab names through a link](fstab-volume-behind-a-link.md) |
 | | [One stream's full volume holds up the others](full-stream-holds-others-up.md) |
 | | [A running gateway serves no new program once its seed is dead](gateway-needs-its-dead-seed.md) |
 | | [After a power cut, groups wait for an identity that their own node has erased](groups-wait-for-an-erased-identity.md) |
+| | [The history lost a readout's name, and blamed its own server for an outage](history-loses-names-and-causes.md) |
 | | [`inspect` says INTACT of a rotten, saved fragment](inspect-misses-the-last-put.md) |
 | | [An interrupted first `cluster start` erased what had been saved](interrupted-start-erases-saved-data.md) |
 | | [An interrupted upload counts as shipped](interrupted-upload-counts-as-shipped.md) |
@@ -458,7 +469,10 @@ No program can prevent these. Each file says why.
 | | [A mover takes a file that has its length but not its bytes](mover-takes-a-half-filled-file.md) |
 | | [A new run gets `NO_MAJORITY` in a buffer that is 35% full](new-run-waits-for-garbage.md) |
 | | [A new run's ledger lacks its stages](new-runs-ledger-lacks-its-stages.md) |
+| | [A node at 98% refuses new events for a tick, and tells nobody](new-segment-refuses-for-a-tick.md) |
 | | [One cut link made a node without neighbours pass for dead](node-without-neighbours-passes-for-dead.md) |
+| | [In a full buffer, an old gap hid the dead readout](old-gap-hides-a-dead-readout.md) |
+| | [A receipt from before a salvage frees the only copies](old-receipt-frees-the-only-copies.md) |
 | | [One lost write erases saved events from healthy nodes](old-record-passes-for-an-entry.md) |
 | | [An old writer's fragments enter a cluster that was formed anew](old-writer-reaches-a-new-cluster.md) |
 | | [One node that couldn't start kept `cluster start` from running the others](one-bad-node-stops-cluster-start.md) |
@@ -480,9 +494,12 @@ No program can prevent these. Each file says why.
 | | [A gateway's restart fails events that were claimed ahead](restart-forgets-give-backs.md) |
 | | [Results and deleted events take a run far past its share](results-and-deleted-events-pass-a-share.md) |
 | | [A returned event hides its run's older ones](returned-event-hides-older-ones.md) |
+| | [A returning node crashes on a run whose number was used again](returning-node-crashes-on-a-reused-run.md) |
 | | [A worker may not count a run, and seven calls outside a role are answered](roles-differ-from-the-manual.md) |
 | | [A lagging series' new events get `TOO_LATE` once the buffer has been 75% full](roomy-buffer-shuts-out-a-lagging-series.md) |
 | | [After root's `dump --release` the node wouldn't start, and `inspect` said INTACT](roots-receipt-stops-a-node.md) |
+| | [A final block ledger changes after a salvage, and doesn't say so](salvage-changes-a-final-ledger-unmarked.md) |
+| | [The salvage command leaves out the gaps that lost events](salvage-omits-gaps.md) |
 | | [After very many claims, a salvage issues a token twice](salvage-repeats-tokens-of-a-long-count.md) |
 | | [A salvaged block's manifest is called complete](salvaged-manifest-is-complete.md) |
 | | [A sample misses waiting events, and gives partly freed ones as complete](sample-is-not-the-newest-complete.md) |
@@ -497,12 +514,17 @@ No program can prevent these. Each file says why.
 | | [Archiving small blocks under many kept spans fills the buffer](span-streams-fill-the-tallies.md) |
 | | [A stalled log stops shipping](stalled-log-stops-shipping.md) |
 | | [With a stalled log, the libraries don't reconnect](stalled-log-stops-the-libraries.md) |
+| | [The status ignored stages, streams, holds and shares](status-ignores-stages-holds-and-shares.md) |
+| | [The status said idle or flowing while puts were lost](status-is-calm-while-puts-are-lost.md) |
+| | [The status omits a declared-lost node that has the only copies](status-omits-a-lost-node-with-the-only-copies.md) |
 | | [A large cluster's status outgrows a frame](status-outgrows-a-frame.md) |
 | | [A stopped mover hid the file that it was shipping](stopped-mover-hides-a-file.md) |
 | | [One run's untaken results stop another run's drain](stuck-results-stop-other-runs.md) |
 | | [A run's summary counts no CONFLICT or FINISHED](summary-omits-refused-puts.md) |
 | | [A passing read error beside a torn write shuts an intact disk out](torn-batch-shuts-a-disk-out.md) |
+| | [Two shipping movers in one folder lost a file](two-movers-spoil-a-shipped-file.md) |
 | | [An untrusted disk is emptied though it has the only copy](untrusted-disk-is-emptied-unread.md) |
+| | [`cluster wait SERVER` waited for a node that was declared lost](wait-awaits-a-lost-node.md) |
 | | [`cluster wait SERVER` returned before all the server's nodes had joined](wait-ends-before-a-server-has-joined.md) |
 | | [A burst of batches stops a gateway's puts for good](waiting-batches-stop-a-gateway.md) |
 | | [A leave-out or `--full-after` waits for events that nobody takes](waits-count-on-untaken-events.md) |
