@@ -63,6 +63,10 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
 - [Taking away what isn't needed](taking-away.md): Raft's three interfaces, typed replicas, and where removed programs and workloads are.
 - [Less code](less-code.md): link paces, news among nodes, and why the log queue stays.
+- [Cut links](cut-links.md): a group goes to the member that reaches the others.
+- [Room for results](room-for-results.md): backlogs, reserves, and runs that share workers.
+- [What frees a copy](what-frees-a-copy.md): the proof behind each removal in a node.
+- [A fence after a salvage](salvage-fence.md): a plan, not yet built.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 
 ## Speed and scale
