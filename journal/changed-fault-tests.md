@@ -434,3 +434,21 @@ Another model, which wrote none of them, read the later changes and 6f1f2be8. It
 | `FullBufferDrain`, 152f4367 | It waits 20 s before runs with shares open | The old one was wrong: deleted events take room for 15 s, and a share reserves nothing. Seed 52001520 fits that: the fill is 95% for 5 s after the last delete, and 19% after 12 s. The demand on shares is the same. **But this lengthens a wait after seeds failed, and is looser than it need be:** from a fill of 50% on, the signal has 20 s to fall, not 5, though it should fall under 85%. It is judged at two moments at most, so it may rise between them. Shares no longer open in an index that deleted events crowd. Demanding a clear signal whenever the fill has been under 85% for 5 s would mend the first two. *Since this reading, the 50% is 85%. The other two points stand* |
 | The libraries' audit, `EventRules` | An event whose delete a span overruled may keep its last pass's result | The old rule was wrong: no promise clears that result. It was never committed, so only the new one was read. **That is looser than it need be:** it also accepts no result, so it wouldn't notice if a span dropped a pass's. Nor would the simulator, and no promise covers it. A keep's result must still be exact |
 | The script that kills servers of two nodes | It kills their nodes too, and checks their ports | The old one was wrong, and [its passes show nothing about dead nodes](audit.md). Stricter |
+
+## In 0.14.0
+
+The verdicts are by the testers of the fixes, models that didn't write the changes. They read them, and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `HeadStartRule` | It judges no claim once a node, or the run's share, has shown 85% | **Looser than [the open bug](bugs/head-start-yields-without-room-for-results.md) needs.** It should excuse only runs with results, and only while the fill is high |
+| `ReplayTest`, `VolumesTest`, `BlockTalliesTest` | They demanded replaced rules | As strict or stricter, but `ReplayTest`'s reworded assertions no longer check a count |
+| `ClaimTest`, `LateOrdersTest`, `AccessTest`, `SecuredClusterTest` | Likewise | As strict |
+| `ConnectionTest` | Its oversized command is 256 KiB larger | Justified, but looser: about 240 KiB over the limit now pass |
+| `PlannerTest`, `DataFolderTest`, `BlameTest`, `alerts-test.yml`, `NodeEndpointTest`, `StoredEventsTest`, `SetAsideScenarioTest` | They demanded replaced rules | As strict or stricter |
+| `NodeNamesTest` | A case moved to `PlannerTest` | Justified, but that demands [an open bug's](bugs/undone-node-is-never-missed.md) behaviour |
+| `ConditionHistoryTest` | The model holds an election when the majority returns | Slightly weaker: no case is left without one |
+| `SalvageScenarioTest.spareSaysWhatItLacks...` | It releases nodes 70 s after their return | The same assertions, but the need for 70 s is unexplained |
+| `ResultScenarioTest`, `ActiveRunsTest` | Deletes are sent together; another query is called | Not checked |
+| `WorkerScenariosTest.aKeepGoesThrough...` | A keep must succeed while the gateway has no memory, where it had to wait | Not checked |
+| `StuckRunsScenarioTest`, `OverloadModelTest` | Two cases and one seed began to fail, and are now expected to | Not checked. They are open bugs: [stuck runs](bugs/two-stuck-runs-stop-a-third.md) and [overload](bugs/overload-sometimes-finishes-less.md) |
