@@ -132,3 +132,15 @@ By the medians the nodes take 14% and 8% more CPU than 0.6.0's. Other tenants to
 | Put p99, ms | 53.8, 27.6, 20.7 | 27.2, 21.1, 22.8 |
 
 The servers' median is 6% higher, and the ranges overlap. That was not traced. The candidates are the readouts' names in each put, the check of the file at each sync, and the controller's commit every second.
+
+## 0.14.0 against 0.13.0
+
+`steady.json` at 10,000 events/s, with files in memory, on one 32-core AMD EPYC, alternating `2b8c9901` and `8a2261fa`. Only the last of three pairs gave figures. Three runs were cut off by too short a time limit, and one of 0.14.0 was killed, for a reason that was not traced.
+
+| | 0.13.0 | 0.14.0 |
+|---|--:|--:|
+| Server CPU, ms an event | 0.499 | 0.479 |
+| Client CPU, ms an event | 0.331 | 0.314 |
+| Put p99, ms | 22.0 | 19.0 |
+
+Both were `ok`. One pair rules out only a large cost.

@@ -16,3 +16,5 @@ By reasoning, it also happens if both histories used the same term, as when the 
 **Not tried.** A running hash of each log, kept at the last position that each absent member acknowledged.
 
 **Test.** `MachineSnapshotScenarioTest.soItDoesAfterManyElections` is expected to fail.
+
+**On real processes.** The tester of the core's fixes, a model, restarted one node between the snapshot and the puts. With the holder back, 16 of 24 saved fragments read as absent, and none in the control. In two more runs the status named the stale node as the one with more data.
