@@ -451,7 +451,7 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `SalvageScenarioTest.spareSaysWhatItLacks...` | It releases nodes 70 s after their return | The same assertions, but the need for 70 s is unexplained |
 | `ResultScenarioTest`, `ActiveRunsTest` | Deletes are sent together; another query is called | Not checked |
 | `WorkerScenariosTest.aKeepGoesThrough...` | A keep must succeed while the gateway has no memory, where it had to wait | Not checked |
-| `StuckRunsScenarioTest`, `OverloadModelTest` | Two cases and one seed began to fail, and are now expected to | Not checked. They are open bugs: [stuck runs](bugs/two-stuck-runs-stop-a-third.md) and [overload](bugs/overload-sometimes-finishes-less.md) |
+| `StuckRunsScenarioTest` | Two cases began to fail, and are now expected to | Not checked. They are [an open bug](bugs/two-stuck-runs-stop-a-third.md) |
 | `LostPayloadScenarioTest`, `DumpTest`, `RaftGroupTest`, `LateCopyScenarioTest`, `SuccessorScenarioTest`, `StandInEdgesScenarioTest`, `RestartSafetyTest`, `StoredLateCopiesTest`, `SickNodeScenarioTest`, `MachineSnapshotScenarioTest` | They demanded replaced rules, or their set-up held by luck | As strict |
 | `RestartScenarioTest` | The damage to a witness spares its manifest | **Weaker.** The old fault empties the disk, and [that bug's test](bugs/damaged-manifest-hides-a-disk.md) covers only the dump |
 | `FullBufferDrain` | It waits for as long as puts are saved | Justified, but looser: the wait has no bound as a whole |

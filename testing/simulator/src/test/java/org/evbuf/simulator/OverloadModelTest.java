@@ -7,20 +7,18 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and simulated times, which don't depend on the machine. */
 @Tag("slow")
 class OverloadModelTest {
   /** The limits leave some room, since any change to the nodes deals the seeds anew. */
   @ParameterizedTest
-  @CsvSource({"twice, 1, 4, 82", "twice, 6, 6, 82", "slight, 1, 2, 88"})
-  void everySeedFinishesWholeEventsAtNearlyTheCapacity(
-      String load, int firstSeed, int lastSeed, int percent) {
+  @CsvSource({"twice, 6, 82", "slight, 2, 88"})
+  void everySeedFinishesWholeEventsAtNearlyTheCapacity(String load, int seeds, int percent) {
     long leastPerS = (long) OverloadModel.CAPACITY * percent / 100;
 
     assertThat(
-            LongStream.rangeClosed(firstSeed, lastSeed)
+            LongStream.rangeClosed(1, seeds)
                 .parallel()
                 .mapToObj(seed -> OverloadModel.run(seed, OverloadModel.CASES.get(load))))
         .allMatch(
@@ -29,14 +27,6 @@ class OverloadModelTest {
                     && result.inWholePercent() > 90
                     && result.wholePerS() > leastPerS
                     && result.finishedPerS() > leastPerS);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/overload-sometimes-finishes-less.md",
-      withExceptions = AssertionError.class)
-  void soDoesTheFifthSeed() {
-    everySeedFinishesWholeEventsAtNearlyTheCapacity("twice", 5, 5, 82);
   }
 
   /** The farm takes 1,000 events a second, once it has let the buffer fill. */
