@@ -49,7 +49,8 @@ class StoredDataTest {
     "7, 507813409013",
     "8, 815056790883",
     "9, 564185848613",
-    "10, 886695919618"
+    "10, 886695919618",
+    "11, "
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {

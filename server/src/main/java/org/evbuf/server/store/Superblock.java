@@ -32,7 +32,7 @@ public record Superblock(
     Tail tail,
     List<Extent> manifest) {
   /** What is written. Every earlier format is still read. */
-  public static final int FORMAT_VERSION = 11;
+  public static final int FORMAT_VERSION = 12;
 
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
