@@ -50,7 +50,7 @@ class StoredDataTest {
     "8, 815056790883",
     "9, 564185848613",
     "10, 886695919618",
-    "11, "
+    "11, 403985007539"
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
