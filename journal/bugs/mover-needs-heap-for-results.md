@@ -1,15 +1,13 @@
 # A mover fails on a file whose results don't fit its heap
 
-Status: open
+Status: fixed
 
-Harm: crash
+**Found by** the tester of the archive's fixes, a model. It was new in 0.14.0.
 
-Meanwhile: Give it a heap of twice the largest file.
+**How it showed.** A file with 123M of results needed a heap of 160M. With 128M the mover failed, and the file stayed.
 
-**Found by** the tester of the archive's fixes, a model. It is new in 0.14.0.
+**Cause.** A mover checks each file's CRCs, and `ArchiveFile` read all the results at once, twice: as values, and as one of the tables.
 
-**How it shows.** A file with 123M of results needed a heap of 160M. With 128M the mover failed, and the file stayed.
+**Fix.** Results are read as fragments are, through a `DatasetWindow` of 4 MiB. A dump's check of its files gains the same.
 
-**Cause.** A mover now checks each file's CRCs, and `ArchiveFile` reads all the results at once.
-
-**Test.** `MoverHeapTest`.
+**Test.** `MoverHeapTest`, which was expected to fail.

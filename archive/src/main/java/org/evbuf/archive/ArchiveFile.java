@@ -12,13 +12,13 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
 
 /** Reads a file of {@link Hdf5Layout}, also after HDF5's tools have compressed it. */
 final class ArchiveFile implements AutoCloseable {
-  /** Fragments lie in order, so a compressed chunk is unpacked once for many of them. */
-  private static final int WINDOW_BYTES = 16 << 20;
+  private static final Set<String> VALUES = Set.of("data", "result_data");
 
   final Path path;
   final long run;
@@ -26,14 +26,12 @@ final class ArchiveFile implements AutoCloseable {
   final int subdetectors;
 
   private final HdfFile file;
-  private final DatasetBase data;
+  private final DatasetWindow data;
   private final ByteBuffer event;
   private final ByteBuffer state;
   private final ByteBuffer offset;
   private final ByteBuffer length;
   private final ByteBuffer crc32;
-  private ByteBuffer window = ByteBuffer.allocate(0);
-  private long windowStart;
 
   private ArchiveFile(Path path, HdfFile file) throws IOException {
     this.path = path;
@@ -44,7 +42,7 @@ final class ArchiveFile implements AutoCloseable {
     run = attribute("run");
     events = dataset("state").getDimensions()[0];
     subdetectors = dataset("state").getDimensions()[1];
-    data = dataset("data");
+    data = new DatasetWindow(dataset("data"));
     event = table("event");
     state = table("state");
     offset = table("offset");
@@ -115,11 +113,11 @@ final class ArchiveFile implements AutoCloseable {
     }
   }
 
-  /** Files of 0.13.0 and earlier have no CRCs of whole datasets. */
+  /** Values have CRCs of their own. Files of 0.13.0 and earlier have none of whole datasets. */
   private void checkTables() throws IOException {
     for (Node dataset : file.getChildren().values()) {
       Attribute check = dataset.getAttribute(Hdf5Writer.DATASET_CHECK);
-      if (check != null && !dataset.getName().equals("data")) {
+      if (check != null && !VALUES.contains(dataset.getName())) {
         CRC32 found = new CRC32();
         found.update(table(dataset.getName()));
         if (found.getValue() != ((Number) check.getData()).longValue()) {
@@ -182,28 +180,31 @@ final class ArchiveFile implements AutoCloseable {
   }
 
   private void checkResults() throws IOException {
-    ByteBuffer results = table("result_data");
+    DatasetWindow results = new DatasetWindow(dataset("result_data"));
     ByteBuffer lengths = table("result_length");
     ByteBuffer crcs = table("result_crc32");
+    long start = 0;
     for (int row = 0; row < events; row++) {
-      byte[] result = new byte[Math.max(0, Math.min(lengths.getInt(), results.remaining()))];
-      results.get(result);
-      if ((int) Hdf5Layout.crc32Of(result) != crcs.getInt()) {
-        throw new IOException(damaged(row));
-      }
+      start += checked(results, start, lengths.getInt(), crcs.getInt(), row).length;
     }
   }
 
   /** One that is absent has no bytes. */
   byte[] fragment(int row, int subdetector) throws IOException {
     int cell = row * subdetectors + subdetector;
+    long start = offset.getLong(cell * Long.BYTES);
+    return checked(data, start, length.getInt(cell * Integer.BYTES), crc32(row, subdetector), row);
+  }
+
+  private byte[] checked(DatasetWindow values, long start, int bytes, int crc, int row)
+      throws IOException {
     byte[] value;
     try {
-      value = read(offset.getLong(cell * Long.BYTES), length.getInt(cell * Integer.BYTES));
+      value = values.read(start, bytes);
     } catch (RuntimeException e) {
       throw new IOException(damaged(row), e);
     }
-    if ((int) Hdf5Layout.crc32Of(value) != crc32(row, subdetector)) {
+    if ((int) Hdf5Layout.crc32Of(value) != crc) {
       throw new IOException(damaged(row));
     }
     return value;
@@ -211,21 +212,6 @@ final class ArchiveFile implements AutoCloseable {
 
   private String damaged(int row) {
     return "event %s is damaged in %s".formatted(Long.toUnsignedString(event(row)), path);
-  }
-
-  private byte[] read(long start, int bytes) {
-    if (bytes == 0) {
-      return new byte[0];
-    }
-    if (start < windowStart || start + bytes > windowStart + window.limit()) {
-      int size = (int) Math.min(WINDOW_BYTES, data.getSize() - start);
-      window = data.getSliceDataBuffer(new long[] {start}, new int[] {size});
-      windowStart = start;
-    }
-    ByteBuffer part = window.slice((int) (start - windowStart), bytes);
-    byte[] value = new byte[bytes];
-    part.get(value);
-    return value;
   }
 
   @Override

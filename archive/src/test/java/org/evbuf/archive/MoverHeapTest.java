@@ -11,7 +11,6 @@ import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Decision;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mover in a JVM of its own, whose heap is smaller than the file's results. */
 class MoverHeapTest {
@@ -20,9 +19,6 @@ class MoverHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/mover-needs-heap-for-results.md",
-      withExceptions = AssertionError.class)
   void aMoverNeedsNoHeapForAllOfAFilesResults(@TempDir Path kept, @TempDir Path tape)
       throws IOException {
     Optional<Decision> decision = Optional.of(new Decision("muons", new byte[16_000]));
@@ -48,5 +44,6 @@ class MoverHeapTest {
 
     assertThat(new String(mover.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
         .doesNotContain("OutOfMemoryError");
+    assertThat(mover.onExit().join().exitValue()).isZero();
   }
 }
