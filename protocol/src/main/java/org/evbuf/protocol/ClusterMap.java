@@ -25,7 +25,8 @@ public record ClusterMap(
     List<Node> nodes,
     List<Group> groups,
     @Packed(GroupLists.Form.class) List<int[]> groupLists,
-    @Packed(RunTable.Form.class) List<RunRecord> runs) {
+    @Packed(RunTable.Form.class) List<RunRecord> runs,
+    Lineage lineage) {
 
   public static final int CONTROLLER = 0;
   public static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
@@ -37,6 +38,25 @@ public record ClusterMap(
   public ClusterMap {
     groupLists = GroupLists.of(groupLists);
     runs = RunTable.of(runs);
+  }
+
+  @FormerComponents(before = 12)
+  public ClusterMap(
+      long clusterId,
+      long version,
+      Shape shape,
+      List<Node> nodes,
+      List<Group> groups,
+      @Packed(GroupLists.Form.class) List<int[]> groupLists,
+      @Packed(RunTable.Form.class) List<RunRecord> runs) {
+    this(clusterId, version, shape, nodes, groups, groupLists, runs, Lineage.FIRST);
+  }
+
+  /** Whether it is newer than another map of its cluster. */
+  public boolean supersedes(ClusterMap other) {
+    return lineage.id() == other.lineage.id()
+        ? version > other.version
+        : lineage.id() > other.lineage.id();
   }
 
   /**
@@ -69,7 +89,8 @@ public record ClusterMap(
    * @param lost an operator has declared it lost. The record stays, so that it is never heard again
    * @param outUntilMs when its zone's time out ends by the controller's clock, since 1970; or 0
    * @param away it was drained, and has then fallen silent. The record stays, so that it is still
-   *     draining if it returns. Only its return ends this, even if the drain is undone
+   *     draining if it returns. Only its return ends this, even if the drain is undone. A lost node
+   *     is away if it {@linkplain #missedSalvage missed a salvage}
    */
   public record Node(
       long id,
@@ -127,7 +148,20 @@ public record ClusterMap(
     public Node declaredLost() {
       return new Node(id, address, zone, true, true, 0, false);
     }
+
+    /** It is lost, as the controller was salvaged without it. */
+    public Node shutOut() {
+      return new Node(id, address, zone, true, true, 0, true);
+    }
+
+    /** Whether it was {@link #shutOut}, and no operator has declared it lost since. */
+    public boolean missedSalvage() {
+      return lost && away;
+    }
   }
+
+  /** The node that a salvage has named to carry a group on, and the generation that it starts. */
+  public record Heir(long node, long generation) {}
 
   /**
    * A group.
@@ -136,8 +170,10 @@ public record ClusterMap(
    * @param members the newest committed membership that its owner has reported
    * @param dropped the nodes that have lost their place in the target. An owner with an older map
    *     may have made them voters, so they stay here until the group is known to have a newer one
+   * @param heir that of the group's last salvage. It is named before it starts, and may never have
    */
-  public record Group(int id, List<Long> target, Membership members, List<Long> dropped) {
+  public record Group(
+      int id, List<Long> target, Membership members, List<Long> dropped, Optional<Heir> heir) {
     /** Among the dropped, stands for every node: the group's earlier targets are not known. */
     public static final long ANY_NODE = 0;
 
@@ -147,8 +183,26 @@ public record ClusterMap(
       this(id, target, members, List.of(ANY_NODE));
     }
 
+    @FormerComponents(before = 12)
+    public Group(int id, List<Long> target, Membership members, List<Long> dropped) {
+      this(id, target, members, dropped, Optional.empty());
+    }
+
     public Group withMembers(Membership newMembers) {
-      return new Group(id, target, newMembers, dropped);
+      return new Group(id, target, newMembers, dropped, heir);
+    }
+
+    public Group withDropped(List<Long> newDropped) {
+      return new Group(id, target, members, newDropped, heir);
+    }
+
+    public Group withHeir(Heir newHeir) {
+      return new Group(id, target, members, dropped, Optional.of(newHeir));
+    }
+
+    /** No owner of an earlier generation may serve. */
+    public long lastGeneration() {
+      return Math.max(members.generation(), heir.isPresent() ? heir.get().generation : 0);
     }
 
     public Group withTarget(List<Long> newTarget) {
@@ -158,7 +212,8 @@ public record ClusterMap(
           members,
           Stream.concat(dropped.stream(), target.stream())
               .filter(node -> !newTarget.contains(node))
-              .toList());
+              .toList(),
+          heir);
     }
 
     /** Whether the node may be a member, be it one that the map has yet to hear of. */

@@ -51,7 +51,8 @@ public record MapEdit(
         editNodes(map.nodes()),
         editGroups(map.groups()),
         map.groupListTable().with(groupLists),
-        map.runTable().with(runs));
+        map.runTable().with(runs),
+        map.lineage());
   }
 
   private List<ClusterMap.Node> editNodes(List<ClusterMap.Node> old) {

@@ -139,7 +139,8 @@ public sealed interface Request {
   /**
    * Makes this node's replica the only voter of a group whose majority is gone for good, or an
    * empty group if it has none: {@link Reply.Gaps}. Refused while the node hears of an owner, or
-   * from a majority.
+   * from a majority. The controller must record it, and is itself salvaged by {@link
+   * SalvageController}.
    *
    * @param voteless nodes that run, but that the caller has found unable to vote in the group
    * @param holders nodes that the caller has found running with a replica of the group. They become
@@ -147,6 +148,16 @@ public sealed interface Request {
    */
   @Tag(5)
   record Salvage(int group, List<Long> voteless, List<Long> holders) implements Order {}
+
+  /**
+   * The same for the controller. It begins a {@link Lineage}, and shuts out all other nodes than
+   * these. It is answered once each of them has saved the new map.
+   *
+   * @param mapVersion the newest that a survivor has. The node first fetches that map
+   */
+  @Tag(87)
+  record SalvageController(List<Long> voteless, List<ClusterMap.Node> survivors, long mapVersion)
+      implements Order {}
 
   /**
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:

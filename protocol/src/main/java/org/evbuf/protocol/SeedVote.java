@@ -31,6 +31,6 @@ public final class SeedVote {
     int rival = ranked.size() > 1 ? ranked.get(1).size() : 0;
     return ranked.isEmpty() || ranked.get(0).size() <= rival + awaited
         ? Optional.empty()
-        : ranked.get(0).stream().max(Comparator.comparingLong(ClusterMap::version));
+        : ranked.get(0).stream().reduce((one, other) -> other.supersedes(one) ? other : one);
   }
 }

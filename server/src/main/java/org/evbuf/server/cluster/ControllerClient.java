@@ -108,7 +108,21 @@ public final class ControllerClient {
     relay.tick();
   }
 
-  private boolean confirmed() {
+  /** It is lost unless the controller is known, and is still its group's owner. */
+  public void tell(PeerMessage.OfSalvage news) {
+    if (controller == peers.selfId()) {
+      service.onSalvageNews(news);
+    } else if (controller != 0) {
+      peers.sendNow(controller, controllerAddress, false, List.of(news));
+    }
+  }
+
+  public void onSalvageNews(PeerMessage.OfSalvage news) {
+    service.onSalvageNews(news);
+  }
+
+  /** Whether the controller has lately answered this node. */
+  boolean confirmed() {
     return controller != 0 && clockMs.getAsLong() - confirmedMs <= 2 * REPORT_MS;
   }
 

@@ -181,6 +181,18 @@ public final class ControllerService {
     return current != null;
   }
 
+  void onSalvageNews(PeerMessage.OfSalvage news) {
+    NodeLiveness current = liveness();
+    if (current != null) {
+      if (news instanceof PeerMessage.NameHeir order) {
+        current.salvageNews.onHeir(order.group(), order.heir());
+      } else if (news instanceof PeerMessage.ShutOut found) {
+        current.salvageNews.onShutOut(found.node(), found.address());
+      }
+      planSoon = true;
+    }
+  }
+
   /** Says whether this node is the controller, and so has dealt with the request. */
   boolean onAskToRejoin(PeerMessage.AskToRejoin ask) {
     NodeLiveness current = liveness();

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Lineage;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
@@ -140,7 +141,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   /** Takes the map if it is newer. */
   public void adopt(ClusterMap newer) {
-    if (newer.version() > map.version()) {
+    if (newer.supersedes(map)) {
       replace(newer);
       forgetEdits(0, 0);
     }
@@ -148,9 +149,9 @@ public final class MapMachine extends Item implements StateMachine {
 
   /** Takes the other's map if it is newer, with the edits between them. */
   public void follow(MapMachine other) {
-    if (other.map.version() > map.version()) {
+    if (other.map.supersedes(map)) {
       List<byte[]> edits = other.editsSince(map.version());
-      if (edits == null) {
+      if (edits == null || other.map.lineage().id() != map.lineage().id()) {
         adopt(other.map);
       } else {
         replace(other.map);
@@ -200,7 +201,7 @@ public final class MapMachine extends Item implements StateMachine {
         with(
             version,
             map.groups().stream()
-                .map(group -> new ClusterMap.Group(group.id(), group.target(), group.members()))
+                .map(group -> group.withDropped(List.of(ClusterMap.Group.ANY_NODE)))
                 .toList()));
   }
 
@@ -326,7 +327,28 @@ public final class MapMachine extends Item implements StateMachine {
 
   private ClusterMap with(long version, List<ClusterMap.Group> groups) {
     return new ClusterMap(
-        map.clusterId(), version, map.shape(), map.nodes(), groups, map.groupLists(), map.runs());
+        map.clusterId(),
+        version,
+        map.shape(),
+        map.nodes(),
+        groups,
+        map.groupLists(),
+        map.runs(),
+        map.lineage());
+  }
+
+  /** Goes on in a new lineage, with these nodes. */
+  public void beginLineage(Lineage lineage, List<ClusterMap.Node> nodes) {
+    adopt(
+        new ClusterMap(
+            map.clusterId(),
+            map.version(),
+            map.shape(),
+            nodes,
+            map.groups(),
+            map.groupLists(),
+            map.runs(),
+            lineage));
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class NodeLiveness {
   private record Tenant(long node, String address) {}
 
   public final NeededDisks neededDisks = new NeededDisks(this);
+  public final SalvageNews salvageNews = new SalvageNews();
   final CutLinks cutLinks = new CutLinks();
 
   private final LongSupplier clockMs;

@@ -60,6 +60,7 @@ public final class Planner {
     edit.nodes().addAll(NodeOrders.endOutages(map, liveness));
     recordNodes(edit.applyTo(map), liveness, edit);
     recordMembers(map, reports, edit);
+    liveness.salvageNews.moveTo(edit, edit.applyTo(map));
     new ForgottenRuns(map, reports).restore(edit);
     recordClosedRuns(map, reports, edit);
     // The placer's groups come last, so they replace those above, whose members they include.
@@ -130,7 +131,7 @@ public final class Planner {
               && group.members().isQuorum(informed::contains)
               && !ForgottenRuns.lacksRunOf(group.id(), map, report)
               && edit.groups().size() < MAX_RECORDS_PER_EDIT) {
-            edit.groups().add(new Group(group.id(), group.target(), group.members(), List.of()));
+            edit.groups().add(group.withDropped(List.of()));
           }
         }
       }

@@ -53,7 +53,8 @@ public final class FrameChecker implements IoThreads.Checker {
       return call;
     }
     ByteBuf values = new CheckedBytes.Values(put.fragments().values());
-    return new Call(call.id(), call.clusterId(), call.dialled(), put.withValues(values));
+    return new Call(
+        call.id(), call.clusterId(), call.lineage(), call.dialled(), put.withValues(values));
   }
 
   private boolean matchHashes(Fragments fragments) {

@@ -32,6 +32,7 @@ public final class PeerLinks implements Link.Listener {
     @Nullable Link link;
     long usedMs;
     long redialAtMs;
+    long refusedMs = Long.MIN_VALUE;
     boolean denied;
   }
 
@@ -138,6 +139,12 @@ public final class PeerLinks implements Link.Listener {
     return true;
   }
 
+  /** Whether a link to the address has failed to open since that time. */
+  public boolean refusedSince(String address, long sinceMs) {
+    Route route = routes.get(new Key(address, false));
+    return route != null && route.refusedMs >= sinceMs;
+  }
+
   /** The addresses whose links have broken since the last call. */
   public List<String> takeBroken() {
     List<String> addresses = List.copyOf(broken);
@@ -158,6 +165,7 @@ public final class PeerLinks implements Link.Listener {
       return;
     }
     route.link = null;
+    route.refusedMs = ending == Link.Ending.BROKEN ? route.refusedMs : clockMs.getAsLong();
     route.redialAtMs = ending == Link.Ending.BROKEN ? 0 : clockMs.getAsLong() + REDIAL_MS;
     if (ending == Link.Ending.BROKEN && !key.bulk) {
       broken.add(key.address);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.BusyTime;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -143,6 +144,37 @@ public sealed interface PeerMessage {
   /** The receiver has been declared lost, and is never heard again. */
   @Tag(70)
   record DeclaredLost() implements PeerMessage {}
+
+  /** What the controller is to put in its map. The sender repeats it until then. */
+  sealed interface OfSalvage extends PeerMessage {}
+
+  /** A node of an earlier lineage runs there, and has been shut out. */
+  @Tag(91)
+  record ShutOut(long node, String address) implements OfSalvage {}
+
+  /** An operator has ordered this salvage. */
+  @Tag(92)
+  record NameHeir(int group, ClusterMap.Heir heir) implements OfSalvage {}
+
+  /** From the controller's heir to another survivor. */
+  @Tag(93)
+  record SaveMap() implements PeerMessage {}
+
+  @Tag(94)
+  record MapSaved() implements PeerMessage {}
+
+  /** From a node that has been away, to whichever is at the address. */
+  @Tag(95)
+  record AskIfCurrent(long number, String address) implements PeerMessage {}
+
+  /**
+   * The answer of a node that doesn't shut the asker out.
+   *
+   * @param sure whether the sender would know of a salvage, as it has not been away itself
+   */
+  @Tag(96)
+  record Current(long number, String address, boolean sure, long mapVersion)
+      implements PeerMessage {}
 
   @Tag(7)
   record WantMap(long knownVersion) implements PeerMessage {}

@@ -1,6 +1,10 @@
 package org.evbuf.server.replica;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.PayloadStatus;
@@ -12,12 +16,14 @@ import org.evbuf.server.support.CoverageMark;
 public final class ControllerReplica extends Replica {
   private final ReplicaState<MapMachine> state;
   private final MapMachine cachedMap;
+  private final LongSupplier clockMs;
 
   ControllerReplica(
       ReplicaEnvironment node, ReplicaState<MapMachine> state, RaftReplay<StoredEntry> replayed) {
     super(node, state, replayed);
     this.state = state;
     cachedMap = node.cachedMap();
+    clockMs = node.clockMs();
   }
 
   /** The map as this replica's log has it. The node's cached map may be newer. */
@@ -55,6 +61,39 @@ public final class ControllerReplica extends Replica {
     }
     // The others hold no payload, so they are of no use to it.
     super.salvage(generation, List.of(self));
+  }
+
+  /** Salvages the controller, and shuts out every node but the survivors. */
+  public void beginLineage(long generation, List<ClusterMap.Node> survivors) {
+    ClusterMap former = cachedMap.map();
+    salvage(generation, List.of(self));
+    records()
+        .beginLineage(
+            former.lineage().next(former.version(), clockMs.getAsLong()),
+            nodesAfterSalvage(records().map(), survivors));
+  }
+
+  /** A survivor may have joined or moved since there was a controller to record that. */
+  private List<ClusterMap.Node> nodesAfterSalvage(ClusterMap map, List<ClusterMap.Node> survivors) {
+    Map<Long, ClusterMap.Node> nodes = new LinkedHashMap<>();
+    map.nodes().forEach(node -> nodes.put(node.id(), absent(node)));
+    for (ClusterMap.Node survivor : survivors) {
+      ClusterMap.Node known = map.node(survivor.id()).orElse(survivor);
+      if (!known.lost()) {
+        nodes.put(known.id(), known.heardAt(survivor.address(), survivor.zone()));
+      } else if (known.id() == self) {
+        nodes.put(self, survivor);
+      }
+    }
+    return List.copyOf(nodes.values());
+  }
+
+  /** One that was drained and has gone holds nothing that the status need warn of. */
+  private static ClusterMap.Node absent(ClusterMap.Node node) {
+    if (node.lost()) {
+      return node;
+    }
+    return node.away() ? node.declaredLost() : node.shutOut();
   }
 
   @Override

@@ -269,8 +269,7 @@ public final class Replicas {
     ClusterMap.Group group = cachedMap.group(owner.group);
     if (group != null
         && owner instanceof EventReplica
-        && owner.discardIfOutdated(
-            Generation.start(Generation.ofIndex(group.members().index())).term())) {
+        && owner.discardIfOutdated(Generation.start(group.lastGeneration()).term())) {
       relist();
     }
   }

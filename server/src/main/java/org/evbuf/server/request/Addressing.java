@@ -23,6 +23,26 @@ public final class Addressing {
   }
 
   /**
+   * Whether the client knows of a salvage that this node doesn't. It may still look at the node.
+   */
+  static boolean isOfLaterLineage(Call call, ClusterMap map) {
+    return call.lineage() > map.lineage().id()
+        && map.clusterId() != 0
+        && !(call.request() instanceof Request.Describe);
+  }
+
+  /** The call's request. The version of an earlier lineage's map says nothing in this one. */
+  static Request inLineageOf(ClusterMap map, Call call) {
+    Request request = call.request();
+    if (call.lineage() >= map.lineage().id() || request.equals(Request.FetchMap.GREETING)) {
+      return request;
+    } else if (request instanceof Request.FetchMap) {
+      return new Request.FetchMap(0);
+    }
+    return request instanceof Request.FetchLatestMap ? new Request.FetchLatestMap(0) : request;
+  }
+
+  /**
    * Whether a stale look-up has led the client here. An address that is no node's own is an alias.
    */
   public static boolean isForAnotherNode(Call call, String ownAddress, ClusterMap map) {

@@ -2,6 +2,7 @@ package org.evbuf.server.support;
 
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
 
 /** The replies that say that nothing was done. */
 public final class Refusals {
@@ -16,7 +17,20 @@ public final class Refusals {
   public static final Reply ORDER_LAPSED =
       new Reply.Busy(Answer.NO_MAJORITY, "the order waited too long at the group's owner");
 
+  public static final Reply ROLL_CALL =
+      new Reply.Busy(
+          Answer.NO_MAJORITY, "the node has been away, and first asks whether it missed a salvage");
+  public static final Reply FORMER_LINEAGE =
+      new Reply.Busy(Answer.NO_MAJORITY, "the node has yet to hear of the controller's salvage");
+
   private Refusals() {}
+
+  /** A client repeats a refused call at the same node. Only a redirect makes it look elsewhere. */
+  public static Reply elsewhere(Request request, Reply refusal) {
+    return request instanceof Request.ToOwner || request instanceof Request.Locate
+        ? new Reply.Owner(0, 0, "")
+        : refusal;
+  }
 
   public static Reply invalid(String message) {
     return new Reply.Refused(Answer.INVALID, message);

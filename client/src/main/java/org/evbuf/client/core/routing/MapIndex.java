@@ -81,7 +81,7 @@ public final class MapIndex {
 
   /** A client stays with the first cluster that it finds. */
   boolean supersedes(MapIndex other) {
-    return map.version() > other.map.version()
+    return map.supersedes(other.map)
         && (other.map.clusterId() == 0 || other.map.clusterId() == map.clusterId());
   }
 

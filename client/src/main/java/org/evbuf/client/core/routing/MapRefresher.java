@@ -155,6 +155,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
     if (offered.supersedes(mapIndex)) {
       mapIndex = offered;
       context.clusterId = mapIndex.map.clusterId();
+      context.lineage = mapIndex.map.lineage().id();
       connections.setClusterAddresses(mapIndex.addresses, mapIndex::peersOf);
       connections.setRetiredAddresses(mapIndex.retiredAddresses());
     }

@@ -38,6 +38,9 @@ public final class ClientContext {
   /** The cluster of the first map, with which the client stays; 0 until then. */
   public long clusterId;
 
+  /** The id of the lineage of the client's map. */
+  public long lineage;
+
   /** When the first put of its newest batch was made. */
   public long newestBatchMs;
 

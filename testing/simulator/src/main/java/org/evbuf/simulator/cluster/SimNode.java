@@ -286,7 +286,7 @@ public final class SimNode {
 
   /** The newest that it has had. A restart may take the node itself back to an older one. */
   public ClusterMap map() {
-    return core != null && core.map().version() > newestMap.version() ? core.map() : newestMap;
+    return core != null && core.map().supersedes(newestMap) ? core.map() : newestMap;
   }
 
   @Override

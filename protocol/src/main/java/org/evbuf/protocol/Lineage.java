@@ -1,0 +1,25 @@
+package org.evbuf.protocol;
+
+/**
+ * The history that a map belongs to. Each salvage of the controller begins a new one, since the
+ * absent nodes may go on with the former. Numbers of groups, generations, runs and map versions
+ * mean the same only within a lineage.
+ *
+ * @param id the time of that salvage, or just above the former id if that is later
+ * @param formerId the lineage that was salvaged
+ * @param formerVersion the newest map of it that a survivor had
+ */
+public record Lineage(long id, long formerId, long formerVersion) {
+  /** That of a cluster whose controller has never been salvaged. */
+  public static final Lineage FIRST = new Lineage(0, 0, 0);
+
+  /** The lineage that a salvage begins at that time, from that version of this one. */
+  public Lineage next(long version, long nowMs) {
+    return new Lineage(Math.max(id + 1, nowMs), id, version);
+  }
+
+  /** Whether this lineage has all that a map of another has. */
+  public boolean continues(long otherId, long otherVersion) {
+    return otherId == formerId && otherVersion <= formerVersion;
+  }
+}
