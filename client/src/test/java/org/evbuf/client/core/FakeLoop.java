@@ -55,6 +55,11 @@ public final class FakeLoop implements Loop {
     nowMs = untilMs;
   }
 
+  /** Lets time pass while nothing runs, as in a process that is stopped. */
+  public void freeze(long ms) {
+    nowMs += ms;
+  }
+
   /** Runs until the future is done, and gives its value. */
   public <T> T await(CompletableFuture<T> future) {
     long untilMs = nowMs + 120_000;
@@ -69,7 +74,7 @@ public final class FakeLoop implements Loop {
 
   private void step() {
     Task task = tasks.remove();
-    nowMs = task.atMs;
+    nowMs = Math.max(nowMs, task.atMs);
     task.action.run();
   }
 }

@@ -54,6 +54,9 @@ final class SocketLink implements Link {
   private @Nullable Channel channel;
   private boolean countsAsClient;
 
+  /** A dialled link's, once the other end has asked for TLS. */
+  private KeyExchangeTurns.@Nullable Turn turn;
+
   /** What reads the socket, once it has had input. */
   private @Nullable Runnable input;
 
@@ -196,7 +199,17 @@ final class SocketLink implements Link {
 
   @Override
   public boolean exchangingKeys() {
-    return opening() && channel != null && channel.pipeline().get(SslHandler.class) != null;
+    return opening() && (turn != null || hasTlsHandler());
+  }
+
+  private boolean hasTlsHandler() {
+    return channel != null && channel.pipeline().get(SslHandler.class) != null;
+  }
+
+  private void endTurn() {
+    if (turn != null) {
+      Transport.TURNS.end(turn);
+    }
   }
 
   @Override
@@ -342,6 +355,7 @@ final class SocketLink implements Link {
     boolean listenerKnowsIt = caller == null || state == State.OPEN;
     state = State.CLOSED;
     handshakeDeadline.cancel(false);
+    endTurn();
     leaveQuota();
     transport.forget(this);
     if (fromClient) {
@@ -423,6 +437,17 @@ final class SocketLink implements Link {
 
     @Override
     public void startTls() {
+      if (caller == null) {
+        turn = Transport.TURNS.await(address, () -> transport.post(this::addTlsHandler));
+      } else {
+        addTlsHandler();
+      }
+    }
+
+    private void addTlsHandler() {
+      if (state == State.CLOSED) {
+        return;
+      }
       // Signatures take long enough that a storm of new links would hold up the loop.
       SslHandler tls =
           handshake.sslContext().newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
@@ -491,13 +516,14 @@ final class SocketLink implements Link {
       if (caller != null && proved != Role.NODE) {
         countMemoryAsClients();
       }
-      if (channel().pipeline().get(SslHandler.class) != null) {
+      if (hasTlsHandler()) {
         TlsRecords.takeOver(channel().pipeline(), readSizer::forFrames);
         readSizer.expect(ReadSizer.Content.TLS_RECORDS);
       }
 
       state = State.OPEN;
       handshakeDeadline.cancel(false);
+      endTurn();
       if (flushWanted) {
         flush();
       }
@@ -524,6 +550,9 @@ final class SocketLink implements Link {
         readSizer.onFrame(frame.readableBytes());
         listener.onFrame(SocketLink.this, frame);
       } else if (state == State.OPENING) {
+        if (turn != null && !hasTlsHandler()) {
+          throw new MalformedException("a frame in the clear, where TLS was to begin");
+        }
         handshake.onFrame(frame);
         // Otherwise bytes sent in the clear could pass for the first ones under TLS.
         if (moreFollows && state == State.OPENING) {

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -23,6 +24,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,8 +54,11 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
           Math.min(4, Runtime.getRuntime().availableProcessors()),
           new DefaultThreadFactory("evbuf-tls", true));
 
+  static final KeyExchangeTurns TURNS = new KeyExchangeTurns();
+
   private static final BackgroundLogger LOG = new BackgroundLogger(Transport.class);
   private static final int ACCEPT_BACKLOG = 8192;
+  private static final int FIRST_CONNECT_MS = 250;
   private static final int SWEEPS_TO_RENEW_LINKS = 10;
   private static final int SWEEPS_BETWEEN_REMINDERS = 30;
   private static final Executor LOOKUPS =
@@ -193,7 +198,7 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   private void lookUpAndConnect(SocketLink link, String address) {
     try {
       List<InetSocketAddress> targets = resolver.resolve(address);
-      post(() -> connect(link, targets));
+      post(() -> connect(link, targets, FIRST_CONNECT_MS));
     } catch (UnknownHostException e) {
       post(() -> link.end("unknown host " + e.getMessage()));
     }
@@ -217,23 +222,33 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
     }
   }
 
-  /** Tries each in turn, as a node listens on only one of its name's addresses. */
-  private void connect(SocketLink link, List<InetSocketAddress> targets) {
+  /**
+   * Tries each in turn, as a node listens on only one of its name's addresses. One that is silent
+   * goes to the back, and the next is given longer.
+   */
+  private void connect(SocketLink link, List<InetSocketAddress> targets, int patienceMs) {
     if (!links.contains(link)) {
       return;
     }
-    List<InetSocketAddress> others = targets.subList(1, targets.size());
+    List<InetSocketAddress> rest = new ArrayList<>(targets.subList(1, targets.size()));
     new Bootstrap()
         .group(loop)
         .channelFactory(() -> onNio() ? new NioSocketChannel() : NativeSockets.newSocket())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, rest.isEmpty() ? 0 : patienceMs)
         .handler(initializer(link::attach))
         .connect(targets.get(0))
         .addListener(
             connected -> {
-              if (!connected.isSuccess()) {
+              if (connected.cause() instanceof ConnectTimeoutException) {
+                rest.add(targets.get(0));
+                post(() -> connect(link, rest, patienceMs + FIRST_CONNECT_MS));
+              } else if (!connected.isSuccess()) {
                 // A socket that can't even be made is reported on another thread.
                 String reason = String.valueOf(connected.cause().getMessage());
-                post(others.isEmpty() ? () -> link.end(reason) : () -> connect(link, others));
+                post(
+                    rest.isEmpty()
+                        ? () -> link.end(reason)
+                        : () -> connect(link, rest, patienceMs));
               }
             });
   }

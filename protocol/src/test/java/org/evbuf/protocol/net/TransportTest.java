@@ -12,7 +12,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -64,6 +66,35 @@ class TransportTest {
         dialler.transport.resolver = name -> addresses;
         dialler.dialAndSend("buf0:7000", new byte[] {42});
         assertThat(node.nextFrame().bytes()).containsExactly(42);
+      }
+    }
+  }
+
+  @Test
+  void aSilentFirstAddressHidesNoOther() throws Exception {
+    List<Socket> callers = new ArrayList<>();
+    try (Endpoint node = new Endpoint(NODE);
+        Endpoint worker = new Endpoint(WORKER);
+        ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      // Linux drops what comes for a port whose backlog is full.
+      assertThatThrownBy(
+              () -> {
+                while (callers.add(new Socket())) {
+                  callers.get(callers.size() - 1).connect(silent.getLocalSocketAddress(), 500);
+                }
+              })
+          .isInstanceOf(SocketTimeoutException.class);
+      List<InetSocketAddress> addresses =
+          List.of(
+              (InetSocketAddress) silent.getLocalSocketAddress(), Addresses.resolve(node.listen()));
+      worker.transport.resolver = name -> addresses;
+
+      worker.dialAndSend("buf0:7000", new byte[] {42});
+
+      assertThat(node.nextFrame().bytes()).containsExactly(42);
+    } finally {
+      for (Socket caller : callers) {
+        caller.close();
       }
     }
   }

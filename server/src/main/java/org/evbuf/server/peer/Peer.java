@@ -17,7 +17,10 @@ final class Peer {
   long heardMs = Long.MIN_VALUE / 2;
   long sentMs;
   long dataSentMs;
-  long resetMs;
+
+  /** When its links are dialled afresh unless it is heard, by the time that this node has run. */
+  long resetAtMs;
+
   long largeProbeMs;
   Packet.Work work = Packet.Work.NONE;
   boolean loggedSick;

@@ -68,6 +68,7 @@ public final class PeerTable {
   private RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
   private int hopsToController = Packet.Work.NO_WAY;
   private long watchedMs;
+  private long ranMs;
   private int secondMs;
   private int rateProbeBytes;
   private int rateProbes;
@@ -132,6 +133,7 @@ public final class PeerTable {
     Peer peer = peerOf(from.id());
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
+    peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + RESET_MS);
     if (packet.to() == self.id()) {
       peer.missesUs = packet.work().dataLinkStalled();
       peer.link(packet.work().onDataLink()).received++;
@@ -403,6 +405,7 @@ public final class PeerTable {
   private void watchLinks(long nowMs) {
     int stepMs = (int) Math.min(nowMs - watchedMs, MAX_STEP_MS);
     watchedMs = nowMs;
+    ranMs += stepMs;
     secondMs += stepMs;
     for (Peer peer : peers.values()) {
       if (nowMs - peer.heardMs > RESET_MS) {
@@ -443,9 +446,9 @@ public final class PeerTable {
   public void resetIfSilent(long node) {
     Peer peer = peerOf(node);
     long nowMs = clockMs.getAsLong();
-    peer.resetMs = peer.resetMs == 0 ? nowMs : peer.resetMs;
-    if (nowMs - Math.max(peer.heardMs, peer.resetMs) > RESET_MS) {
-      peer.resetMs = nowMs + RESET_MS;
+    peer.resetAtMs = peer.resetAtMs == 0 ? ranMs() + RESET_MS : peer.resetAtMs;
+    if (ranMs() > peer.resetAtMs) {
+      peer.resetAtMs = ranMs() + 2 * RESET_MS;
       // Another identity may have taken over the address, and its links are in use.
       if (peers.values().stream()
           .noneMatch(
@@ -454,6 +457,11 @@ public final class PeerTable {
         links.reset(peer.address, true);
       }
     }
+  }
+
+  /** A clock that leaves this node's pauses out, in which it could hear nobody. */
+  private long ranMs() {
+    return ranMs + Math.min(clockMs.getAsLong() - watchedMs, MAX_STEP_MS);
   }
 
   /** The nodes whose links have broken since the last call. */

@@ -17,11 +17,11 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
 
 /**
- * Paces a client's first links to the nodes of a large cluster. At the start of a run every readout
- * wants the same nodes at the same moment, and soon all of them. Unpaced, the handshakes would
- * queue until they passed for failures, and be begun again. So a client has only a few under way,
- * and takes the nodes that calls wait for in a random order, which spreads the readouts over the
- * cluster.
+ * Paces a client's dials in a large cluster. At the start of a run, and after an outage, every
+ * readout wants the same nodes at the same moment, and soon all of them. Unpaced, the handshakes
+ * would queue until they passed for failures, and be begun again. So a client has only a few under
+ * way, and takes the nodes that calls wait for in a random order, which spreads the readouts over
+ * the cluster.
  */
 final class DialPacer {
   static final int MAX_HANDSHAKES = 16;
@@ -55,6 +55,18 @@ final class DialPacer {
   /** Whether a call to the node must first {@link #await} its turn. */
   boolean holds(NodeConnection connection) {
     return !connection.wasDialled() && paces();
+  }
+
+  /**
+   * Likewise for a question to a node whose link has failed. Other nodes can be asked meanwhile.
+   */
+  boolean holdsRedial(NodeConnection connection) {
+    return connection.needsRedial() && paces();
+  }
+
+  /** Whether the node waits for its turn, so that its being down is the client's own doing. */
+  boolean isWaiting(NodeConnection connection) {
+    return wanted.containsKey(connection);
   }
 
   /** Runs {@code onDialled} once the node has had its turn, which may be at once. */

@@ -122,7 +122,7 @@ public final class OwnerLocator {
       term = hint.term();
       NodeConnection named = connections.at(hint.address());
       named.allowRedial();
-      if (pacer.holds(named)) {
+      if (pacer.holds(named) || pacer.holdsRedial(named)) {
         // Renewals may be following their group, and can't wait for a turn to dial.
         named.probe();
       }
@@ -170,7 +170,7 @@ public final class OwnerLocator {
   }
 
   private boolean hasComplaint() {
-    return ownerIsUnreachable() && !owner.connecting();
+    return ownerIsUnreachable() && !owner.connecting() && !pacer.isWaiting(owner);
   }
 
   /**
@@ -212,6 +212,10 @@ public final class OwnerLocator {
       return;
     }
     if (!connection.mayTry() || (connection.equals(owner) && found())) {
+      return;
+    }
+    if (pacer.holdsRedial(connection)) {
+      pacer.await(connection, onFound);
       return;
     }
     askedMs.put(connection, nowMs);

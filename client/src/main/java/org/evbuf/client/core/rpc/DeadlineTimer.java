@@ -19,6 +19,9 @@ public final class DeadlineTimer {
 
   private static final int MAX_REST_MS = 80;
 
+  /** What a gap between sweeps has over this is a pause of the client. */
+  private static final int MAX_GAP_MS = 100;
+
   /** Something with a deadline or a silence to check. */
   public interface Task {
     /** Returns whether it must be swept again. */
@@ -33,6 +36,11 @@ public final class DeadlineTimer {
   private final Set<Task> tasks = new LinkedHashSet<>();
   private long restUntilMs = Long.MIN_VALUE;
 
+  /** When it last swept or had its first task, if it has any. */
+  private long sweptMs = CoalescingTimer.NEVER;
+
+  private long pausedMs;
+
   DeadlineTimer(Loop loop) {
     this.loop = loop;
     this.timer = new CoalescingTimer(loop, this::sweep);
@@ -40,8 +48,19 @@ public final class DeadlineTimer {
 
   public void add(Task task) {
     if (tasks.add(task)) {
-      timer.fireBy(loop.nowMs() + PERIOD_MS);
+      long nowMs = loop.nowMs();
+      sweptMs = Math.min(sweptMs, nowMs);
+      timer.fireBy(nowMs + PERIOD_MS);
     }
+  }
+
+  /**
+   * The loop's clock, less the pauses that the client has had while it awaited something. Silence
+   * is timed by this, since a client that is frozen or starved neither sends nor reads.
+   */
+  public long listenedMs() {
+    long nowMs = loop.nowMs();
+    return (sweptMs < nowMs - MAX_GAP_MS ? sweptMs + MAX_GAP_MS : nowMs) - pausedMs;
   }
 
   public void sweepSoon() {
@@ -58,6 +77,8 @@ public final class DeadlineTimer {
       timer.fireBy(restUntilMs);
       return;
     }
+    pausedMs += sweptMs < nowMs - MAX_GAP_MS ? nowMs - MAX_GAP_MS - sweptMs : 0;
+    sweptMs = nowMs;
     List<Task> due = List.copyOf(tasks);
     tasks.clear();
     restUntilMs = nowMs + Math.min(MAX_REST_MS, due.size() / TASKS_PER_MS);
@@ -66,5 +87,6 @@ public final class DeadlineTimer {
         add(task);
       }
     }
+    sweptMs = tasks.isEmpty() ? CoalescingTimer.NEVER : sweptMs;
   }
 }

@@ -63,7 +63,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private long lastId;
   private int promptCount;
   private long lastUsedMs = Long.MIN_VALUE / 2;
+
+  /** By {@link DeadlineTimer#listenedMs}. */
   private long quietSinceMs = CoalescingTimer.NEVER;
+
   private long dialledMs;
   private long lastAnsweredSentMs = Long.MIN_VALUE;
   private long heardMs = Long.MIN_VALUE;
@@ -214,6 +217,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return lastId > 0;
   }
 
+  /** Whether its link has failed, so that the next request would begin a handshake. */
+  public boolean needsRedial() {
+    return down && link == null;
+  }
+
   /** Whether the node has yet to hear on this link that it puts, and may be told so now. */
   public boolean awaitsGreeting() {
     return !announcing && !pending.containsKey(greetingId) && mayTry();
@@ -244,7 +252,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   /** How long we have awaited a reply without hearing anything at all. */
   public long quietMs() {
-    return quietSinceMs == CoalescingTimer.NEVER ? 0 : context.nowMs() - quietSinceMs;
+    return quietSinceMs == CoalescingTimer.NEVER ? 0 : listenedMs() - quietSinceMs;
+  }
+
+  private long listenedMs() {
+    return context.deadlines.listenedMs();
   }
 
   /**
@@ -341,7 +353,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     Pending answered = pending.get(response.id());
     lastAnsweredSentMs = answered == null ? lastAnsweredSentMs : answered.sentMs;
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
-    quietSinceMs = stillAwaited > 0 ? heardMs : CoalescingTimer.NEVER;
+    quietSinceMs = stillAwaited > 0 ? listenedMs() : CoalescingTimer.NEVER;
     answer(response.id(), response.reply());
     detour.onHeard(promptCount > 0);
     if (recovered) {
@@ -367,13 +379,13 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   @Override
   public boolean sweep(long nowMs) {
-    hearPartOfAReply(nowMs);
+    hearPartOfAReply();
     long quietMs = quietMs();
     if (link != null && link.exchangingKeys()) {
       silenceLimitMs = Math.max(silenceLimitMs, quietMs + MIN_SILENCE_LIMIT_MS);
     }
     if (quietMs >= OVERDUE_MS) {
-      detour.onTrouble(quietSinceMs);
+      detour.onTrouble(nowMs - quietMs);
     }
     if (quietMs >= silenceLimitMs) {
       // TCP alone would take minutes to notice a path that drops everything.
@@ -386,11 +398,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   /** On a slow link a large reply takes seconds, and the answers to pings wait behind it. */
-  private void hearPartOfAReply(long nowMs) {
+  private void hearPartOfAReply() {
     if (link != null && heardOnLink && link.receivedBytes() != heardBytes) {
       heardBytes = link.receivedBytes();
       if (quietSinceMs != CoalescingTimer.NEVER) {
-        quietSinceMs = nowMs;
+        quietSinceMs = listenedMs();
       }
     }
   }
@@ -422,7 +434,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     Pending refused = pending.get(id);
     forget(id);
     pinged = false;
-    quietSinceMs = promptCount > 0 ? context.nowMs() : CoalescingTimer.NEVER;
+    quietSinceMs = promptCount > 0 ? listenedMs() : CoalescingTimer.NEVER;
     backOff(Link.Ending.UNREACHABLE, reason);
     if (refused != null) {
       refused.handler.onLost(Link.Ending.UNREACHABLE, address + ": " + reason);
@@ -465,7 +477,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     flush.fireSoon();
 
     if (prompt && quietSinceMs == CoalescingTimer.NEVER) {
-      quietSinceMs = context.nowMs();
+      quietSinceMs = listenedMs();
       context.deadlines.add(this);
     }
     return lastId;

@@ -52,6 +52,25 @@ class SlowLinkTest {
   }
 
   @Test
+  void aClientsOwnPauseIsNoSilence() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    put(client, event, new byte[1]);
+    int dials = owner.dials;
+
+    owner.freeze();
+    CompletableFuture<PutResult> put = client.put(FakeCluster.RUN, event + 1, 0, new byte[1]);
+    cluster.loop.pass(50);
+    cluster.loop.freeze(2_500);
+    cluster.loop.pass(50);
+    owner.thaw();
+
+    assertThat(cluster.loop.await(put).saved()).isTrue();
+    assertThat(owner.dials).isEqualTo(dials);
+  }
+
+  @Test
   void claimsWhoseRepliesWaitForTheLinkAreNotMadeAgain() {
     FakeNode owner = cluster.node(1);
     LongStream.range(0, 50).forEach(owner::offer);

@@ -17,6 +17,7 @@ public final class Host implements Link.Dialer, Link.Deputy {
   private Program program;
   private Link.@Nullable Listener acceptor;
   private boolean powered = true;
+  private int dials;
 
   Host(Network network, String address, Role role) {
     this.network = network;
@@ -37,6 +38,10 @@ public final class Host implements Link.Dialer, Link.Deputy {
 
   public SimProcessor processor() {
     return processor;
+  }
+
+  public int dials() {
+    return dials;
   }
 
   public void listen(Link.Listener listener) {
@@ -60,6 +65,7 @@ public final class Host implements Link.Dialer, Link.Deputy {
 
   private Link connect(Role as, String target, Link.Listener listener, boolean bulk) {
     SimLink link = new SimLink(network, this, network.host(target), as, listener);
+    dials++;
     link.bulk = bulk;
     link.connect();
     return link;
