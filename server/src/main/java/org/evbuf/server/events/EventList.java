@@ -24,8 +24,7 @@ final class EventList {
    */
   private @Nullable Map<Runs, Event> passed;
 
-  /** The event that came back last, if it is still here. The next is often just behind it. */
-  private @Nullable Event returned;
+  private @Nullable Milestones milestones;
 
   void addLast(Event event) {
     unlink(event);
@@ -40,14 +39,11 @@ final class EventList {
   /** Puts an event that comes back in front of the first that is younger. */
   void addInOrder(Event event) {
     unlink(event);
-    Event previous = returned != null && returned.order < event.order ? returned : null;
-    Event next = previous == null ? first : previous.next;
-    while (next != null && next.order < event.order) {
-      previous = next;
-      next = next.next;
+    if (milestones == null) {
+      milestones = new Milestones();
     }
-    insert(event, previous, next);
-    returned = event;
+    Event previous = milestones.lastBefore(event.order, first);
+    insert(event, previous, previous == null ? first : previous.next);
   }
 
   private void insert(Event event, @Nullable Event previous, @Nullable Event next) {
@@ -142,8 +138,11 @@ final class EventList {
     if (list == null) {
       return;
     }
-    if (event.equals(list.returned)) {
-      list.returned = null;
+    if (list.milestones != null) {
+      list.milestones.onLeaving(event);
+    }
+    if (list.size == 1) {
+      list.milestones = null;
     }
     if (list.passed != null) {
       stepBack(list.passed, event);
