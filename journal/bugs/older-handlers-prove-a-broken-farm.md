@@ -27,7 +27,7 @@ The stored proof stays because an event that kills its workers leaves no proven 
 
 **Seen.** Three workers of eight slots broke in a backlog of 1,500 events, on real processes. After 60 s, 0.9.1 had 4 and 14 in quarantine, and the fix none in either run.
 
-**Where it ends** is [an open bug](quarantine-errs-both-ways.md).
+**Where it ends** is [a limit](quarantine-errs-both-ways.md).
 
 **Tests.** `ClaimRulesTest.olderHandlerOfABrokenFarmIsNoEvidenceAgainstLaterEvents`, which was expected to fail, and `FailedClaimScenarioTest.olderHandlersOfABrokenFarmQuarantineNothingThoughOnlyOtherGroupsGetNewEvents`.
 For the other side, `ClaimRulesTest.manyDeadlyEventsThatASoundFarmLeavesBehindGoToQuarantine`.
