@@ -308,12 +308,19 @@ final class EventFindings {
     }
   }
 
-  /** If no put got through either, until the owners changed just now, then no claim could. */
+  /**
+   * If no put got through either, until the owners changed just now, then no claim could. Nor can
+   * one commit while a disk stalls.
+   */
   boolean claimsWereHeldUp() {
     boolean justBack =
         10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
             && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
-    return justBack || traffic.hadOutageWithin(Survey.LATELY_S);
+    Summary.Waits waits = facts.waits();
+    boolean diskStalls =
+        waits.slowestSyncMs() >= BACKLOG_AFTER_MS / 2
+            && waits.oldestReadyMs() - waits.slowestSyncMs() < BACKLOG_AFTER_MS;
+    return justBack || diskStalls || traffic.hadOutageWithin(Survey.LATELY_S);
   }
 
   /**

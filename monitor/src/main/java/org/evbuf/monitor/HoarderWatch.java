@@ -10,11 +10,10 @@ import org.evbuf.protocol.RecentCounts.Count;
 
 /**
  * Finds out whose claims fail. The nodes' reports only count those, so it lists the oldest claims
- * in the background. That asks every group, and so is done only while many fail.
+ * in the background. That asks every group, and so is done only while claims fail.
  */
 final class HoarderWatch {
   private static final int LISTED = 256;
-  private static final int FINISHED_PER_FAILED = 10;
   private static final long LEAST_PERIOD_MS = 500;
   private static final long PERIOD_PER_GROUP_MS = 1;
 
@@ -40,7 +39,7 @@ final class HoarderWatch {
   List<Hoarder> at(Sample sample) throws InterruptedException {
     long untilMs = sample.atMs() + (first ? FIRST_WATCH_MS : 0);
     first = false;
-    if (!manyClaimsFail(new Traffic(sample))) {
+    if (new Traffic(sample).total(Count.FAILED_CLAIMS) < ClaimTrail.LEAST_CLAIMS) {
       trails.clear();
       asked.clear();
       return List.of();
@@ -54,12 +53,6 @@ final class HoarderWatch {
       }
       Thread.sleep(LEAST_PERIOD_MS);
     }
-  }
-
-  private static boolean manyClaimsFail(Traffic traffic) {
-    long failed = traffic.total(Count.FAILED_CLAIMS);
-    return failed >= ClaimTrail.LEAST_CLAIMS
-        && FINISHED_PER_FAILED * failed >= traffic.total(Count.DELETED) + traffic.total(Count.KEPT);
   }
 
   private void poll(Sample sample, long nowMs) {

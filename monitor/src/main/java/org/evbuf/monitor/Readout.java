@@ -10,6 +10,7 @@ import java.util.List;
  * @param lagMs how long after their events' first fragments its own have lately come
  * @param saved fragments
  * @param refused fragments that an owner has answered otherwise, counting each resend
+ * @param owesResend its last event was refused for now, and it has yet to send that again
  */
 public record Readout(
     String name,
@@ -22,7 +23,8 @@ public record Readout(
     int lagMs,
     long saved,
     long refused,
-    double refusedPerSecond) {
+    double refusedPerSecond,
+    boolean owesResend) {
 
   /** In the order in which readouts are listed. */
   public enum State {

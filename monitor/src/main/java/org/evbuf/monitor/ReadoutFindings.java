@@ -61,6 +61,8 @@ final class ReadoutFindings {
     List<String> oneByOne = names(holdingBack(run, holdup));
     if (!oneByOne.isEmpty()) {
       heldBack(run, holdup, oneByOne);
+    } else if (!owingResends(run, holdup).isEmpty()) {
+      awaitsResend(run, holdup);
     } else if (!holdup.unoffered().isEmpty()) {
       unoffered(run, holdup);
     } else if (holdup.offeredBytes() > 0) {
@@ -74,6 +76,33 @@ final class ReadoutFindings {
               + run.run()
               + " lists the events to mark.");
     }
+  }
+
+  /** The silent readouts of what the event lacks, if they all stopped at a refusal. */
+  private static List<Readout> owingResends(Summary.Run run, Summary.Holdup holdup) {
+    List<Readout> silent = readouts(run, subdetectors(holdup.unoffered()), State.SILENT);
+    return silent.stream().allMatch(Readout::owesResend) ? silent : List.of();
+  }
+
+  /** No node can tell a readout that waits to resend from one that has died meanwhile. */
+  private void awaitsResend(Summary.Run run, Summary.Holdup holdup) {
+    List<Readout> owing = owingResends(run, holdup);
+    List<Gap> gaps =
+        holdup.unoffered().stream().map(gap -> widenedIfSilent(run, holdup, gap)).toList();
+    String text =
+        String.format(
+            "%s: %s %s refused, and %s not resent for %s",
+            lacks(run, holdup),
+            named("readout", names(owing)),
+            verb(owing.size(), "was", "were"),
+            verb(owing.size(), "has", "have"),
+            duration(owing.stream().mapToLong(Readout::silentMs).min().orElseThrow()));
+    String advice =
+        "If the readout still runs, give nothing up, and have it resend sooner. Only if it has died, go on without it: "
+            + command(run, gaps);
+    found.add(
+        acute("holdup " + run.run(), run.ledger().filling(), text, advice)
+            .about(blamed(run, subdetectors(gaps))));
   }
 
   /** The lowest event may be left from an old gap, while a dead readout's fill the buffer. */

@@ -1,6 +1,7 @@
 package org.evbuf.monitor;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -128,29 +129,36 @@ final class ReadoutTotals {
   }
 
   /**
-   * A default name changes with its process. So each newcomer that stayed takes the place of one
-   * readout of its subdetectors that fell silent before it came: the last, of its own host if any.
+   * A default name changes with its process, and nothing says whom a newcomer follows. So the
+   * readouts that one may follow are replaced only once they all have a newcomer.
    */
   private static Set<String> replaced(List<ReadoutReport> all, List<ReadoutReport> silent) {
+    List<Set<String>> followed = all.stream().map(each -> mayFollow(each, silent)).toList();
+    List<Set<String>> ofNewcomers = followed.stream().filter(some -> !some.isEmpty()).toList();
     Set<String> replaced = new HashSet<>();
-    List<ReadoutReport> oldestFirst =
-        all.stream()
-            .filter(each -> activeMs(each) >= SILENT_AFTER_MS)
-            .sorted(Comparator.comparingLong(ReadoutReport::knownMs).reversed())
-            .toList();
-    for (ReadoutReport heir : oldestFirst) {
-      silent.stream()
-          .filter(each -> each.silentMs() > heir.knownMs() && !replaced.contains(each.name()))
-          .filter(
-              each ->
-                  BitSet.valueOf(each.subdetectors())
-                      .intersects(BitSet.valueOf(heir.subdetectors())))
-          .min(
-              Comparator.comparing((ReadoutReport each) -> !hostOf(each).equals(hostOf(heir)))
-                  .thenComparingLong(ReadoutReport::silentMs))
-          .ifPresent(each -> replaced.add(each.name()));
+    for (int i = 0; i < all.size(); i++) {
+      Set<String> candidates = followed.get(i);
+      if (activeMs(all.get(i)) >= SILENT_AFTER_MS
+          && !replaced.containsAll(candidates)
+          && ofNewcomers.stream().filter(candidates::containsAll).count() >= candidates.size()) {
+        replaced.addAll(candidates);
+      }
     }
     return replaced;
+  }
+
+  /** The readouts of its subdetectors that fell silent before it came: of its own host, if any. */
+  private static Set<String> mayFollow(ReadoutReport newcomer, List<ReadoutReport> silent) {
+    BitSet subdetectors = BitSet.valueOf(newcomer.subdetectors());
+    List<ReadoutReport> earlier =
+        silent.stream()
+            .filter(each -> each.silentMs() > newcomer.knownMs())
+            .filter(each -> BitSet.valueOf(each.subdetectors()).intersects(subdetectors))
+            .toList();
+    List<ReadoutReport> ofItsHost =
+        earlier.stream().filter(each -> hostOf(each).equals(hostOf(newcomer))).toList();
+    return (ofItsHost.isEmpty() ? earlier : ofItsHost)
+        .stream().map(ReadoutReport::name).collect(toSet());
   }
 
   private static String hostOf(ReadoutReport readout) {
@@ -175,6 +183,7 @@ final class ReadoutTotals {
         sum.lagMs(),
         sum.total().saved(),
         sum.total().refused(),
-        sum.recent().refused() / seconds);
+        sum.recent().refused() / seconds,
+        sum.total().refused() > 0 && sum.progress().last() != sum.progress().settled());
   }
 }

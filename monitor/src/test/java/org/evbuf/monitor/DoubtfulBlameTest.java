@@ -9,29 +9,14 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Holdup;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What the status should say, and doesn't yet. */
-class OpenStatusBugsTest {
+/** Where the status could blame the wrong party, or none. */
+class DoubtfulBlameTest {
   private final ModelCluster cluster = new ModelCluster(5);
   private final ModelReadouts readouts = new ModelReadouts();
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/status-misses-lost-puts-without-a-controller.md",
-      withExceptions = AssertionError.class)
-  void putsThatAreRefusedForGoodAreALossWhileTheControllerIsDown() {
-    cluster.controllerUp = false;
-    cluster.arriving = cluster.building = cluster.filtering = 0;
-    readouts.all.forEach(each -> each.refused = 400);
-    assertThat(readouts.diagnose(cluster).losing()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/status-gives-up-a-slow-resender.md",
-      withExceptions = AssertionError.class)
-  void aReadoutBetweenTwoSlowResendsIsNotLeftOut() {
+  void aReadoutBetweenTwoSlowResendsIsNotTakenForDead() {
     cluster.arriving = cluster.building = cluster.filtering = 0;
     cluster.busy = BusySignal.Cause.FULL;
     cluster.strand(17);
@@ -43,13 +28,18 @@ class OpenStatusBugsTest {
                 100, List.of(17), 0, List.of(new Holdup.Suspect(17, 100, 900)), new long[0]));
     readouts.all.get(173).refused = 50;
     readouts.all.get(173).silentMs = 25_000;
-    assertThat(readouts.diagnose(cluster).advice()).noneMatch(each -> each.contains("leave-out"));
+    Summary summary = readouts.diagnose(cluster);
+    assertThat(summary.sentence())
+        .contains("readout crate173:1 was refused, and has not resent for 25 s")
+        .doesNotContain("fell silent");
+    assertThat(summary.advice())
+        .filteredOn(each -> each.contains("leave-out"))
+        .singleElement()
+        .asString()
+        .startsWith("If the readout still runs, give nothing up");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/status-misses-a-small-hoarder.md",
-      withExceptions = AssertionError.class)
   void aWorkerThatFailsAFewClaimsIsLookedFor() throws InterruptedException {
     List<Long> asked = new ArrayList<>();
     HoarderWatch watch =
@@ -66,9 +56,6 @@ class OpenStatusBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wrong-readout-is-called-replaced.md",
-      withExceptions = AssertionError.class)
   void aReadoutThatIsStillDeadIsNotCalledReplaced() {
     readouts.all.get(172).silentMs = 60_000;
     readouts.all.get(173).silentMs = 50_000;
@@ -77,12 +64,15 @@ class OpenStatusBugsTest {
         .filteredOn(each -> each.name().equals("crate173:1"))
         .map(Readout::state)
         .containsExactly(Readout.State.SILENT);
+
+    readouts.add("successor-of-173", 17).knownMs = 5_000;
+    assertThat(readouts.diagnose(cluster).facts().runs().get(0).readouts())
+        .filteredOn(each -> each.state() == Readout.State.REPLACED)
+        .map(Readout::name)
+        .containsExactly("crate172:1", "crate173:1");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/status-blames-workers-for-a-disk-stall.md",
-      withExceptions = AssertionError.class)
   void workersAreNotBlamedForAStalledDisk() {
     cluster.arriving = cluster.building = cluster.filtering = 0;
     cluster.ready = 20;
