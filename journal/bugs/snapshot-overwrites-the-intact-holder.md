@@ -13,6 +13,6 @@ In the simulator it could also crash the new owner, by acknowledging more than t
 As a rule the vote request or the first append shows that, so a failover takes no longer. Otherwise it compares.
 A diverged replica keeps telling the voters, and none of them leads while it hears that. So both sides keep their data, calls are refused, and the status names the node.
 
-**Cost.** A group with two histories is down until an operator stops one side. A checkpoint takes up to 224 more bytes for each group. [Some forks](two-histories-go-unnoticed.md) leave no such trace.
+**Cost.** A group with two histories is down until an operator stops one side. A checkpoint takes up to 224 more bytes for each group. That rule missed many forks, and [has been replaced](two-histories-go-unnoticed.md).
 
 **Test.** `MachineSnapshotScenarioTest`.

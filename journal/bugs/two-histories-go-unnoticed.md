@@ -1,20 +1,18 @@
-# After a machine is restored with its memory, some second histories overwrite the first unnoticed
+# After a machine was restored with its memory, some second histories overwrote the first unnoticed
 
-Status: open
+Status: fixed
 
-Harm: loss
+**Found by** a fixer, a model, as the rest of [another bug](snapshot-overwrites-the-intact-holder.md). The tester of the core's fixes, a model, showed it on real processes.
 
-Meanwhile: Never resume a node's machine from a snapshot of its memory. Boot it from the snapshot's disk instead.
+**How it showed.** One node restarted between the snapshot and the puts, so both histories used the same term. With the holder back, 16 of 24 saved fragments read as absent, and nothing reported it.
+The simulator showed the same after nine elections, and with a machine that resumes as the owner. That owner could also crash on the holder's acknowledgement.
 
-**Found by** a fixer, a model, as the rest of [another bug](snapshot-overwrites-the-intact-holder.md).
+**Cause.** Logs were compared by indexes and terms, which a restored machine uses again, and they remembered only eight changes of term.
 
-**How it shows.** The returning holder takes the second history, and nothing reports it. The simulator shows that once the group has had over eight elections since the fork.
-By reasoning, it also happens if both histories used the same term, as when the restored machine resumes as the owner. The owner may then crash on the holder's acknowledgement. And a last entry whose commit the holder never learnt is dropped.
+**Fix.** [Digests and roll calls](../telling-histories-apart.md) replace the list of terms, and the comparison before following a new owner. Two owners of one term now give way to each other, where that stopped the node.
 
-**Cause.** Logs are compared by indexes and terms, and remember only their latest changes of term.
+**Cost.** An entry takes 9 more bytes and one more checksum of its command, and an acknowledgement 8 more bytes. A group writes a small entry when a member comes or goes, and keeps up to 4 KB for each of four absent nodes.
 
-**Not tried.** A running hash of each log, kept at the last position that each absent member acknowledged.
+**Tests.** `TwoHistoriesScenarioTest`, of whose eleven cases nine failed, and `MachineSnapshotScenarioTest.soItDoesAfterManyElections`.
 
-**Test.** `MachineSnapshotScenarioTest.soItDoesAfterManyElections` is expected to fail.
-
-**On real processes.** The tester of the core's fixes, a model, restarted one node between the snapshot and the puts. With the holder back, 16 of 24 saved fragments read as absent, and none in the control. In two more runs the status named the stale node as the one with more data.
+[Puts that the holder can't vouch for](last-put-before-a-restore.md) are a bug of their own.

@@ -266,7 +266,7 @@ public final class ControllerService {
     return new GroupLosses(
         replica.group,
         lost,
-        replica.log().forks().list().stream().filter(Forks.Fork::beginsEra).toList());
+        replica.log().history().forks().stream().filter(Forks.Fork::beginsEra).toList());
   }
 
   /** Runs on any node, like {@link #onFinalBlocks}. */

@@ -118,13 +118,7 @@ public final class Checkpointer {
     List<Runnable> onDurable = new ArrayList<>();
     Deque<IncrementalSnapshot.Save> saves = new ArrayDeque<>();
     List<Supplier<Manifest.Replica>> saved = new ArrayList<>();
-    List<Manifest.Fork> forks = new ArrayList<>();
     for (Replica replica : replicas.all()) {
-      replica
-          .log()
-          .forks()
-          .list()
-          .forEach(fork -> forks.add(new Manifest.Fork(replica.group, fork)));
       saves.add(replica.machine().snapshot().cut(store));
       saved.add(replica.save(saves.getLast(), onDurable));
     }
@@ -138,7 +132,7 @@ public final class Checkpointer {
         saves,
         () ->
             new Manifest(map.extents(), sequences, saved.stream().map(Supplier::get).toList())
-                .encodeWith(forks),
+                .encode(),
         onDurable);
   }
 

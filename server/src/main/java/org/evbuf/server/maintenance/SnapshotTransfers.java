@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftState;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * new events do.
  */
 public final class SnapshotTransfers {
+  /** It comes before the items. */
+  private static final Codec<RaftState> RAFT_STATE = Codec.of(RaftState.class);
+
   private static final int MAX_SENDING = 4;
 
   /**
@@ -80,6 +84,7 @@ public final class SnapshotTransfers {
   private static final class Receiving {
     final PeerMessage.StateOffer offer;
     final IncomingState incoming;
+    RaftState raftState = RaftState.BLANK;
     int pieces;
     long bytes;
     long heardMs;
@@ -176,12 +181,10 @@ public final class SnapshotTransfers {
   // The owner's side.
 
   private void offer(Replica replica, Route route) {
-    RaftState state = replica.raftState();
     PeerMessage.StateOffer offer =
         new PeerMessage.StateOffer(
             replica.group,
-            state.term(),
-            new RaftState.Position(state.index(), state.indexTerm()),
+            replica.raftState(),
             replica.members().voters().contains(route.node),
             random.nextLong(),
             replica.indexBytes(),
@@ -234,7 +237,9 @@ public final class SnapshotTransfers {
 
   private Deque<PeerMessage.State> piecesOf(Replica replica, long transfer) {
     List<byte[]> encoded = new ArrayList<>();
+    RaftState state = replica.raftState();
     ByteBuf piece = Unpooled.buffer();
+    RAFT_STATE.write(piece, state);
     replica
         .machine()
         .items()
@@ -247,16 +252,12 @@ public final class SnapshotTransfers {
               item.write(piece);
             });
     encoded.add(ByteBufUtil.getBytes(piece));
-    RaftState state = replica.raftState();
-    RaftState.Position at = new RaftState.Position(state.index(), state.indexTerm());
     Deque<PeerMessage.State> pieces = new ArrayDeque<>();
     for (byte[] items : encoded) {
       pieces.add(
           new PeerMessage.State(
               replica.group,
               state.term(),
-              at,
-              state.members(),
               transfer,
               pieces.size(),
               encoded.size(),
@@ -270,8 +271,7 @@ public final class SnapshotTransfers {
 
   public void onOffer(long from, Replica replica, PeerMessage.StateOffer offer) {
     boolean accepted = false;
-    if (replica.wantsState(from, offer.term(), offer.at())
-        && !unwantedUntilMs.containsKey(replica.group)) {
+    if (replica.wantsState(from, offer.state()) && !unwantedUntilMs.containsKey(replica.group)) {
       long nowMs = clockMs.getAsLong();
       long oldHeapBytes = replica.indexBytes();
       long oldSnapshotBytes = replica.snapshotBytes();
@@ -305,21 +305,25 @@ public final class SnapshotTransfers {
         || !piece.intact()) {
       return;
     }
-    for (ByteBuf in = Unpooled.wrappedBuffer(piece.items()); in.isReadable(); ) {
+    ByteBuf in = Unpooled.wrappedBuffer(piece.items());
+    if (piece.piece() == 0) {
+      partial.raftState = RAFT_STATE.read(in);
+    }
+    while (in.isReadable()) {
       partial.incoming.machine().readItem(in);
     }
     partial.bytes += piece.items().length;
     partial.heardMs = clockMs.getAsLong();
     if (++partial.pieces == piece.pieces()) {
       receiving.remove(piece.group());
-      if (replica.wantsState(from, piece.term(), piece.at())) {
-        install(replica, piece, partial);
+      if (replica.wantsState(from, partial.raftState)) {
+        install(replica, partial);
       }
       countHeap();
     }
   }
 
-  private void install(Replica replica, PeerMessage.State last, Receiving state) {
+  private void install(Replica replica, Receiving state) {
     long oldHeapBytes = replica.indexBytes();
     long oldSnapshotBytes = replica.snapshotBytes();
     if (!state.incoming.mayReplace()) {
@@ -330,7 +334,7 @@ public final class SnapshotTransfers {
     }
     // The state may have grown since it was offered.
     if (space.fitsState(Math.max(state.bytes, state.offer.snapshotBytes()), oldSnapshotBytes)) {
-      state.incoming.install(last.at(), last.members());
+      state.incoming.install(state.raftState);
       space.reserve.add(replica.group, Math.max(0, replica.snapshotBytes() - oldSnapshotBytes));
       replicas.relist();
       offered.remove(replica.group);

@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fragments;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.controller.GroupLosses;
@@ -51,36 +50,28 @@ public sealed interface PeerMessage {
   }
 
   /**
-   * An owner asks whether a member has room for the group's state, which is now at that position.
+   * An owner asks whether a member has room for the group's state, which is now as given.
    *
    * @param voter whether the member is one
    */
   @Tag(40)
   record StateOffer(
-      int group,
-      long term,
-      RaftState.Position at,
-      boolean voter,
-      long transfer,
-      long heapBytes,
-      long snapshotBytes)
-      implements OfGroup {}
+      int group, RaftState state, boolean voter, long transfer, long heapBytes, long snapshotBytes)
+      implements OfGroup {
+    @Override
+    public long term() {
+      return state.term();
+    }
+  }
 
   @Tag(41)
   record StateAnswer(long transfer, boolean accepted) implements PeerMessage {}
 
-  /** One piece of a group's state, without payloads. */
+  /**
+   * One piece of a group's state, without payloads. The first begins with its {@link RaftState}.
+   */
   @Tag(3)
-  record State(
-      int group,
-      long term,
-      RaftState.Position at,
-      Membership members,
-      long transfer,
-      int piece,
-      int pieces,
-      byte[] items,
-      int crc)
+  record State(int group, long term, long transfer, int piece, int pieces, byte[] items, int crc)
       implements OfGroup {
     public boolean intact() {
       return crc == Checksums.of(items);

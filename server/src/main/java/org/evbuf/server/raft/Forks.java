@@ -1,23 +1,16 @@
 package org.evbuf.server.raft;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.random.RandomGenerator;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.Invariant;
 
 /**
- * The places where a group's log may have parted from that of an absent voter. Any change of term
- * is one, since a machine's snapshot forgets entries and can't tell. A replica that knowingly gives
- * up on a {@link Witness} skips to a later <em>era</em> of terms, and no number of ordinary
- * elections displaces such a place. They are remembered after their entries have been trimmed.
+ * A replica that knowingly gives up on a {@link Witness} skips to a later <em>era</em> of terms. A
+ * log that changes era has thus gone on without whatever only that witness had.
  */
 public final class Forks {
   private static final int ERA_SHIFT = 8;
   private static final int MOST_ERAS_SKIPPED = 64;
-  private static final int KEPT_ERAS = 32;
-  private static final int KEPT_TERMS = 8;
 
   /** The entry after {@code last} began this {@code term}. */
   public record Fork(Position last, long term) {
@@ -32,7 +25,7 @@ public final class Forks {
     }
   }
 
-  private final List<Fork> known = new ArrayList<>();
+  private Forks() {}
 
   /** It rises through the generations too. */
   public static long eraOf(long term) {
@@ -50,22 +43,5 @@ public final class Forks {
         Generation.ofTerm(later) == Generation.ofTerm(term),
         "rollback 6: a later era would pass for a salvage");
     return later;
-  }
-
-  public List<Fork> list() {
-    return List.copyOf(known);
-  }
-
-  /** Remembers a fork of the committed log. */
-  public void add(Fork fork) {
-    if (!known.contains(fork)) {
-      known.add(fork);
-      known.sort(Comparator.comparingLong(Fork::term));
-      List<Fork> alike =
-          known.stream().filter(each -> each.beginsEra() == fork.beginsEra()).toList();
-      if (alike.size() > (fork.beginsEra() ? KEPT_ERAS : KEPT_TERMS)) {
-        known.remove(alike.get(0));
-      }
-    }
   }
 }

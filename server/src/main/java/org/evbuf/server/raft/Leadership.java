@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Membership;
@@ -44,6 +45,7 @@ public final class Leadership<E extends LogEntry> {
   private final FollowerChoice choice;
   private final PayloadHolders holders;
   private final IdleTimer idle;
+  private final Attendance attendance;
   private final IndexHistory durableIndexes = new IndexHistory();
   private final LagMeter commitLag = new LagMeter();
   private long durableIndex;
@@ -61,6 +63,7 @@ public final class Leadership<E extends LogEntry> {
 
   private long successor;
   private int transferTicksLeft;
+  private long rollCallIndex;
   private long recordedIndex;
   private long quietIndex;
   private int quietTicks;
@@ -71,7 +74,8 @@ public final class Leadership<E extends LogEntry> {
       RaftLog<E> log,
       RaftHost<E> host,
       FollowerPolicy policy,
-      ByteLimits limits) {
+      ByteLimits limits,
+      Set<Long> voted) {
     this.self = self;
     this.term = term;
     this.log = log;
@@ -81,7 +85,9 @@ public final class Leadership<E extends LogEntry> {
     replicator = new Replicator<>(term, log, host, limits, followers.all);
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
-    log.append(host.write(firstIndex, term, null));
+    attendance = new Attendance(self, log, followers, limits);
+    rollCallIndex = firstIndex;
+    log.append(host.writeRollCall(firstIndex, term, attendance.first(voted)));
     choice = new FollowerChoice(log, policy, limits, followers.all, firstIndex);
     holders = new PayloadHolders(self, log, host, policy, followers.all);
     idle = new IdleTimer(host);
@@ -97,7 +103,7 @@ public final class Leadership<E extends LogEntry> {
       follower.bareThrough = log.commit();
       RaftMessage.VoteReply vote = votes.get(follower.node);
       if (vote != null && vote.last().index() > 0) {
-        boolean agrees = log.has(vote.last().index(), vote.last().term());
+        boolean agrees = log.hasTermAt(vote.last().index(), vote.last().term());
         follower.resumeAfter(
             Math.min(firstIndex - 1, agrees ? vote.last().index() : vote.commit()));
       } else if (vote == null && (follower.node == lostLeader || policy.silent(follower.node))) {
@@ -329,6 +335,7 @@ public final class Leadership<E extends LogEntry> {
     }
     choice.tick(durableIndex, releasedIndex);
     choiceDue = true;
+    callRoll();
     recordCommit();
     idle.tick(
         successor == 0
@@ -336,6 +343,19 @@ public final class Leadership<E extends LogEntry> {
             && followers.all.stream().allMatch(this::upToDate));
     if (quiesced()) {
       CoverageMark.GROUP_QUIESCED.reached();
+    }
+  }
+
+  private void callRoll() {
+    if (serving() && log.commit() >= rollCallIndex) {
+      attendance
+          .due()
+          .ifPresent(
+              call -> {
+                rollCallIndex = log.lastIndex() + 1;
+                log.append(host.writeRollCall(rollCallIndex, term, call));
+                releasedIndex = rollCallIndex;
+              });
     }
   }
 
@@ -422,8 +442,13 @@ public final class Leadership<E extends LogEntry> {
     Progress follower = followers.get(from);
     if (follower == null) {
       return;
+    } else if (log.lacks(ack.index(), ack.digest())) {
+      host.send(from, new RaftMessage.Disown(term, ack.index(), ack.digest()));
+      return;
+    } else if (ack.index() >= log.baseIndex()) {
+      follower.agreed = true;
+      follower.agreedAt = log.lastIndex();
     }
-    Invariant.check(ack.index() <= log.lastIndex(), "a follower acknowledged beyond the log");
     follower.silentTicks = 0;
     follower.round = Math.max(follower.round, ack.round());
     if (ack.index() > follower.match) {

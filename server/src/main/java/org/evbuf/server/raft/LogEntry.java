@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 public interface LogEntry {
   long term();
 
+  /** See {@link Digests}. */
+  long digest();
+
+  @Nullable RollCall rollCall();
+
   /** The membership that the entry sets, if it sets one. */
   @Nullable Membership membership();
 

@@ -49,16 +49,17 @@ final class LogFollower<E extends LogEntry> {
    * RaftGroup#onAppend}.
    */
   boolean append(
-      long from, RaftMessage.Append append, long[] terms, IntFunction<@Nullable E> write) {
-    if (!log.has(append.prevIndex(), append.prevTerm())) {
+      long from, RaftMessage.Append append, long[] digests, IntFunction<@Nullable E> write) {
+    if (log.lacks(append.prevIndex(), append.prevDigest())) {
       long resumeAfter = append.prevIndex() > log.lastIndex() ? log.lastIndex() : log.commit();
       hardState.send(from, new RaftMessage.Reject(hardState.term(), append.attempt(), resumeAfter));
       return false;
     }
     long index = append.prevIndex();
-    for (int i = 0; i < terms.length; i++, index++) {
-      if (!log.has(index + 1, terms[i])) {
-        E entry = write.apply(i);
+    for (int i = 0; i < digests.length; i++, index++) {
+      if (log.lacks(index + 1, digests[i])) {
+        // If the entry here is committed, the leader will disown the next acknowledgement.
+        E entry = index < log.commit() ? null : write.apply(i);
         if (entry == null) {
           break;
         }
@@ -66,6 +67,7 @@ final class LogFollower<E extends LogEntry> {
           CoverageMark.LOG_TRUNCATED.reached();
           log.truncateAfter(index, host::abandon);
           durableIndex = Math.min(durableIndex, index);
+          verified = Math.min(verified, index);
         }
         log.append(entry);
         // One by one, so that the host sees what each takes before it writes the next.
@@ -89,10 +91,10 @@ final class LogFollower<E extends LogEntry> {
   }
 
   /** Whether the log has this entry of the leader's, and so all before it. */
-  boolean verify(RaftState.Position at) {
-    boolean has = log.has(at.index(), at.term());
+  boolean verify(long index, long digest) {
+    boolean has = !log.lacks(index, digest);
     if (has) {
-      verified = Math.max(verified, at.index());
+      verified = Math.max(verified, index);
     }
     return has;
   }
@@ -119,6 +121,7 @@ final class LogFollower<E extends LogEntry> {
             hardState.term(),
             round,
             acked,
+            log.digestAt(acked),
             payloads,
             host.lackingDigest(),
             host.damagedShare(),

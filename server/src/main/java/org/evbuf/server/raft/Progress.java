@@ -29,6 +29,12 @@ final class Progress {
   /** The last entry that the follower has durably. */
   long match;
 
+  /** Whether it has shown this leader that its log is the leader's, since it was last absent. */
+  boolean agreed;
+
+  /** Where the leader's log ended when it last did so, or when the leader began. */
+  long agreedAt;
+
   /** Whether it gets new entries at once. See {@link FollowerChoice}. */
   boolean chosen = true;
 
@@ -68,6 +74,7 @@ final class Progress {
 
   Progress(long node, long lastIndex) {
     this.node = node;
+    this.agreedAt = lastIndex;
     this.sent = lastIndex;
     this.rewoundTo = lastIndex;
   }

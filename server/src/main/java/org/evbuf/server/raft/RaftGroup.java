@@ -14,7 +14,6 @@ import org.evbuf.server.raft.RaftMessage.VoteRequest;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
-import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,9 +219,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (message instanceof RaftMessage.RollbackCheck step) {
       guard.step(from, step, leadership);
       takesPart();
-    } else if (!takesPart() || !guard.admits(message.term(), message instanceof Heartbeat)) {
-      // A leader's term counts even before its log has been compared.
-      inTerm(from, message.term(), false);
+    } else if (!takesPart() || !guard.admits()) {
       guard.turnAway(from);
     } else if (message instanceof VoteRequest request && request.pre()) {
       onPreVote(from, request);
@@ -234,7 +231,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
       return;
     } else if (message instanceof VoteRequest request) {
-      election.onVoteRequest(from, request, () -> awaitCandidate(request));
+      election.onVoteRequest(from, request, this::awaitCandidate);
     } else if (message instanceof VoteReply reply && reply.granted()) {
       election.count(from, reply);
       countVotes();
@@ -255,44 +252,60 @@ public final class RaftGroup<E extends LogEntry> {
       leadership.onAck(from, ack);
     } else if (message instanceof Reject reject && leadership != null) {
       leadership.onReject(from, reject);
+    } else if (message instanceof RaftMessage.Disown disown
+        && !blank()
+        && !log.lacks(disown.index(), disown.digest())) {
+      diverge(from);
     }
   }
 
   /**
    * Follows an append.
    *
-   * @param terms the term of each entry
-   * @param write writes the entry at that place in {@code terms}, or gives null if there is no room
+   * @param digests that of each entry
+   * @param write writes the entry at that place in {@code digests}, or gives null if there is no
+   *     room
    */
-  public void onAppend(long from, Append append, long[] terms, IntFunction<@Nullable E> write) {
-    guard.onLeadersEntry(append.term(), new Position(append.prevIndex(), append.prevTerm()));
+  public void onAppend(long from, Append append, long[] digests, IntFunction<@Nullable E> write) {
     if (!inTerm(from, append.term(), true)) {
       return;
     }
-    if (follower.append(from, append, terms, write)) {
+    if (follower.append(from, append, digests, write)) {
       onSynced(durableSequence);
     }
   }
 
   // Replacing the state.
 
-  /** Whether a leader's state at this position is of use. If it isn't, the leader is told so. */
-  public boolean wantsState(long from, long leaderTerm, Position at) {
-    if (!inTerm(from, leaderTerm, true)) {
+  /** Whether a leader's state is of use. If it isn't, the leader is told so. */
+  public boolean wantsState(long from, RaftState state) {
+    if (!inTerm(from, state.term(), true)) {
       return false;
-    }
-    if (follower.verify(at)) {
+    } else if (follower.verify(state.index(), state.digest()) || state.index() <= log.commit()) {
       acknowledge();
+      return false;
+    } else if (guard.isLeftOutOf(state)) {
+      diverge(from);
       return false;
     }
     return true;
   }
 
+  private void diverge(long peer) {
+    guard.diverge(peer);
+    follow(0);
+  }
+
+  /** Starts a generation's log, as {@link #install} does. */
+  public void begin(Position at, Membership members) {
+    install(RaftState.startingAt(at, members, new History(List.of(), log.history().forks())));
+  }
+
   /** Starts over from a new state, and waits for {@link #onCheckpointed}. */
-  public void install(Position at, Membership members) {
+  public void install(RaftState state) {
     endLeadership();
-    syncState.install(at, members);
-    hardState.catchUpUnsaved(at.term());
+    syncState.install(state);
+    hardState.catchUpUnsaved(state.indexTerm());
     forgetProgress();
   }
 
@@ -333,8 +346,6 @@ public final class RaftGroup<E extends LogEntry> {
     onSavedOutsideLog();
     if (leader != 0) {
       acknowledge();
-      // The answer has the forks of the entries that the state has skipped.
-      guard.ask(leader);
     } else {
       timeout.awaitPreferredLeader();
     }
@@ -402,7 +413,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Adopts a newer term, and says whether the message belongs to the present one. */
   private boolean inTerm(long from, long messageTerm, boolean fromLeader) {
-    if (installing() || !guard.admits(messageTerm, fromLeader)) {
+    if (installing() || !guard.admits()) {
       return false;
     }
     if (messageTerm < term()) {
@@ -418,7 +429,7 @@ public final class RaftGroup<E extends LogEntry> {
       }
     }
     if (fromLeader) {
-      Invariant.check(phase != Phase.LEADER, "two leaders in one term");
+      // Even a leader gives way: a restored machine may have voted twice in this term.
       if (leader != from) {
         timeout.onNewLeader(from == lostLeader);
         follow(from);
@@ -466,8 +477,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   /** The winner's first heartbeat takes a round trip from now, and its own sync. */
-  private void awaitCandidate(VoteRequest request) {
-    guard.onLeadersEntry(request.term(), new Position(request.lastIndex(), request.lastTerm()));
+  private void awaitCandidate() {
     follow(leader);
     timeout.extend(1);
   }
@@ -525,7 +535,8 @@ public final class RaftGroup<E extends LogEntry> {
       phase = Phase.LEADER;
       leader = self;
       timeout.onWon();
-      leadership = new Leadership<>(self, term(), log, host, policy, limits);
+      leadership =
+          new Leadership<>(self, term(), log, host, policy, limits, election.votes().keySet());
       leadership.start(election.votes(), lostLeader);
       lostLeader = 0;
     } else if (phase == Phase.PRE_CANDIDATE && election.wonPreVote()) {

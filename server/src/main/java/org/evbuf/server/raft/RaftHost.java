@@ -54,6 +54,8 @@ public interface RaftHost<E extends LogEntry> {
   /** Writes an entry of Raft's own: a membership, or else one that does nothing. */
   E write(long index, long term, @Nullable Membership membership);
 
+  E writeRollCall(long index, long term, RollCall call);
+
   /** The entry is committed. Called once for each, in order. */
   void apply(E entry);
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.Invariant;
@@ -14,9 +15,10 @@ public final class RaftLog<E extends LogEntry> {
 
   private final RunningTotal bytes = new RunningTotal();
   private final RunningTotal bareBytes = new RunningTotal();
-  private final Forks forks = new Forks();
+  private History history = History.NONE;
   private long baseIndex;
   private long baseTerm;
+  private long baseDigest;
   private long commit;
   private boolean applying;
   private Membership committedMembers = Membership.NONE;
@@ -24,15 +26,17 @@ public final class RaftLog<E extends LogEntry> {
 
   RaftLog() {}
 
-  void reset(long index, long term, Membership membership) {
+  void reset(RaftState state) {
     entries.clear();
     bytes.truncate(0);
     bareBytes.truncate(0);
-    baseIndex = index;
-    baseTerm = term;
-    commit = index;
-    committedMembers = membership;
-    members = membership;
+    baseIndex = state.index();
+    baseTerm = state.indexTerm();
+    baseDigest = state.digest();
+    commit = state.index();
+    committedMembers = state.members();
+    members = state.members();
+    history = state.history();
   }
 
   /** The index before the first entry held. */
@@ -66,23 +70,32 @@ public final class RaftLog<E extends LogEntry> {
     return new Position(index, termAt(index));
   }
 
-  /** Those of the committed log. They outlive a new state, which continues the same history. */
-  public Forks forks() {
-    return forks;
+  /** See {@link Digests}. */
+  public long digestAt(long index) {
+    return index == baseIndex ? baseDigest : get(index).digest();
   }
 
-  List<Forks.Fork> uncommittedForks() {
-    List<Forks.Fork> found = new ArrayList<>();
-    for (long index = commit + 1; index <= lastIndex(); index++) {
-      ifForkAt(index, found::add);
-    }
-    return found;
+  /** That of the committed log. */
+  public History history() {
+    return history;
   }
 
-  private void ifForkAt(long index, Consumer<Forks.Fork> then) {
-    if (termAt(index - 1) != termAt(index)) {
-      then.accept(new Forks.Fork(positionAt(index - 1), termAt(index)));
-    }
+  void remember(Forks.Fork fork) {
+    history = history.with(fork);
+  }
+
+  History.Tip tipOf(long self) {
+    return new History.Tip(
+        positionAt(commit),
+        digestAt(commit),
+        history.of(self).map(History.Presence::digest).orElse(0L));
+  }
+
+  /** For a {@link RollCall}: at most so many of the last entries. */
+  List<Integer> trail(int most) {
+    return LongStream.rangeClosed(Math.max(baseIndex, lastIndex() - most + 1), lastIndex())
+        .mapToObj(index -> (int) digestAt(index))
+        .toList();
   }
 
   /** The newest membership, committed or not: the one in force. */
@@ -94,14 +107,20 @@ public final class RaftLog<E extends LogEntry> {
     return committedMembers;
   }
 
-  /** Whether the log has this entry. Whatever is committed here agrees with every leader. */
-  boolean has(long index, long term) {
+  /** Whether the log has an entry of this term there. It may yet be of another history. */
+  boolean hasTermAt(long index, long term) {
     return index <= commit || (index <= lastIndex() && termAt(index) == term);
   }
 
-  /** Whether a log that has this entry has all that is committed here. */
-  boolean isContinuedBy(Position entry) {
-    return entry.index() >= commit && entry.term() == termAt(Math.min(entry.index(), lastIndex()));
+  /** Whether the log lacks the entry with this digest. Of a trimmed one it can't tell. */
+  boolean lacks(long index, long digest) {
+    return index > lastIndex() || (index >= baseIndex && digestAt(index) != digest);
+  }
+
+  /** Whether it lacks any of what that node has committed. */
+  boolean leftOut(long node, History.Tip tip) {
+    long index = tip.at().index();
+    return index < baseIndex ? history.leftOut(node, tip) : lacks(index, tip.digest());
   }
 
   E get(long index) {
@@ -147,7 +166,11 @@ public final class RaftLog<E extends LogEntry> {
     while (commit < index) {
       E entry = get(++commit);
       committedMembers = Objects.requireNonNullElse(entry.membership(), committedMembers);
-      ifForkAt(commit, forks::add);
+      if (!Forks.sameEra(termAt(commit - 1), entry.term())) {
+        remember(new Forks.Fork(positionAt(commit - 1), entry.term()));
+      }
+      RollCall call = entry.rollCall();
+      history = call == null ? history : history.after(call, commit, entry.digest());
       applying = true;
       apply.accept(entry);
       applying = false;
@@ -160,6 +183,7 @@ public final class RaftLog<E extends LogEntry> {
     if (last > baseIndex) {
       int count = offset(last + 1);
       baseTerm = termAt(last);
+      baseDigest = digestAt(last);
       baseIndex = last;
       entries.subList(0, count).clear();
       bytes.dropFirst(count);

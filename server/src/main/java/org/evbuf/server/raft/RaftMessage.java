@@ -1,6 +1,5 @@
 package org.evbuf.server.raft;
 
-import java.util.List;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.protocol.wire.Tag;
@@ -35,7 +34,8 @@ public sealed interface RaftMessage {
    * @param awaited the follower is a chosen one, so it syncs and acknowledges at once
    */
   @Tag(3)
-  record Append(long term, long prevIndex, long prevTerm, long commit, int attempt, boolean awaited)
+  record Append(
+      long term, long prevIndex, long prevDigest, long commit, int attempt, boolean awaited)
       implements RaftMessage {}
 
   @Tag(4)
@@ -63,6 +63,7 @@ public sealed interface RaftMessage {
    * A follower's progress.
    *
    * @param index its log is durable, and equal to the leader's, up to here
+   * @param digest that of its entry there, by which the leader checks that
    * @param payloads those of the entries up to there
    * @param lackingDigest see {@link RaftHost#lackingDigest}
    */
@@ -71,6 +72,7 @@ public sealed interface RaftMessage {
       long term,
       long round,
       long index,
+      long digest,
       PayloadStatus payloads,
       long lackingDigest,
       DamagedShare damaged,
@@ -79,6 +81,10 @@ public sealed interface RaftMessage {
 
   @Tag(7)
   record TimeoutNow(long term) implements RaftMessage {}
+
+  /** Answers an {@link Ack} of an entry that the leader's log lacks. */
+  @Tag(22)
+  record Disown(long term, long index, long digest) implements RaftMessage {}
 
   /** A step in comparing logs, which even a replica that takes no part makes. */
   sealed interface RollbackCheck extends RaftMessage {}
@@ -89,7 +95,16 @@ public sealed interface RaftMessage {
    * @param restarted the sender may no longer have what it has acknowledged
    */
   @Tag(8)
-  record Compare(long term, long nonce, boolean restarted) implements RollbackCheck {}
+  record Compare(long term, long nonce, boolean restarted, History.Tip tip)
+      implements RollbackCheck {}
+
+  /** Whether one log has all that another has committed. */
+  enum Kinship {
+    /** It has yet to get as far, or is of another generation. */
+    UNKNOWN,
+    CONTINUES,
+    LEFT_OUT
+  }
 
   /**
    * A replica's term and log, in brief.
@@ -99,7 +114,7 @@ public sealed interface RaftMessage {
    * @param ownersLastIndex where the sender's log ends, synced or not, if it is the owner; else 0
    * @param last the last entry that the sender has durably
    * @param mapsMembersIndex that of the group's membership in the sender's map
-   * @param uncommittedForks only from an owner
+   * @param kinship what its log has of the asker's
    */
   @Tag(9)
   record Summary(
@@ -112,8 +127,8 @@ public sealed interface RaftMessage {
       Membership members,
       Membership committedMembers,
       long mapsMembersIndex,
-      List<Forks.Fork> forks,
-      List<Forks.Fork> uncommittedForks)
+      History.Tip tip,
+      Kinship kinship)
       implements RollbackCheck {
     public boolean owner() {
       return ownersLastIndex > 0;

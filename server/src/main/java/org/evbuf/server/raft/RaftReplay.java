@@ -14,11 +14,16 @@ public final class RaftReplay<E extends LogEntry> {
     term = state.term();
     votedFor = state.votedFor();
 
-    log.reset(state.index(), state.indexTerm(), state.members());
+    log.reset(state);
   }
 
   public RaftLog<E> log() {
     return log;
+  }
+
+  /** Before format 12, a checkpoint listed these apart from its replicas. */
+  public void fork(Forks.Fork fork) {
+    log.remember(fork);
   }
 
   public void vote(long term, long votedFor) {

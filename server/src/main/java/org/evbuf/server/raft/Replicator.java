@@ -111,7 +111,8 @@ final class Replicator<E extends LogEntry> {
     long prev = follower.sent;
     if (prev >= log.baseIndex() && host.canSendEntries(follower.node)) {
       Append header =
-          new Append(term, prev, log.termAt(prev), log.commit(), follower.attempt, follower.chosen);
+          new Append(
+              term, prev, log.digestAt(prev), log.commit(), follower.attempt, follower.chosen);
       follower.sent = last;
       host.sendEntries(follower.node, header, log.between(prev, last), bareThrough(follower));
     }

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.server.raft.RaftMessage.Compare;
 import org.evbuf.server.raft.RaftMessage.CompareVia;
+import org.evbuf.server.raft.RaftMessage.Kinship;
 import org.evbuf.server.raft.RaftMessage.Summary;
 import org.evbuf.server.raft.RaftMessage.SummaryVia;
 import org.evbuf.server.raft.RaftState.Position;
@@ -46,7 +47,6 @@ public final class RollbackGuard {
 
   private final Set<Long> divergedPeers = new HashSet<>();
   private boolean diverged;
-  private long agreedTerm;
   private long agreedMembersIndex;
   private int ticks;
   private int contestedTicks;
@@ -117,7 +117,7 @@ public final class RollbackGuard {
 
   /** The witnesses for which it holds its group up. */
   public List<Long> awaited() {
-    return wait.over() || diverged ? List.of() : wait.awaited(summary(0, false));
+    return wait.over() || diverged ? List.of() : wait.awaited(summary());
   }
 
   /** Stops waiting for a witness, on an operator's order. */
@@ -126,35 +126,30 @@ public final class RollbackGuard {
   }
 
   private Compare question() {
-    return new Compare(hardState.term(), nonce, wait.waiting());
+    return new Compare(hardState.term(), nonce, wait.waiting(), log.tipOf(self));
   }
 
-  /**
-   * The leader of this term has that entry. As a rule that shows it to lack nothing that is
-   * committed here, and spares a comparison. One of another era has forks to tell of.
-   */
-  void onLeadersEntry(long term, Position entry) {
-    if (!syncState.blank()
-        && Forks.sameEra(term, log.termAt(log.commit()))
-        && log.isContinuedBy(entry)) {
-      agreedTerm = Math.max(agreedTerm, term);
-    }
-  }
-
-  /** Whether a message may be acted on. A new leader must first be seen to agree with this log. */
-  boolean admits(long term, boolean fromLeader) {
+  /** Whether a message may be acted on. */
+  boolean admits() {
     ticksUnwanted = 0;
-    return trust() == Trust.FULL
-        && (!fromLeader
-            || term < hardState.term()
-            || term <= agreedTerm
-            || (syncState.blank() ? Forks.sameEra(term, 0) : term == log.termAt(log.lastIndex())));
+    return trust() == Trust.FULL;
+  }
+
+  /** Whether a leader's state, which is ahead of this log, lacks any of what is committed here. */
+  boolean isLeftOutOf(RaftState state) {
+    return Generation.ofIndex(state.index()) == Generation.ofIndex(log.commit())
+        && state.history().leftOut(self, log.tipOf(self));
+  }
+
+  void diverge(long peer) {
+    diverged = true;
+    restart.onDiverged(peer);
   }
 
   /** Asks the sender of a message that wasn't admitted for its summary. */
   void turnAway(long from) {
     ticksUnwanted = 0;
-    host.send(from, diverged ? summary(0, false) : question());
+    host.send(from, diverged ? summary() : question());
   }
 
   void tick(boolean hasLeader) {
@@ -168,7 +163,7 @@ public final class RollbackGuard {
     }
     wait.tick(hasLeader);
     if (ticks++ % ASK_TICKS == 0) {
-      askAll(wait.membersToAsk(summary(0, false)));
+      askAll(wait.membersToAsk(summary()));
     }
   }
 
@@ -213,10 +208,27 @@ public final class RollbackGuard {
     if (leadership != null && compare.restarted()) {
       leadership.onRestarted(asker);
     }
-    return summary(compare.nonce(), leadership != null);
+    // Of uncommitted entries, only those of a current leader must come after all committed ones.
+    boolean leads = leadership != null && hardState.term() >= compare.term();
+    return summary(compare.nonce(), leadership != null, kinship(asker, compare.tip(), leads));
   }
 
-  private Summary summary(long askersNonce, boolean owner) {
+  private Kinship kinship(long peer, History.Tip tip, boolean leads) {
+    long index = tip.at().index();
+    if (index == 0) {
+      return Kinship.CONTINUES;
+    } else if (Generation.ofIndex(index) != Generation.ofIndex(log.commit())
+        || (index > log.commit() && !leads)) {
+      return Kinship.UNKNOWN;
+    }
+    return log.leftOut(peer, tip) ? Kinship.LEFT_OUT : Kinship.CONTINUES;
+  }
+
+  private Summary summary() {
+    return summary(0, false, Kinship.UNKNOWN);
+  }
+
+  private Summary summary(long askersNonce, boolean owner, Kinship kinship) {
     return new Summary(
         hardState.term(),
         askersNonce,
@@ -227,8 +239,8 @@ public final class RollbackGuard {
         log.members(),
         log.committedMembers(),
         restart.mapsMembers().index(),
-        log.forks().list(),
-        owner ? log.uncommittedForks() : List.of());
+        log.tipOf(self),
+        kinship);
   }
 
   /**
@@ -238,7 +250,7 @@ public final class RollbackGuard {
   private Position held() {
     long index = Math.max(durableIndex.getAsLong(), log.baseIndex());
     boolean damaged =
-        unreadable.index() > log.commit() && log.has(unreadable.index(), unreadable.term());
+        unreadable.index() > log.commit() && log.hasTermAt(unreadable.index(), unreadable.term());
     return log.positionAt(damaged ? Math.min(index, log.commit()) : index);
   }
 
@@ -265,34 +277,24 @@ public final class RollbackGuard {
     }
   }
 
+  /** Of two histories, the one that has a leader goes on, or else the one that would win a vote. */
   private void check(long from, Summary summary) {
-    // Of uncommitted entries, only those of a current leader must come after all committed ones.
-    boolean leads = summary.owner() && summary.term() >= hardState.term();
-    if (diverged) {
+    if (diverged || syncState.blank()) {
       return;
-    } else if (leftOut(summary.forks()) || (leads && leftOut(summary.uncommittedForks()))) {
-      diverged = true;
-      restart.onDiverged(from);
-      return;
+    } else if (summary.kinship() == Kinship.LEFT_OUT
+        || kinship(from, summary.tip(), false) == Kinship.LEFT_OUT) {
+      if (summary.owner() || summary.tip().at().compareTo(log.positionAt(log.commit())) >= 0) {
+        diverge(from);
+      }
+    } else if (summary.kinship() == Kinship.CONTINUES) {
+      agreedMembersIndex = Math.max(agreedMembersIndex, summary.committedMembers().index());
+      comparedTerm = Math.max(comparedTerm, summary.owner() ? summary.term() : 0);
     }
-    agreedMembersIndex = Math.max(agreedMembersIndex, summary.committedMembers().index());
-    comparedTerm = Math.max(comparedTerm, summary.owner() ? summary.term() : 0);
-    if (leads) {
-      agreedTerm = summary.term();
-      summary.forks().forEach(log.forks()::add);
-    }
-  }
-
-  private boolean leftOut(List<Forks.Fork> forks) {
-    Position committed = log.positionAt(log.commit());
-    return forks.stream().anyMatch(fork -> fork.leftOut(committed));
   }
 
   /** Acts on what has been heard, and returns the least term that the replica may now be in. */
   long settle(boolean hasLeader) {
-    return diverged || wait.over()
-        ? 0
-        : wait.settle(summary(0, false), log.lastPosition(), hasLeader);
+    return diverged || wait.over() ? 0 : wait.settle(summary(), log.lastPosition(), hasLeader);
   }
 
   /** Stops the node if the replica is about to acknowledge or lead when it may not. */

@@ -1,8 +1,5 @@
 package org.evbuf.server.raft;
 
-import org.evbuf.protocol.Membership;
-import org.evbuf.server.raft.RaftState.Position;
-
 /**
  * How much of its group's state a replica holds, and so what its word is worth.
  *
@@ -35,11 +32,17 @@ final class SyncState<E extends LogEntry> {
   RaftState state(long term, long votedFor) {
     long index = log.commit();
     return new RaftState(
-        term, votedFor, index, log.termAt(index), log.committedMembers(), Position.NONE);
+        term,
+        votedFor,
+        index,
+        log.termAt(index),
+        log.digestAt(index),
+        log.committedMembers(),
+        log.history());
   }
 
-  void install(Position at, Membership members) {
-    restartLog(at, members);
+  void install(RaftState state) {
+    restartLog(state);
     installing = true;
   }
 
@@ -48,12 +51,12 @@ final class SyncState<E extends LogEntry> {
   }
 
   void discard() {
-    restartLog(Position.NONE, Membership.NONE);
+    restartLog(RaftState.BLANK);
   }
 
-  private void restartLog(Position at, Membership members) {
+  private void restartLog(RaftState state) {
     log.truncateAfter(log.commit(), host::abandon);
-    log.reset(at.index(), at.term(), members);
+    log.reset(state);
   }
 
   /**

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftReplay;
@@ -110,11 +109,11 @@ public final class ControllerReplica extends Replica {
     }
 
     @Override
-    public void install(RaftState.Position at, Membership members) {
+    public void install(RaftState raftState) {
       CoverageMark.STATE_INSTALLED.reached();
       next.received();
       state.replace(next);
-      restart(at, members);
+      ControllerReplica.this.install(raftState);
     }
   }
 }

@@ -45,7 +45,9 @@ final class EntryReceiver {
     List<Frame> frames = Frame.allIn(message.spans());
     List<LogRecord.AnyEntry> heads = headsOf(message, frames);
     RaftMessage.Append header = message.header();
-    raft.onAppend(from, header, termsOf(heads), i -> follow(heads.get(i), frames.get(i), header));
+    long[] digests = new long[heads.size()];
+    Arrays.setAll(digests, i -> heads.get(i).digest());
+    raft.onAppend(from, header, digests, i -> follow(heads.get(i), frames.get(i), header));
   }
 
   /** Throws {@link MalformedException} unless the frames are the entries that the message names. */
@@ -93,7 +95,7 @@ final class EntryReceiver {
 
   private @Nullable StoredEntry follow(
       LogRecord.AnyEntry head, Frame frame, RaftMessage.Append header) {
-    long indexBytes = head.isMembership() ? 0 : state.expect(raft.log(), head.content());
+    long indexBytes = state.expect(raft.log(), StoredEntry.commandOf(head));
     if (!hasRoomFor(frame, indexBytes, head.index() <= header.commit())) {
       state.onRefused();
       CoverageMark.APPEND_DROPPED_FOR_ROOM.reached();

@@ -171,7 +171,8 @@ final class EntrySender {
       return false;
     }
     LogRecord bare =
-        new LogRecord.BareEntry(entry.group(), entry.index(), entry.term(), entry.content());
+        new LogRecord.BareEntry(
+            entry.group(), entry.index(), entry.term(), entry.digest(), entry.content());
     Frame.write(out, LogRecord.CODEC, bare, Unpooled.EMPTY_BUFFER);
     return true;
   }

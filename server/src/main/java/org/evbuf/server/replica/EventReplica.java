@@ -2,7 +2,6 @@ package org.evbuf.server.replica;
 
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.controller.MapMachine;
@@ -233,7 +232,7 @@ public final class EventReplica extends Replica {
   }
 
   /** Takes an owner's state. Payloads that this replica already holds are kept. */
-  private void receive(RaftState.Position at, Membership members, EventMachine next) {
+  private void receive(RaftState raftState, EventMachine next) {
     CoverageMark.STATE_INSTALLED.reached();
     next.received(events());
     for (StoredEntry entry : unapplied()) {
@@ -243,7 +242,7 @@ public final class EventReplica extends Replica {
     }
     state.replace(next);
     onStateReplaced();
-    restart(at, members);
+    install(raftState);
   }
 
   private final class Incoming implements IncomingState {
@@ -255,8 +254,8 @@ public final class EventReplica extends Replica {
     }
 
     @Override
-    public void install(RaftState.Position at, Membership members) {
-      receive(at, members, next);
+    public void install(RaftState raftState) {
+      receive(raftState, next);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.evbuf.server.replica;
 
-import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.StateMachine;
 
@@ -15,7 +14,7 @@ public interface IncomingState {
   }
 
   /** Makes it the replica's state. */
-  void install(RaftState.Position at, Membership members);
+  void install(RaftState raftState);
 
   /** There is no room to install it. Frees whatever it shows to have been deleted. */
   default void makeRoom() {}

@@ -2,12 +2,21 @@ package org.evbuf.server.replica;
 
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.peer.RollbackDetector;
+import org.evbuf.server.raft.Digests;
 
 /** The head of each record in the node's log. */
 public sealed interface LogRecord {
   Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
+
+  /** What an entry's content is. An empty command does nothing. */
+  enum Kind {
+    COMMAND,
+    MEMBERSHIP,
+    ROLL_CALL
+  }
 
   /** A Raft entry, with or without its values. */
   sealed interface AnyEntry extends LogRecord {
@@ -19,7 +28,14 @@ public sealed interface LogRecord {
 
     long commit();
 
-    boolean isMembership();
+    /** See {@link Digests}. */
+    long digest();
+
+    Kind kind();
+
+    default boolean isMembership() {
+      return kind() == Kind.MEMBERSHIP;
+    }
 
     byte[] content();
   }
@@ -29,25 +45,44 @@ public sealed interface LogRecord {
    *
    * @param commit what the owner had committed when it wrote this, which lets a replay apply as it
    *     goes
-   * @param content a membership, a command, or empty for an entry that does nothing
    */
   @Tag(1)
-  record Entry(int group, long index, long term, long commit, boolean isMembership, byte[] content)
-      implements AnyEntry {}
+  record Entry(
+      int group, long index, long term, long commit, long digest, Kind kind, byte[] content)
+      implements AnyEntry {
+    @FormerComponents(before = 12)
+    public Entry(
+        int group, long index, long term, long commit, boolean isMembership, byte[] content) {
+      this(
+          group,
+          index,
+          term,
+          commit,
+          Digests.ofPosition(index, term),
+          isMembership ? Kind.MEMBERSHIP : Kind.COMMAND,
+          content);
+    }
+  }
 
   /**
    * A committed entry without its values. It proves its own commit, so a replay applies it at once.
    */
   @Tag(4)
-  record BareEntry(int group, long index, long term, byte[] content) implements AnyEntry {
+  record BareEntry(int group, long index, long term, long digest, byte[] content)
+      implements AnyEntry {
+    @FormerComponents(before = 12)
+    public BareEntry(int group, long index, long term, byte[] content) {
+      this(group, index, term, Digests.ofPosition(index, term), content);
+    }
+
     @Override
     public long commit() {
       return index;
     }
 
     @Override
-    public boolean isMembership() {
-      return false;
+    public Kind kind() {
+      return Kind.COMMAND;
     }
   }
 

@@ -1,8 +1,5 @@
 package org.evbuf.server.replica;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.wire.Codec;
@@ -13,21 +10,18 @@ import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.Extent;
 import org.evbuf.server.store.Frame;
 
-/** A checkpoint's table of contents. From format 3 on, any number of {@link Fork}s follow it. */
+/** A checkpoint's table of contents. In formats 3 to 11, any number of {@link Fork}s follow it. */
 public record Manifest(
     List<Extent> map, List<RollbackDetector.PeerSequence> sequences, List<Replica> replicas) {
   static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
-  /** One of a group's {@link Forks}. */
-  public record Fork(int group, Forks.Fork fork) {
+  /** A part of a group's {@link org.evbuf.server.raft.History}. */
+  record Fork(int group, Forks.Fork fork) {
     static final Codec<Fork> CODEC = Codec.of(Fork.class);
   }
 
-  public byte[] encodeWith(List<Fork> forks) {
-    ByteBuf out = Unpooled.buffer();
-    CODEC.write(out, this);
-    forks.forEach(fork -> Fork.CODEC.write(out, fork));
-    return ByteBufUtil.getBytes(out);
+  public byte[] encode() {
+    return CODEC.encode(this);
   }
 
   /**

@@ -90,7 +90,7 @@ public final class RecoveredState {
     while (bytes.isReadable()) {
       Manifest.Fork saved = Manifest.Fork.CODEC.read(bytes);
       if (wanted.test(saved.group())) {
-        replicaOf(saved.group(), RaftState.BLANK).raft.log().forks().add(saved.fork());
+        replicaOf(saved.group(), RaftState.BLANK).raft.fork(saved.fork());
       }
     }
     replicas.forEach(this::replayUnapplied);

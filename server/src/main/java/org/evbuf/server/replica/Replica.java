@@ -187,8 +187,8 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   }
 
   /** See {@link RaftGroup#wantsState}. */
-  public boolean wantsState(long from, long leaderTerm, Position at) {
-    return raft.wantsState(from, leaderTerm, at);
+  public boolean wantsState(long from, RaftState state) {
+    return raft.wantsState(from, state);
   }
 
   public void onSynced(long sequence) {
@@ -288,7 +288,9 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   }
 
   private StoredEntry append(byte[] command, ByteBuf values, Consumer<Reply> waiter) {
-    StoredEntry entry = host.write(raft.log().lastIndex() + 1, raft.term(), false, command, values);
+    StoredEntry entry =
+        host.write(
+            raft.log().lastIndex() + 1, raft.term(), LogRecord.Kind.COMMAND, command, values);
     entry.waiter = waiter;
     Objects.requireNonNull(raft.leadership()).propose(entry);
     return entry;
@@ -399,7 +401,13 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   void restart(Position at, Membership members) {
     epoch++;
     replicaState.everHeld = true;
-    raft.install(at, members);
+    raft.begin(at, members);
+  }
+
+  void install(RaftState state) {
+    epoch++;
+    replicaState.everHeld = true;
+    raft.install(state);
   }
 
   /** Whether only a checkpoint stands between this replica and its next step. */

@@ -8,9 +8,12 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.DamagedShare;
+import org.evbuf.server.raft.Digests;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftHost;
 import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.raft.RollCall;
+import org.evbuf.server.replica.LogRecord.Kind;
 import org.evbuf.server.store.LogWriter;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -77,15 +80,21 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   public StoredEntry write(long index, long term, @Nullable Membership membership) {
     byte[] content =
         membership == null ? StoredEntry.NO_COMMAND : StoredEntry.MEMBERSHIP.encode(membership);
-    return write(index, term, membership != null, content, Unpooled.EMPTY_BUFFER);
+    Kind kind = membership == null ? Kind.COMMAND : Kind.MEMBERSHIP;
+    return write(index, term, kind, content, Unpooled.EMPTY_BUFFER);
   }
 
-  StoredEntry write(long index, long term, boolean isMembership, byte[] content, ByteBuf values) {
+  @Override
+  public StoredEntry writeRollCall(long index, long term, RollCall call) {
+    byte[] content = StoredEntry.ROLL_CALL.encode(call);
+    return write(index, term, Kind.ROLL_CALL, content, Unpooled.EMPTY_BUFFER);
+  }
+
+  StoredEntry write(long index, long term, Kind kind, byte[] content, ByteBuf values) {
+    long digest = Digests.after(replica.log().digestAt(index - 1), term, content);
     LogRecord.Entry head =
-        new LogRecord.Entry(group, index, term, replica.commit(), isMembership, content);
-    if (!isMembership) {
-      space.reserve.add(group, state.expect(replica.log(), content));
-    }
+        new LogRecord.Entry(group, index, term, replica.commit(), digest, kind, content);
+    space.reserve.add(group, state.expect(replica.log(), StoredEntry.commandOf(head)));
     LogWriter log = store.log();
     long position = log.append(LogRecord.CODEC, head, values);
     return new StoredEntry(

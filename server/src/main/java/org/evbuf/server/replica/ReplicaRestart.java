@@ -58,7 +58,7 @@ final class ReplicaRestart implements RestartHost {
   public void onDiverged(long peer) {
     restart.onDiverged(group);
     LOG.error(
-        "Group {} has two histories: while this node was away, {} went on without entries that are"
+        "Group {} has two histories: {} went on without entries that are"
             + " committed here, so a disk was rolled back. This copy is kept, and takes no part."
             + " See \"Two histories\" in docs/operations.md",
         group,

@@ -7,6 +7,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.raft.LogEntry;
+import org.evbuf.server.raft.RollCall;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredEntry implements LogEntry {
   static final Codec<Membership> MEMBERSHIP = Codec.of(Membership.class);
+  static final Codec<RollCall> ROLL_CALL = Codec.of(RollCall.class);
   static final byte[] NO_COMMAND = {};
 
   public long position;
@@ -29,7 +31,9 @@ public final class StoredEntry implements LogEntry {
   private final int length;
   private final int crc;
   private final long term;
+  private final long digest;
   private final long sequence;
+  private final @Nullable RollCall rollCall;
   private final @Nullable Membership membership;
   public byte[] command;
   private boolean retained = true;
@@ -48,8 +52,14 @@ public final class StoredEntry implements LogEntry {
     bare = head instanceof LogRecord.BareEntry;
     term = head.term();
     membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
-    command = head.isMembership() ? NO_COMMAND : head.content();
+    digest = head.digest();
+    rollCall = head.kind() == LogRecord.Kind.ROLL_CALL ? ROLL_CALL.decode(head.content()) : null;
+    command = commandOf(head);
     segments.retain(position, length);
+  }
+
+  static byte[] commandOf(LogRecord.AnyEntry head) {
+    return head.kind() == LogRecord.Kind.COMMAND ? head.content() : NO_COMMAND;
   }
 
   public boolean hasValues() {
@@ -103,6 +113,16 @@ public final class StoredEntry implements LogEntry {
   @Override
   public long term() {
     return term;
+  }
+
+  @Override
+  public long digest() {
+    return digest;
+  }
+
+  @Override
+  public @Nullable RollCall rollCall() {
+    return rollCall;
   }
 
   @Override

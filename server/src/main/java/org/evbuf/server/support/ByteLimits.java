@@ -134,6 +134,11 @@ public record ByteLimits(int unitBytes) {
     return 48 * unitBytes;
   }
 
+  /** How many entries' digests a log keeps from before a member left. */
+  public int trailEntries() {
+    return Math.max(64, scaled(1024));
+  }
+
   private int scaled(int defaultBytes) {
     return (int) ((long) defaultBytes * unitBytes / DEFAULT.unitBytes);
   }

@@ -1,6 +1,7 @@
 package org.evbuf.server.raft;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,19 @@ import org.evbuf.server.support.ByteLimits;
 final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHost {
   static final long SELF = 1;
 
-  record Entry(long index, long term, Membership membership, int bytes, long sequence)
+  record Entry(
+      long index,
+      long term,
+      long digest,
+      Membership membership,
+      RollCall rollCall,
+      int bytes,
+      long sequence)
       implements LogEntry {
+    Entry(long index, long term, Membership membership, int bytes, long sequence) {
+      this(index, term, digestOf(index, term), membership, null, bytes, sequence);
+    }
+
     @Override
     public int bareBytes() {
       return bytes;
@@ -61,6 +73,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
             new SplittableRandom(1));
   }
 
+  /** Unless a test says otherwise, there is one history, in which a position names an entry. */
+  static long digestOf(long index, long term) {
+    return Digests.ofPosition(index, term);
+  }
+
   void sync() {
     raft.onSynced(sequence);
   }
@@ -80,7 +97,9 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   /** Takes entries of the given terms from a leader, unsynced. */
   void follow(long leader, Append header, long... terms) {
-    raft.onAppend(leader, header, terms, i -> write(header.prevIndex() + 1 + i, terms[i], null));
+    long[] digests = new long[terms.length];
+    Arrays.setAll(digests, i -> digestOf(header.prevIndex() + 1 + i, terms[i]));
+    raft.onAppend(leader, header, digests, i -> write(header.prevIndex() + 1 + i, terms[i], null));
   }
 
   /** Wins the next term with these votes. Its first entry is left unsynced. */
@@ -98,8 +117,13 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   /** A follower's acknowledgement. */
   void ack(long from, long round, long index) {
-    raft.step(
-        from, new Ack(raft.term(), round, index, PayloadStatus.COMPLETE, 0, DamagedShare.NONE, 0));
+    raft.step(from, ackOf(round, index, PayloadStatus.COMPLETE, 0));
+  }
+
+  /** That of a follower which has this log's entry. */
+  Ack ackOf(long round, long index, PayloadStatus status, long commit) {
+    long digest = index < raft.log().baseIndex() ? 0 : raft.log().digestAt(index);
+    return new Ack(raft.term(), round, index, digest, status, 0, DamagedShare.NONE, commit);
   }
 
   @Override
@@ -208,6 +232,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   @Override
   public Entry write(long index, long term, Membership membership) {
     return new Entry(index, term, membership, 1, ++sequence);
+  }
+
+  @Override
+  public Entry writeRollCall(long index, long term, RollCall call) {
+    return new Entry(index, term, digestOf(index, term), null, call, 1, ++sequence);
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.evbuf.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.raft.RaftMessage.Heartbeat;
 import org.junit.jupiter.api.Test;
 
@@ -15,13 +14,20 @@ class FollowerChoiceTest {
   private long ticks;
 
   /** Node 1 leads, and everyone has its first entry. */
+  private long acknowledged;
+
   private void lead(Long... voters) {
     host = new FakeHost(voters);
     followers = List.of(voters).subList(1, voters.length);
     leader = host.win(followers.stream().mapToLong(Long::longValue).toArray());
     host.sync();
     followers.forEach(follower -> host.ack(follower, 0, 2));
+    acknowledged = 2;
     pass(1);
+    // That tick wrote a roll call.
+    acknowledged = host.raft.log().lastIndex();
+    host.sync();
+    followers.forEach(follower -> host.ack(follower, 0, acknowledged));
     host.sentWhole.clear();
   }
 
@@ -36,7 +42,7 @@ class FollowerChoiceTest {
   /** Every follower answers heartbeats meanwhile, and acknowledges nothing new. */
   private void pass(int count) {
     for (int i = 0; i < count; i++) {
-      followers.forEach(follower -> host.ack(follower, 0, 2));
+      followers.forEach(follower -> host.ack(follower, 0, acknowledged));
       host.raft.tick(++ticks);
       host.raft.flush();
     }
@@ -268,9 +274,7 @@ class FollowerChoiceTest {
     host.sync();
     host.ack(2, 0, second);
 
-    host.raft.step(
-        3,
-        new Ack(host.raft.term(), 0, first, PayloadStatus.REPAIRING, 0, DamagedShare.NONE, first));
+    host.raft.step(3, host.ackOf(0, first, PayloadStatus.REPAIRING, first));
 
     assertThat(host.raft.log().members().voters()).hasSize(3);
     assertThat(host.raft.log().commit()).isEqualTo(second);
@@ -282,14 +286,13 @@ class FollowerChoiceTest {
     long index = propose();
     host.sync();
     host.ack(2, 0, index);
-    host.raft.step(
-        3, new Ack(host.raft.term(), 0, index, PayloadStatus.LATE, 0, DamagedShare.NONE, index));
+    host.raft.step(3, host.ackOf(0, index, PayloadStatus.LATE, index));
 
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 2L, 3L))).isTrue();
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isFalse();
     host.ack(3, 0, index);
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isTrue();
-    host.raft.step(3, new RaftMessage.Compare(host.raft.term(), 1, true));
+    host.raft.step(3, new RaftMessage.Compare(host.raft.term(), 1, true, History.Tip.NONE));
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isFalse();
   }
 
@@ -298,7 +301,7 @@ class FollowerChoiceTest {
     lead(1L, 2L, 3L);
     assertThat(leader.holders().canDoWithout(2)).isTrue();
 
-    host.raft.step(2, new RaftMessage.Compare(host.raft.term(), 1, true));
+    host.raft.step(2, new RaftMessage.Compare(host.raft.term(), 1, true, History.Tip.NONE));
     long index = propose();
     host.sync();
     host.ack(2, 0, index);

@@ -18,7 +18,7 @@ class RaftGroupTest {
   private final RaftGroup<FakeHost.Entry> raft = host.raft;
 
   private static Append after(long term, long prevIndex, long prevTerm) {
-    return new Append(term, prevIndex, prevTerm, 1, 0, true);
+    return new Append(term, prevIndex, FakeHost.digestOf(prevIndex, prevTerm), 1, 0, true);
   }
 
   private boolean grants(long candidate, VoteRequest request) {
@@ -173,16 +173,16 @@ class RaftGroupTest {
   @Test
   void aFollowerPassesOnTheCommitsThatItKnows() {
     host.win(2);
-    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 0, DamagedShare.NONE, 1));
+    raft.step(2, host.ackOf(0, 2, PayloadStatus.LATE, 1));
     assertThat(host.applied).isEmpty();
-    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 0, DamagedShare.NONE, 2));
+    raft.step(2, host.ackOf(0, 2, PayloadStatus.LATE, 2));
     assertThat(host.applied).containsExactly(2L);
   }
 
   @Test
   void aReplicaThatLacksPayloadsVotesByItsWholeLogAndStands() {
     host.payloads = PayloadStatus.REPAIRING;
-    raft.install(new Position(10, 1), raft.log().members());
+    raft.begin(new Position(10, 1), raft.log().members());
     raft.onCheckpointed();
     host.follow(2, after(1, 10, 1), 1, 1);
     host.sync();
@@ -194,7 +194,7 @@ class RaftGroupTest {
 
   @Test
   void aReplicaSaysNothingUntilItsNewStateIsDurable() {
-    raft.install(new Position(10, 1), raft.log().members());
+    raft.begin(new Position(10, 1), raft.log().members());
     raft.step(2, new Heartbeat(1, 1, 10, 0, false, CopyDemand.LATE, true));
     raft.step(3, new VoteRequest(2, false, 10, 1));
     host.sync();

@@ -19,6 +19,16 @@ class RaftReplayTest {
   private record Watched(long term, int bytes, int bareBytes, long sequence, AtomicLong looks)
       implements LogEntry {
     @Override
+    public long digest() {
+      return term;
+    }
+
+    @Override
+    public @Nullable RollCall rollCall() {
+      return null;
+    }
+
+    @Override
     public @Nullable Membership membership() {
       looks.incrementAndGet();
       return null;

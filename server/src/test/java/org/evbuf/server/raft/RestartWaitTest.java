@@ -44,8 +44,8 @@ class RestartWaitTest {
             members,
             committed.equals(Membership.NONE) ? members : committed,
             mapsMembersIndex,
-            List.of(),
-            List.of()));
+            History.Tip.NONE,
+            RaftMessage.Kinship.CONTINUES));
   }
 
   private boolean waits() {
@@ -276,10 +276,10 @@ class RestartWaitTest {
   @Test
   void itTestifiesToNoUncommittedEntryOnceOneCannotBeRead() {
     host = new FakeHost(1L, 2L, 3L);
-    host.follow(2, new RaftMessage.Append(1, 1, 0, 2, 0, true), 1, 1, 1);
+    host.follow(2, new RaftMessage.Append(1, 1, FakeHost.digestOf(1, 0), 2, 0, true), 1, 1, 1);
     host.sync();
     host.raft.onEntriesLost(4);
-    host.raft.step(3, new Compare(1, 5, true));
+    host.raft.step(3, new Compare(1, 5, true, History.Tip.NONE));
 
     assertThat(host.take(Summary.class).get(0).last()).isEqualTo(new Position(2, 1));
   }

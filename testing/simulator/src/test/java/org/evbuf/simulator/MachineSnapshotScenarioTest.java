@@ -11,7 +11,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A machine is restored with its marker, and goes on with a node that was away. The only holder of
@@ -52,9 +51,6 @@ class MachineSnapshotScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-histories-go-unnoticed.md",
-      withExceptions = AssertionError.class)
   void soItDoesAfterManyElections() {
     fork(3);
     for (int round = 0; round < 10; round++) {

@@ -223,7 +223,7 @@ class PlantedBugTest {
             "onAck",
             """
             $2 = new org.evbuf.server.raft.RaftMessage$Ack(
-                $2.term(), $2.round(), $2.index(),
+                $2.term(), $2.round(), $2.index(), $2.digest(),
                 org.evbuf.server.raft.PayloadStatus.COMPLETE, 0L, $2.damaged(), $2.commit());
             """)),
     EMPTYING_A_DISK_THAT_HOLDS_ONE_OF_TWO_COPIES(

@@ -77,7 +77,9 @@ class WrongRecordScenarioTest {
   private PeerMessage spoil(PeerMessage message) {
     if (message instanceof PeerMessage.State state && state.group() == scenario.groupOf(0)) {
       state.items()[state.items().length - 1] ^= 1;
-      spoiledIndex = state.at().index();
+    } else if (message instanceof PeerMessage.StateOffer offer
+        && offer.group() == scenario.groupOf(0)) {
+      spoiledIndex = offer.state().index();
     }
     return message;
   }

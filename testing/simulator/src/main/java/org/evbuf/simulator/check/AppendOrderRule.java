@@ -4,6 +4,7 @@ import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
 
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Digests;
 import org.evbuf.server.replica.LogRecord;
 import org.evbuf.server.store.Frame;
 import org.evbuf.simulator.world.Host;
@@ -18,18 +19,18 @@ public final class AppendOrderRule implements Network.Tap {
         && packet.isBulk()
         && packet.messages().get(0) instanceof PeerMessage.Entries append) {
       long index = append.header().prevIndex();
-      long leastTerm = append.header().prevTerm();
+      long digest = append.header().prevDigest();
       for (Frame frame : Frame.allIn(append.spans())) {
         index++;
         LogRecord head = frame.head(LogRecord.CODEC);
         if (!(head instanceof LogRecord.AnyEntry entry)
             || entry.group() != append.group()
             || entry.index() != index
-            || entry.term() < leastTerm) {
+            || entry.digest() != Digests.after(digest, entry.term(), entry.content())) {
           throw new Violation(
               INTERNAL, "%s sent %s as entry %d of group %d", from, head, index, append.group());
         }
-        leastTerm = entry.term();
+        digest = entry.digest();
       }
     }
   }

@@ -68,7 +68,7 @@ public final class HolderRule implements Network.Tap {
         && entries.group() != ClusterMap.CONTROLLER) {
       for (Frame frame : Frame.allIn(entries.spans())) {
         if (frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry entry
-            && !entry.isMembership()
+            && entry.kind() == LogRecord.Kind.COMMAND
             && entry.content().length > 0) {
           onLogged(entries.group(), Stamped.commandOf(entry.content()));
         }
