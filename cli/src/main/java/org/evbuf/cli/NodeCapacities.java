@@ -38,7 +38,7 @@ record NodeCapacities(Path dir, long firstBytes) {
         homeFile(folder).write(home);
       }
       if (DataFolder.capacityBytes(folder, 0) > firstBytes) {
-        noteAt(home);
+        noteAt(home, Files.size(DataFolder.fileIn(folder)), dir);
       }
     } catch (IOException | Failure e) {
       Output.note("the capacity of " + folder + " can't be noted: " + e);
@@ -52,7 +52,8 @@ record NodeCapacities(Path dir, long firstBytes) {
         && Files.exists(Path.of(home.dir))
         && Files.exists(Path.of(home.folder))
         && Files.isSameFile(Path.of(home.folder), folder)) {
-      noteAt(home);
+      Path data = DataFolder.fileIn(folder);
+      noteAt(home, Files.size(data), data);
     }
   }
 
@@ -61,12 +62,12 @@ record NodeCapacities(Path dir, long firstBytes) {
     Files.deleteIfExists(fileIn(dir).path());
   }
 
-  private static void noteAt(Home home) throws IOException {
-    Path data = DataFolder.fileIn(Path.of(home.folder));
-    Long bytes = Files.size(data);
+  /** A server's nodes share the note. It goes to the owner of {@code servicesFile}. */
+  private static synchronized void noteAt(Home home, Long bytes, Path servicesFile)
+      throws IOException {
     Map<String, Long> noted = new TreeMap<>(notedIn(Path.of(home.dir)));
     if (!bytes.equals(noted.put(home.folder, bytes))) {
-      fileIn(Path.of(home.dir)).writeFor(data, new Noted(noted));
+      fileIn(Path.of(home.dir)).writeFor(servicesFile, new Noted(noted));
     }
   }
 

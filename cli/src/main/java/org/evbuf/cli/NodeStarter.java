@@ -15,8 +15,11 @@ import org.evbuf.server.node.DataFolder;
  * @param nodes how many share this machine
  */
 record NodeStarter(NodeCapacities capacities, int nodes, boolean tls) {
-  /** In a session of its own, so that the node outlives this command and its terminal. */
-  Process start(Path data, Redirect log, List<String> options) throws IOException {
+  /**
+   * In a session of its own, so that the node outlives this command and its terminal. It reads the
+   * node's drive.
+   */
+  ProcessBuilder prepare(Path data, Redirect log, List<String> options) throws IOException {
     String launcher = System.getProperty("evbuf.launcher");
     if (launcher == null) {
       throw new Failure("starting nodes needs the evbuf launcher; run the command through it");
@@ -36,6 +39,6 @@ record NodeStarter(NodeCapacities capacities, int nodes, boolean tls) {
             .redirectErrorStream(true);
     builder.environment().remove(CredentialsOption.VARIABLE);
     builder.environment().put(NodeJvm.VARIABLE, NodeJvm.flagsFor(capacityBytes, nodes, tls));
-    return builder.start();
+    return builder;
   }
 }

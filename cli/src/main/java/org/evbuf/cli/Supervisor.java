@@ -105,7 +105,7 @@ final class Supervisor {
     }
     Process process;
     try {
-      process = start(folder, options);
+      process = start(folder, starter.prepare(folder, Redirect.PIPE, options));
     } catch (IOException | Failure e) {
       return new End("can't be started: " + e.getMessage(), false);
     }
@@ -118,11 +118,12 @@ final class Supervisor {
     return new End("has exited with code " + code, SIGNALLED.contains(code));
   }
 
-  private synchronized Process start(Path folder, List<String> options) throws IOException {
+  /** Nothing under this lock may touch a node's drive, which may hang. */
+  private synchronized Process start(Path folder, ProcessBuilder node) throws IOException {
     if (stopping.getCount() == 0) {
       throw new IOException("the server stops");
     }
-    Process process = starter.start(folder, Redirect.PIPE, options);
+    Process process = node.start();
     processes.put(folder, process.toHandle());
     return process;
   }

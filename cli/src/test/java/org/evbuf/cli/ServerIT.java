@@ -99,6 +99,22 @@ class ServerIT {
   }
 
   @Test
+  void aDriveThatHangsKeepsNoOtherDrivesNodeFromItsRestart() throws Exception {
+    Shell.Job server = awaitNodes(start(0, FIRST_START));
+    Path healthy = folder.toRealPath().resolve("a0/node0");
+    Path hanging = folder.toRealPath().resolve("b0/node1");
+    Files.delete(hanging.resolve("home.json"));
+    new ProcessBuilder("mkfifo", hanging.resolve("home.json").toString()).start().waitFor();
+
+    NodeProcesses.running(List.of(hanging)).get(0).destroyForcibly();
+    awaitLog(server, "has exited");
+    NodeProcesses.running(List.of(healthy)).get(0).destroyForcibly();
+
+    awaitLog(server, "(?s)has exited.*has exited.*Serving \\S+node0");
+    stop(server);
+  }
+
+  @Test
   void itsNodesAreFoundAfterItWasKilledAndLostItsOwnFolder() throws Exception {
     Shell.Job killed = awaitNodes(start(0, FIRST_START));
     List<ProcessHandle> orphans = killed.process().children().toList();
