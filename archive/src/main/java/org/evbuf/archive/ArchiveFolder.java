@@ -246,7 +246,7 @@ final class ArchiveFolder {
       Volumes.Volume volume = volumes.requireNoted(folder);
       Path level = root;
       for (Path name : root.relativize(folder)) {
-        if (volumes.require(level).equals(volume)) {
+        if (volumes.require(level.resolve(PARTIAL)).equals(volume)) {
           break;
         }
         level = level.resolve(name);

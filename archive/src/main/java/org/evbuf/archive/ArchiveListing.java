@@ -57,10 +57,19 @@ record ArchiveListing(Collection<List<Path>> files, Map<Path, IOException> unrea
     public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
       try {
         mounts.require(folder);
+        mounts.vanishedBelow(folder).forEach(this::missVolume);
         return isSkipped(folder) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
       } catch (IOException failure) {
         visitFileFailed(folder, failure);
         return FileVisitResult.SKIP_SUBTREE;
+      }
+    }
+
+    private void missVolume(Path point) {
+      try {
+        mounts.require(point);
+      } catch (IOException failure) {
+        visitFileFailed(point, failure);
       }
     }
 

@@ -40,6 +40,10 @@ final class BlockFiles implements AutoCloseable {
   private final Map<Long, Blocks> blocksByRun = new HashMap<>();
   private final HangWatch watch;
   private boolean passFailed;
+
+  /** Of the last pass, if that had notes to attend to. */
+  private volatile Optional<String> origin = Optional.empty();
+
   private volatile boolean failed;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -80,6 +84,7 @@ final class BlockFiles implements AutoCloseable {
     if (block.isEmpty()) {
       return folder.store(batch);
     }
+    String own = origin.orElseGet(() -> FileNote.originOf(admin.map().join()));
     return folder.store(
         batch.key(),
         batch.events(),
@@ -87,7 +92,7 @@ final class BlockFiles implements AutoCloseable {
         (name, draft) ->
             List.of(
                 notes.noteOf(
-                    batch.key().run(), block.getAsLong(), FileNote.of(name, batch, draft))));
+                    batch.key().run(), block.getAsLong(), FileNote.of(name, batch, draft, own))));
   }
 
   /** Whether the folder's own disk takes a write. It hangs if that does. */
@@ -115,10 +120,11 @@ final class BlockFiles implements AutoCloseable {
         notes.attend();
         map = admin.map().join();
       }
+      origin = pending.isEmpty() ? Optional.empty() : Optional.of(FileNote.originOf(map));
       for (BlockNotes.Pending block : pending) {
         if (isClosed(block, map)) {
           watch.begin("A manifest of run " + block.run(), 0);
-          writeIfFinal(block);
+          writeIfFinal(block, FileNote.originOf(map));
         }
       }
     } catch (IOException | RuntimeException | Error failure) {
@@ -137,11 +143,13 @@ final class BlockFiles implements AutoCloseable {
         .isPresent();
   }
 
-  private void writeIfFinal(BlockNotes.Pending block) {
+  private void writeIfFinal(BlockNotes.Pending block, String ofLedger) {
     try {
       Optional<BlockLedger> ledger = ledgerOf(block);
       if (ledger.map(BlockLedger::isFinal).orElse(true)) {
-        LOG.info("Wrote {}", notes.turnIntoManifest(block, ledger));
+        notes
+            .turnIntoManifests(block, ledger, ofLedger)
+            .forEach(name -> LOG.info("Wrote {}", name));
       }
     } catch (IOException | RuntimeException failure) {
       report(failure);

@@ -1,5 +1,7 @@
 package org.evbuf.archive;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,9 +9,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,6 +32,7 @@ final class BlockNotes {
 
   private static final int POLL_MS = 100;
   private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)(-[-0-9a-f]+)?");
+  private static final Pattern RUN_FOLDER = Pattern.compile("run-(\\d+)");
   private static final String DONE = ".done";
 
   /** {@code seal} is empty while notes may be added. */
@@ -53,9 +58,24 @@ final class BlockNotes {
     Files.delete(Files.createTempFile(all, "attended", ""));
   }
 
-  /** The blocks that have notes in an archive, if no archiver attends to them for some seconds. */
-  static List<String> unattended(Path root) throws IOException, InterruptedException {
-    Path all = root.resolve(FOLDER);
+  /**
+   * The blocks that have notes, if no archiver attends to them for some seconds.
+   *
+   * @param folder an archive's, or that of one of its runs or streams
+   */
+  static List<String> unattended(Path folder) throws IOException, InterruptedException {
+    Path whole = folder.toAbsolutePath().normalize();
+    for (Path runFolder : List.of(whole, whole.resolve("..").normalize())) {
+      Matcher run = RUN_FOLDER.matcher(String.valueOf(runFolder.getFileName()));
+      if (run.matches() && Files.notExists(whole.resolve(FOLDER))) {
+        return unattended(runFolder.resolveSibling(FOLDER), run.group(1)::equals);
+      }
+    }
+    return unattended(whole.resolve(FOLDER), run -> true);
+  }
+
+  private static List<String> unattended(Path all, Predicate<String> runs)
+      throws IOException, InterruptedException {
     if (Files.notExists(all)) {
       return List.of();
     }
@@ -63,7 +83,7 @@ final class BlockNotes {
     List<String> blocks =
         list(all).stream()
             .map(each -> NAME.matcher(String.valueOf(each.getFileName())))
-            .filter(Matcher::matches)
+            .filter(name -> name.matches() && runs.test(name.group(1)))
             .map(name -> "block %s of run %s".formatted(name.group(2), name.group(1)))
             .distinct()
             .sorted()
@@ -97,10 +117,11 @@ final class BlockNotes {
   }
 
   /**
-   * Replaces the notes of a block whose events have all been archived, and returns the manifest's
-   * name.
+   * Replaces the notes of a block whose events have all been archived, and returns the manifests'
+   * names. Files of another origin than the ledger's get one of their own, without a ledger.
    */
-  Path turnIntoManifest(Pending notes, Optional<BlockLedger> ledger) throws IOException {
+  List<Path> turnIntoManifests(Pending notes, Optional<BlockLedger> ledger, String origin)
+      throws IOException {
     Pending sealed = notes;
     if (notes.seal.isEmpty()) {
       sealed = new Pending(notes.run, notes.block, "-" + UUID.randomUUID());
@@ -110,21 +131,34 @@ final class BlockNotes {
     for (Path note : list(pathOf(sealed))) {
       files.add(Manifest.JSON.readValue(Files.readAllBytes(note), FileNote.class));
     }
+    Map<Boolean, List<FileNote>> byOwn =
+        files.stream().collect(partitioningBy(file -> file.isFrom(origin)));
+    List<Path> names = new ArrayList<>();
+    for (Map.Entry<Boolean, List<FileNote>> part : byOwn.entrySet()) {
+      boolean own = part.getKey();
+      if (!part.getValue().isEmpty()) {
+        names.add(
+            deliver(
+                Manifest.of(notes.run, notes.block, ledger.filter(any -> own), part.getValue()),
+                sealed.seal + (own ? "" : "-0")));
+      }
+    }
+    remove(
+        Files.move(pathOf(sealed), Path.of(pathOf(sealed) + DONE), StandardCopyOption.ATOMIC_MOVE));
+    return names;
+  }
+
+  private Path deliver(Manifest manifest, String seal) throws IOException {
     Path name =
         Path.of(
-            "run-" + notes.run,
-            Manifest.FOLDER,
-            "block-" + Long.toUnsignedString(notes.block) + sealed.seal + ".json");
-    Manifest manifest = Manifest.of(notes.run, notes.block, ledger, files);
+            "run-" + manifest.run(), Manifest.FOLDER, "block-" + manifest.block() + seal + ".json");
     if (folder.ships() && manifest.hasFilesIn(folder.resolve(name.getName(0)), folder.mounts())) {
       // An archiver that didn't ship has left them, and a mover will take it after them.
       name = folder.resolve(name);
       folder.add(name, contentOf(manifest));
-    } else if (!files.isEmpty()) {
+    } else {
       folder.deliver(name, contentOf(manifest));
     }
-    remove(
-        Files.move(pathOf(sealed), Path.of(pathOf(sealed) + DONE), StandardCopyOption.ATOMIC_MOVE));
     return name;
   }
 

@@ -71,7 +71,7 @@ sealed interface Destination {
         }
         return Files.deleteIfExists(leaving);
       } finally {
-        if (Files.exists(leaving)) {
+        if (Files.exists(leaving) && !Leaving.isNamedByACommand(leaving)) {
           Leaving.undo(leaving);
         }
       }

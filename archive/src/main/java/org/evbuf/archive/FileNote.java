@@ -9,15 +9,33 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import org.evbuf.protocol.ClusterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a manifest needs of a file. It stays in the folder when the file is moved or shipped.
  *
  * @param path within the archive
+ * @param origin see {@link #originOf}; notes from before 0.15.0 have none
  */
-record FileNote(String path, String stream, long bytes, String sha256, List<Long> events) {
+record FileNote(
+    String path,
+    String stream,
+    long bytes,
+    String sha256,
+    List<Long> events,
+    @Nullable String origin) {
+  /** A run's number means one run only within a cluster, and within a lineage of that. */
+  static String originOf(ClusterMap map) {
+    return ClusterMap.nameOf(map.clusterId()) + "/" + map.lineage().id();
+  }
+
+  boolean isFrom(String wanted) {
+    return origin == null || origin.equals(wanted);
+  }
+
   /** {@code draft} has the bytes of the batch's file. */
-  static FileNote of(Path name, Batch batch, Path draft) throws IOException {
+  static FileNote of(Path name, Batch batch, Path draft, String origin) throws IOException {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -30,6 +48,7 @@ record FileNote(String path, String stream, long bytes, String sha256, List<Long
         batch.key().stream(),
         bytes,
         HexFormat.of().formatHex(digest.digest()),
-        batch.events().stream().map(event -> event.grant().event()).toList());
+        batch.events().stream().map(event -> event.grant().event()).toList(),
+        origin);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -26,11 +27,19 @@ final class Leaving {
     return Files.move(file, file.resolveSibling(name), ATOMIC_MOVE);
   }
 
-  /** Whether a running mover is shipping it. A second upload could spoil what the first stores. */
+  /** Whether a mover or its command has it. A second upload could spoil what the first stores. */
   static boolean isBeingShipped(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      return !tryLock(channel, true);
+      return !tryLock(channel, true) || isNamedByACommand(file);
     }
+  }
+
+  /** One that runs as another user, or in a session of its own, can outlive its mover. */
+  static boolean isNamedByACommand(Path file) {
+    Matcher suffix = SUFFIX.matcher(file.toString());
+    return suffix.find()
+        && ProcessHandle.allProcesses()
+            .anyMatch(process -> process.info().commandLine().orElse("").contains(suffix.group()));
   }
 
   /** The lock lasts until the channel is closed. */

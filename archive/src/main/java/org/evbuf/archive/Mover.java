@@ -115,7 +115,7 @@ public final class Mover {
     List<String> blocks = BlockNotes.unattended(from);
     if (!blocks.isEmpty()) {
       throw new IOException(
-          "%s has yet to get the manifest of %s%s. Keep the folder, and run an archiver in it until that is final"
+          "%s has yet to get the manifest of %s%s. Keep the archive's folder, and run an archiver in it until that is final. If the run's cluster is gone, remove the block's folder in .blocks instead"
               .formatted(
                   from,
                   blocks.get(0),
@@ -190,7 +190,8 @@ public final class Mover {
       file = ownPath(paths, stream.run(), stream.stream());
     }
     if (Leaving.isBeingShipped(file)) {
-      throw new IOException("another mover is shipping it");
+      throw new IOException(
+          "another mover, or a command that one has left running, is shipping it");
     }
     file = Leaving.undo(file);
     if (destination.take(file, from.relativize(file))) {

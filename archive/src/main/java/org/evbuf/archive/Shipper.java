@@ -25,20 +25,30 @@ public record Shipper(String command, Duration timeout) {
   /**
    * Runs the command, which is $1, in a session that the terminal's signals don't reach. A service
    * manager may signal it all the same, and some tools then exit with 0, so any signal fails it.
-   * The whole session is killed when its input ends, as it does with the archiver. Any step of a
-   * list or a pipe may be the one that fails.
+   * What is left of the session is killed when the command fails, or when the input ends, as it
+   * does with the archiver. That takes in other process groups, such as {@code timeout} makes. Any
+   * step of a list or a pipe may be the one that fails.
    */
   private static final String GUARD =
       """
-      (trap '' HUP INT QUIT TERM; read -r; kill -KILL 0) <&0 >/dev/null 2>&1 &
+      end_session() {
+        for stat in /proc/[0-9]*/stat; do
+          read -r line <$stat && set -- ${line%% *} ${line##*) } &&
+            [ $5 = $$ -a $2 != Z -a $1 != $$ -a $1 != $BASHPID ] && kill -KILL $1 && again=1
+        done
+        [ -z "$again" ] || { again=; end_session; }
+      }
+      again=
+      (trap '' HUP INT QUIT TERM; read -r; kill -KILL $$; end_session) <&0 >/dev/null 2>&1 &
       watcher=$!
       disown
       signal=
       trap 'signal=1' HUP INT QUIT TERM
       bash -e -o pipefail -c "$1" </dev/null
       code=$?
-      [ -z "$signal" ] || exit 143
-      kill -KILL $watcher
+      [ -z "$signal" ] || code=143
+      [ $code = 0 ] || end_session 2>/dev/null
+      kill -KILL $watcher 2>/dev/null
       exit $code
       """;
 
@@ -92,11 +102,16 @@ public record Shipper(String command, Duration timeout) {
       throw new IOException("shipping " + name + " was interrupted", interrupted);
     } finally {
       if (process.isAlive()) {
+        // These may have left the session.
         List<ProcessHandle> children = process.descendants().toList();
-        process.destroyForcibly();
-        children.forEach(ProcessHandle::destroyForcibly);
+        children.stream().filter(child -> !isGuard(child)).forEach(ProcessHandle::destroyForcibly);
+        process.getOutputStream().close();
       }
     }
+  }
+
+  private static boolean isGuard(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains("end_session()");
   }
 
   /**

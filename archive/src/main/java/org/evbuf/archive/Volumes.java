@@ -60,6 +60,16 @@ public final class Volumes {
       }
       return mounted.stream().filter(point -> real.startsWith(point + "/")).toList();
     }
+
+    /** The mount points below a folder that no walk meets, as they went with their volumes. */
+    List<Path> vanishedBelow(Path folder) throws IOException {
+      String real = realPath(folder) + "/";
+      return wanted.keySet().stream()
+          .filter(point -> point.startsWith(real))
+          .map(Path::of)
+          .filter(point -> Files.notExists(point, NOFOLLOW_LINKS))
+          .toList();
+    }
   }
 
   private final MountTable mounts;

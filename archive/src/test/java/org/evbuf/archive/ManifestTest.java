@@ -15,6 +15,8 @@ import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.EventSpans;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A manifest says no more than is so, and follows its files. */
 class ManifestTest {
@@ -36,20 +38,53 @@ class ManifestTest {
         batch.events(),
         Map.of(),
         (name, draft) ->
-            List.of(new BlockNotes(folder).noteOf(7, 0, FileNote.of(name, batch, draft))));
+            List.of(new BlockNotes(folder).noteOf(7, 0, FileNote.of(name, batch, draft, "here"))));
   }
 
   private static Path writeManifest(ArchiveFolder folder) throws IOException {
     BlockNotes notes = new BlockNotes(folder);
-    return folder.resolve(notes.turnIntoManifest(notes.pending().get(0), ledger(true, false)));
+    return folder.resolve(
+        notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), "here").get(0));
   }
 
   @Test
   void itIsCompleteOnlyIfItsLedgerIsFinalAndUnsalvaged() {
-    List<FileNote> notes = List.of(new FileNote("run-7/muons/1.h5", "muons", 1, "", List.of(1L)));
+    List<FileNote> notes =
+        List.of(new FileNote("run-7/muons/1.h5", "muons", 1, "", List.of(1L), null));
     assertThat(List.of(ledger(true, false), ledger(true, true), ledger(false, false)))
         .map(ledger -> Manifest.of(7, 0, ledger, notes).complete())
         .containsExactly(true, false, false);
+  }
+
+  @Test
+  void aLedgerVouchesForNoFileOfAnotherClusterOrLineage() throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(out);
+    storeWithNote(folder);
+    BlockNotes notes = new BlockNotes(folder);
+    List<Path> names = notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), "new");
+    assertThat(names).hasSize(1);
+    Manifest manifest = Manifest.read(folder.resolve(names.get(0)));
+    assertThat(manifest.complete()).isFalse();
+    assertThat(manifest.ledger()).isEmpty();
+    assertThat(manifest.files()).hasSize(1);
+  }
+
+  @Test
+  void aNoteFromBeforeOriginsIsStillRead() throws IOException {
+    Files.writeString(
+        Files.createDirectories(out.resolve(".blocks/7-0")).resolve("1.note"),
+        """
+        {"path": "run-7/muons/1.h5", "stream": "muons", "bytes": 1, "sha256": "", "events": [1]}
+        """);
+    assertThat(Manifest.read(writeManifest(new ArchiveFolder(out))).complete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run-7", "run-7/muons"})
+  void aRunsOrStreamsFolderOwesItsRunsManifests(String part) throws Exception {
+    storeWithNote(new ArchiveFolder(out));
+    assertThat(BlockNotes.unattended(out.resolve(part))).containsExactly("block 0 of run 7");
+    assertThat(BlockNotes.unattended(out.resolve(part.replace('7', '8')))).isEmpty();
   }
 
   @Test

@@ -99,6 +99,33 @@ class ShipperTest {
     assertThat(file).exists();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "wait"})
+  void noUploadOutlivesACommandThatFailsOrTimesOut(String ending) throws IOException {
+    String command =
+        "cd %s; : {file} {name}; (timeout 100 sh -c 'echo $$ >new; mv new pid; exec sleep 100' &); until test -e pid; do sleep 0.05; done; sleep 100 & %s"
+            .formatted(store, ending);
+    Shipper shipper = new Shipper(command, Duration.ofSeconds(5));
+    assertThatThrownBy(() -> shipper.ship(kept.resolve("file"), Path.of("name")))
+        .isInstanceOf(IOException.class);
+    long upload = Long.parseLong(Files.readString(store.resolve("pid")).strip());
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> ProcessHandle.of(upload).flatMap(each -> each.info().command()).isEmpty());
+  }
+
+  @Test
+  void aFileIsLeftToAnUploadThatHasOutlivedItsMover() throws Exception {
+    Path leaving = Leaving.begin(Events.store(kept, "muons", LongStream.of(1), 1));
+    Process upload = new ProcessBuilder("sh", "-c", "read -r line", leaving.toString()).start();
+    Mover mover = Mover.shipping(kept, shipper("true"));
+    assertThat(mover.moveAll().failures()).isOne();
+    assertThat(leaving).exists();
+    upload.getOutputStream().close();
+    upload.waitFor();
+    assertThat(mover.moveAll().files()).isOne();
+  }
+
   @Test
   void storageThatRefusesOneStreamPausesNoOther() throws IOException {
     ArchiveFolder folder = new ArchiveFolder(kept);

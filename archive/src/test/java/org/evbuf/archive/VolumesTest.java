@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,27 @@ class VolumesTest {
     }
     Files.delete(top.resolve("state/used"));
     assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aListingMissesAVolumeWhoseMountPointWentWithIt() throws IOException {
+    Path stream = Files.createDirectories(top.resolve("out/run-7/muons"));
+    list("mounts", stream);
+    Files.delete(storeIn(start(top.resolve("out"))));
+    unmount();
+    Files.move(stream.getParent(), top.resolve("away"));
+    assertThat(ArchiveListing.of(top.resolve("out"), volumes().mounts()).unread())
+        .containsOnlyKeys(stream);
+  }
+
+  @Test
+  void aVolumeForTheDraftsGetsNoneThatMustBeRenamedOffIt() throws IOException {
+    Path drafts = Files.createDirectories(top.resolve("out/.partial"));
+    list("mounts", drafts);
+    List<Path> written = new ArrayList<>();
+    start(top.resolve("out"))
+        .add(top.resolve("out/run-7/muons/file"), draft -> written.add(draft.path));
+    assertThat(written).singleElement().matches(draft -> !draft.startsWith(drafts));
   }
 
   @Test

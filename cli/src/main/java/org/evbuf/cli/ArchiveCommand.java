@@ -13,6 +13,7 @@ import org.evbuf.archive.Shipper;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.MetricsEndpoint;
 import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.net.BackgroundStream;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.ListenHost;
 import org.jspecify.annotations.Nullable;
@@ -187,7 +188,11 @@ final class ArchiveCommand extends ClientCommand {
             new Thread(
                 () -> {
                   archiver.stop();
-                  finished.join();
+                  if (!finished.join()) {
+                    // The signal's own exit code would hide the failure.
+                    BackgroundStream.beforeExit();
+                    Runtime.getRuntime().halt(Exit.FAILED);
+                  }
                 }));
     try (MetricsEndpoint unused = metricsPort.given() ? serveHttp(archiver, client) : null) {
       Archiver.Totals totals = archiveAndMove(archiver);
@@ -198,9 +203,11 @@ final class ArchiveCommand extends ClientCommand {
                   Values.size(totals.bytes()),
                   Values.count(totals.files(), "file")),
           totals);
+      finished.complete(mover == null || mover.totals().failures() == 0);
     } finally {
+      // An exception has an exit code of its own.
       finished.complete(true);
     }
-    return mover == null || mover.totals().failures() == 0 ? Exit.OK : Exit.FAILED;
+    return finished.join() ? Exit.OK : Exit.FAILED;
   }
 }

@@ -158,9 +158,11 @@ class MainJobIT {
     assertThat(kept.get("stream").asText()).isEqualTo("muons");
     cluster.evbuf("release " + held(kept)).ok();
 
+    // No file can be moved there.
+    Files.createFile(Files.createDirectory(folder.resolve("tape")).resolve("run-4"));
     Shell.Job archiver =
         cluster.shell.background(
-            "archive --out archive --file-time 100ms --run 3-4 --stream jets, muons");
+            "archive --out archive --file-time 100ms --run 3-4 --stream jets, muons --move-to tape");
     await()
         .atMost(Shell.PATIENCE)
         .until(
@@ -168,6 +170,7 @@ class MainJobIT {
                 cluster.evbuf("run show 4 --json").ok().json().at("/ledger/archived").asInt() == 1);
     archiver.process().destroy();
     assertThat(archiver.finish().out()).isEqualTo("archived 1 event (1B) in 1 file");
+    assertThat(archiver.process().exitValue()).isOne();
     try (Stream<Path> files = Files.walk(folder.resolve("archive"))) {
       assertThat(files.map(Path::toString)).anyMatch(name -> name.matches(".*muons.*\\.h5"));
     }
