@@ -15,12 +15,32 @@ find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(evbuf_hiredis REQUIRED IMPORTED_TARGET hiredis>=0.14)
 
-add_library(evbuf src/buffer.cpp src/busy_watch.cpp src/client.cpp src/failures.cpp src/link.cpp
-                  src/resp.cpp src/sender.cpp src/socket.cpp src/exit.cpp src/values.cpp
-                  src/worker.cpp src/writer.cpp)
+set(warnings -Wall -Wextra -Wconversion -Wshadow)
+
+# What the library shares with its rescuer, a program that it carries: see src/rescue.hpp.
+add_library(evbuf_sending OBJECT src/buffer.cpp src/exit.cpp src/failures.cpp src/link.cpp
+            src/rescue.cpp src/resp.cpp src/sender.cpp src/socket.cpp src/values.cpp)
+set_target_properties(evbuf_sending PROPERTIES POSITION_INDEPENDENT_CODE ON)
+target_compile_features(evbuf_sending PUBLIC cxx_std_17)
+target_compile_options(evbuf_sending PUBLIC ${warnings})
+target_include_directories(evbuf_sending PUBLIC include)
+target_link_libraries(evbuf_sending PUBLIC PkgConfig::evbuf_hiredis OpenSSL::SSL Threads::Threads)
+
+add_executable(evbuf_rescuer src/rescuer.cpp)
+target_link_libraries(evbuf_rescuer PRIVATE evbuf_sending)
+target_link_options(evbuf_rescuer PRIVATE -s)
+set(rescuer ${PROJECT_BINARY_DIR}/rescuer.bin)
+add_custom_command(OUTPUT ${rescuer} DEPENDS evbuf_rescuer
+                   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:evbuf_rescuer> ${rescuer})
+set_source_files_properties(src/rescuer_program.cpp PROPERTIES OBJECT_DEPENDS ${rescuer}
+                            COMPILE_DEFINITIONS EVBUF_RESCUER="${rescuer}" COMPILE_OPTIONS -fno-lto)
+
+add_library(evbuf src/busy_watch.cpp src/client.cpp src/rescuer_program.cpp src/worker.cpp
+                  src/writer.cpp $<TARGET_OBJECTS:evbuf_sending>)
+add_dependencies(evbuf evbuf_rescuer)
 add_library(evbuf::evbuf ALIAS evbuf)
 target_compile_features(evbuf PUBLIC cxx_std_17)
-target_compile_options(evbuf PRIVATE -Wall -Wextra -Wconversion -Wshadow)
+target_compile_options(evbuf PRIVATE ${warnings})
 target_include_directories(evbuf PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                         $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_libraries(evbuf PRIVATE PkgConfig::evbuf_hiredis OpenSSL::SSL Threads::Threads)

@@ -87,14 +87,30 @@ bool Buffer::add(std::unique_ptr<Entry> entry) {
   return true;
 }
 
-Entry* Buffer::take(bool seal) {
-  if (added_ == sealed()) return nullptr;
-  Entry* oldest = nullptr;
+void Buffer::collect(bool seal) {
+  if (added_ == sealed()) return;
   for (Entry* entry = added_.exchange(seal ? sealed() : nullptr); entry;) {
-    Entry* older = std::exchange(entry->next, oldest);
-    oldest = std::exchange(entry, older);
+    Entry* older = std::exchange(entry->next, untaken_);
+    untaken_ = std::exchange(entry, older);
   }
-  return oldest;
+}
+
+Entry* Buffer::take(bool seal) {
+  const std::lock_guard lock(holding_);
+  collect(seal);
+  (newest_held_ ? newest_held_->next : oldest_held_) = untaken_;
+  for (Entry* entry = untaken_; entry; entry = entry->next) {
+    entry->older = std::exchange(newest_held_, entry);
+  }
+  return std::exchange(untaken_, nullptr);
+}
+
+void Buffer::stop_holding(const std::vector<Entry*>& ended) {
+  const std::lock_guard lock(holding_);
+  for (const Entry* entry : ended) {
+    (entry->older ? entry->older->next : oldest_held_) = entry->next;
+    (entry->next ? entry->next->older : newest_held_) = entry->older;
+  }
 }
 
 void Buffer::give_back(const std::vector<Entry*>& ended) {

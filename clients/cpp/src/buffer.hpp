@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <evbuf/values.hpp>
+#include <mutex>
 
 #include "resp.hpp"
 #include "wakeup.hpp"
@@ -20,6 +21,7 @@ struct Entry {
   Entry* next = nullptr;
 
   // The sending thread's own.
+  Entry* older = nullptr;  // While it is held.
   std::uint64_t number = 0;
   bool in_doubt = false;
   std::optional<int> group = std::nullopt;  // What it waits for, once it was handed back.
@@ -48,12 +50,26 @@ class Buffer {
   bool add(std::unique_ptr<Entry> entry);
 
   // For the sending thread. The entries that were added, oldest first, and none after `seal`.
+  // They are held from now on, at the end of the list that begins with `oldest_held`.
   Entry* take(bool seal);
+  Entry* oldest_held() const { return oldest_held_; }
   bool has_entries() const { return added_ != nullptr; }
 
   bool is_empty() const { return held_bytes_ == 0; }
 
+  // For entries whose outcomes are known: the first before those are told, and the second after.
+  void stop_holding(const std::vector<Entry*>& ended);
   void give_back(const std::vector<Entry*>& ended);
+
+  // For any thread whose signals are blocked. It visits the held entries and the untaken ones.
+  template <typename Visitor>
+  void seal_and_visit(Visitor visit) {
+    const std::lock_guard lock(holding_);
+    collect(true);
+    for (const Entry* entry : {oldest_held_, untaken_}) {
+      for (; entry; entry = entry->next) visit(*entry);
+    }
+  }
 
   // The room that must be made for the puts that wait.
   std::size_t missing_bytes() const;
@@ -64,6 +80,7 @@ class Buffer {
  private:
   std::unique_ptr<Entry> take_spare();
   bool try_reserve(std::size_t bytes, std::size_t left_for_other);
+  void collect(bool seal);
   Entry* sealed() { return &seal_; }
 
   const std::size_t capacity_bytes_;
@@ -78,6 +95,12 @@ class Buffer {
   Entry* spares_ = nullptr;  // Only for the caller that has set the flag.
   std::atomic<bool> taking_spare_{false};
   Entry seal_{};
+
+  // Lists by Entry::next, oldest first. Nothing allocates, or takes a signal, under their lock.
+  std::mutex holding_;
+  Entry* untaken_ = nullptr;
+  Entry* oldest_held_ = nullptr;
+  Entry* newest_held_ = nullptr;
 };
 
 }  // namespace evbuf

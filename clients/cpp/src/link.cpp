@@ -28,13 +28,6 @@ Options with_absolute_files(Options options) {
   return options;
 }
 
-std::string name_in(const Options& options) {
-  if (!options.name.empty()) return options.name;
-  char host[256] = {};
-  gethostname(host, sizeof host - 1);
-  return std::string(host) + ":" + std::to_string(getpid());
-}
-
 Reply checked(Reply reply) {
   if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
   return reply;
@@ -66,7 +59,7 @@ Link::Link(Options options, std::function<Deadline()> latest, std::optional<mill
 
 template <typename Exchange>
 auto Link::connected(Deadline deadline, Exchange exchange) {
-  const Limit limit(deadline, latest_);
+  const Limit limit(deadline, latest_, polls_);
   try {
     if (!socket_) {
       replace_socket(std::make_unique<Socket>(options_, silence_, limit));
@@ -77,8 +70,7 @@ auto Link::connected(Deadline deadline, Exchange exchange) {
       }
       Command cluster("EV.CLUSTER");
       if (!cluster_.empty()) cluster.add(cluster_);
-      socket_->send(Command("CLIENT", "SETNAME", name_in(options_)).encoded() + cluster.encoded(),
-                    limit);
+      socket_->send(Command("CLIENT", "SETNAME", name()).encoded() + cluster.encoded(), limit);
       socket_->read_reply(limit);  // If this is refused, the call itself will hear why.
       stay_with_cluster(socket_->read_reply(limit));
     }
@@ -179,6 +171,24 @@ void Link::outlast_silence() {
   if (socket_) socket_->outlast_silence(options_.timeout);
 }
 
+std::string Link::name() const {
+  if (!options_.name.empty()) return options_.name;
+  char host[256] = {};
+  gethostname(host, sizeof host - 1);
+  return std::string(host) + ":" + std::to_string(getpid());
+}
+
+void Link::act_as(std::int64_t worker, std::string_view cluster) {
+  worker_ = worker;
+  learn_cluster(cluster);
+}
+
+void Link::learn_cluster(std::string_view name) {
+  if (knows_cluster_ || name.empty()) return;
+  cluster_ = name;
+  knows_cluster_ = true;
+}
+
 std::int64_t Link::worker() {
   if (std::int64_t none = 0; worker_ == none) {
     std::random_device random;
@@ -222,7 +232,7 @@ void Link::await_greetings(Socket& socket, const Limit& limit) {
 // Its runs and tokens would mean something else in a cluster that was formed anew.
 void Link::stay_with_cluster(const Reply& reply) {
   if (reply->type == REDIS_REPLY_STRING) {
-    cluster_ = text_of(*reply);
+    learn_cluster(text_of(*reply));
   } else if (!cluster_.empty() || retryable(outcome_of(*reply).answer)) {
     checked(reply);
   }

@@ -24,6 +24,16 @@ class Link {
 
   const Options& options() const { return options_; }
 
+  // As the status shows it.
+  std::string name() const;
+
+  // These two never wait or allocate. The name is empty until a gateway has given it.
+  std::string_view cluster() const { return knows_cluster_ ? cluster_ : std::string_view(); }
+  std::uint64_t polls() const { return polls_; }
+
+  // Before any call: takes the place of another link.
+  void act_as(std::int64_t worker, std::string_view cluster);
+
   // Chosen at first use, so that children forked before then differ.
   std::int64_t worker();
 
@@ -68,6 +78,7 @@ class Link {
   template <typename Exchange>
   auto connected(Deadline deadline, Exchange exchange);
 
+  void learn_cluster(std::string_view name);
   void stay_with_cluster(const Reply& reply);
   const std::string& newest_password();
   void replace_socket(std::unique_ptr<Socket> socket);
@@ -80,11 +91,13 @@ class Link {
   std::atomic<std::int64_t> worker_{0};
   std::atomic<int> descriptor_{-1};  // That of socket_, without a lock.
   std::atomic<pid_t> process_{0};
+  std::atomic<std::uint64_t> polls_{0};
+  std::atomic<bool> knows_cluster_{false};
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.
 
   std::timed_mutex turn_;
   std::string password_;
-  std::string cluster_;      // Empty until a gateway has named it.
+  std::string cluster_;      // Set once.
   std::mutex socket_mutex_;  // For changing socket_, and for using it without a turn.
   std::unique_ptr<Socket> socket_;
   std::size_t unanswered_greetings_ = 0;

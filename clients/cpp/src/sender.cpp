@@ -28,8 +28,12 @@ constexpr milliseconds kLongestGreeting{5000};
 // So a lost connection is replaced before the writer is taken for ended.
 constexpr milliseconds kIdleGreeting{1000};
 
-// A thread that is past its deadline, and reports nothing for this long, is held up.
-constexpr milliseconds kHeldUp = 2 * kLastReport;
+// A thread that takes no step for this long is held up, as it never sleeps past a greeting.
+constexpr milliseconds kHeldUp = 2 * kIdleGreeting;
+constexpr milliseconds kLook{100};
+
+// So that the rescuer's news of the writer counts as the latest.
+constexpr int kRescuersConnection = 1 << 30;
 
 // Takes the word and the group after it off the message, if it starts with them.
 std::optional<int> take_group(std::string_view word, std::string_view& message) {
@@ -51,10 +55,15 @@ std::optional<int> awaited_group(std::string_view message) {
   return std::nullopt;
 }
 
+// Whether it says nothing of another send of the same fragment.
+bool leaves_doubt(Answer answer) {
+  return retryable(answer) || answer == Answer::denied || answer == Answer::wrong_cluster;
+}
+
 }  // namespace
 
 Sender::Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
-               Failures& failures)
+               Failures& failures, std::string_view rescuer)
     : link_(
           connection,
           [this] {
@@ -66,30 +75,70 @@ Sender::Sender(const Options& connection, Run run, const WriterOptions& options,
       on_outcome_(options.on_outcome),
       buffer_(buffer),
       failures_(failures),
+      rescue_(rescuer, link_, buffer),
       pause_(kFirstPause) {}
 
-bool Sender::flush(Deadline deadline) {
+void Sender::take_over(const Handover& handover, std::string_view cluster) {
+  link_.act_as(handover.writer, cluster);
+  connections_ = kRescuersConnection;
+  give_up_at_ = handover.give_up_at;
+  given_up_ = handover.given_up;
+  given_up_in_doubt_ = handover.given_up_in_doubt;
+  prints_losses_ = true;
+}
+
+std::uint64_t Sender::ask_for_flush() {
   const std::uint64_t ticket = ++flushes_asked_;
   buffer_.work.notify_all();
+  return ticket;
+}
+
+bool Sender::flush(Deadline deadline) {
+  const std::uint64_t ticket = ask_for_flush();
   return buffer_.progress.wait_until(deadline, [&] { return flushes_done_ >= ticket || ended_; });
 }
 
-bool Sender::close(Deadline deadline) {
+// It counts its looks, so that a pause of the whole process counts as one.
+template <typename Condition>
+bool Sender::await_unless_held_up(Deadline deadline, Condition holds) {
+  const auto pulse = [&] { return steps_ + link_.polls(); };
+  for (int still = 0; still < kHeldUp / kLook && Clock::now() < deadline;) {
+    const std::uint64_t before = pulse();
+    if (buffer_.progress.wait_until(std::min(deadline, deadline_in(kLook)), holds)) return true;
+    still = pulse() == before ? still + 1 : 0;
+  }
+  return holds();
+}
+
+template <typename Condition>
+bool Sender::close_until(Deadline deadline, Condition is_done) {
   Deadline earlier = give_up_at_;
   while (deadline < earlier && !give_up_at_.compare_exchange_weak(earlier, deadline)) continue;
   buffer_.work.notify_all();
-  const auto ended = [&] { return ended_.load(); };
-  if (buffer_.progress.wait_until(give_up_at_, ended)) return true;
-  for (;;) {
-    const std::uint64_t before = reported_;
-    if (buffer_.progress.wait_until(deadline_in(kHeldUp), ended)) return true;
-    if (reported_ == before) return false;
+  if (await_unless_held_up(Deadline::max(), is_done)) return true;
+  const Deadline give_up_at = std::max(give_up_at_.load(), deadline_in(kHeldUp));
+  const Options& options = link_.options();
+  if (!rescue_.has_started()) {
+    rescue_.start({run_, writer_, options.port, options.timeout, give_up_at, given_up_.exchange(0),
+                   given_up_in_doubt_.exchange(0)});
   }
+  while (!await_unless_held_up(Deadline::max(), is_done)) {
+    if (Clock::now() >= (rescue_.result() ? give_up_at_.load() : give_up_at + kHeldUp))
+      return false;
+  }
+  return true;
+}
+
+bool Sender::close(Deadline deadline) {
+  return close_until(deadline, [&] { return ended_.load(); });
 }
 
 bool Sender::close_printing(Deadline deadline) {
   prints_losses_ = true;
-  if (close(deadline)) return true;
+  // An on_outcome that is merely slow is owed the other outcomes.
+  close_until(deadline, [&] { return ended_ || (!in_on_outcome_ && rescue_.result()); });
+  if (ended_) return !failures_.any();
+  if (rescue_.result().value_or(false) && !reports_loss_ && !failures_.any()) return true;
   warn_once(kHeldUpMessage);
   return false;
 }
@@ -97,11 +146,13 @@ bool Sender::close_printing(Deadline deadline) {
 void Sender::settle_at_exit(Deadline exit_began) {
   const Deadline deadline = deadline_in(link_.options().timeout) - (Clock::now() - exit_began);
   prints_losses_ = true;
-  if (!closing() && flush(deadline)) {
+  const std::uint64_t ticket = ask_for_flush();
+  if (!closing() &&
+      await_unless_held_up(deadline, [&] { return flushes_done_ >= ticket || ended_; })) {
     sign_off_asked_ = true;
     buffer_.work.notify_all();
     const auto done = [&] { return signed_off_.load(); };
-    if (buffer_.progress.wait_until(std::max(deadline, deadline_in(kHeldUp)), done)) return;
+    if (await_unless_held_up(std::max(deadline, deadline_in(kHeldUp)), done)) return;
   }
   close_printing(deadline);
 }
@@ -160,7 +211,7 @@ void Sender::exchange(Batch batch) {
     disconnect();
     end_flight({Answer::unknown, error.what()});
     dial_at_ = resend_at_;
-    if (!held_.empty() && logged_ != error.what()) {
+    if (buffer_.oldest_held() && logged_ != error.what()) {
       logged_ = error.what();
       warn_unless_stalled("the writer of run " + std::to_string(run_) +
                           " keeps its fragments: " + logged_);
@@ -207,24 +258,26 @@ void Sender::sign_off() {
 }
 
 void Sender::offer(const Batch& batch) {
-  const std::string start = Command("EV.OFFER", run_, given_up_, given_up_in_doubt_)
+  const std::string start = Command("EV.OFFER", run_, given_up_.load(), given_up_in_doubt_.load())
                                 .encoded(kWordsPerFragment * batch.size());
   std::vector<std::string_view> pieces{start};
   for (const Entry* entry : batch) pieces.push_back(entry->words);
   link_.send_batch(pieces, batch.size());
-  given_up_ = given_up_in_doubt_ = 0;
+  given_up_ = 0;
+  given_up_in_doubt_ = 0;
 }
 
 // Waits for work: a batch to send, an empty one to receive or greet, or none to end.
 std::optional<Sender::Batch> Sender::next_batch() {
   for (;;) {
+    steps_.fetch_add(1, std::memory_order_relaxed);
     precede_terminate_handler();
     const Deadline give_up_at = give_up_at_;
     const bool closing = give_up_at != Deadline::max();
     take_entries(closing);
     make_room();
     const Deadline now = Clock::now();
-    if (now >= give_up_at || (closing && held_.empty())) return std::nullopt;
+    if (now >= give_up_at || (closing && !buffer_.oldest_held())) return std::nullopt;
     if (sign_off_asked_ && !signed_off_) return Batch();
     if (now >= resend_at_) {
       // Behind the fresh ones, which may complete the events that fill the cluster.
@@ -255,7 +308,6 @@ void Sender::take_entries(bool seal) {
   const std::uint64_t asked = flushes_asked_;  // Read first, so that what it covers is taken below.
   for (Entry* entry = buffer_.take(seal); entry; entry = entry->next) {
     entry->number = taken_++;
-    held_.emplace_hint(held_.end(), entry->number, entry);
     unsent_.push_back(entry);
   }
   if (asked != flushes_seen_) {
@@ -339,7 +391,7 @@ void Sender::make_room() {
     ended.emplace_back(entry,
                        Outcome{entry->in_doubt ? Answer::unknown : Answer::no_majority, message});
   }
-  report(ended);
+  report(std::move(ended));
 }
 
 void Sender::end_flight(const Outcome& outcome) {
@@ -368,8 +420,7 @@ void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
         continue;
       }
       resend_later(entry, outcome);
-    } else if (entry->in_doubt &&
-               (outcome.answer == Answer::denied || outcome.answer == Answer::wrong_cluster)) {
+    } else if (entry->in_doubt && leaves_doubt(outcome.answer)) {
       ended.emplace_back(entry, Outcome{Answer::unknown, Refused(outcome).what()});
     } else {
       if (outcome.ok()) {
@@ -381,7 +432,7 @@ void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
     end_wait_of(*entry);
   }
   if (handed_back) note_trouble(*handed_back);
-  report(ended);
+  report(std::move(ended));
 }
 
 // What it waited for has changed, so the others that wait for the same are sent again.
@@ -407,9 +458,16 @@ void Sender::note_trouble(const Outcome& outcome) {
   trouble_ = Refused(outcome).what();
 }
 
-void Sender::report(const Ended& ended) {
+void Sender::report(Ended ended) {
   Batch entries;
   for (const auto& [entry, outcome] : ended) {
+    entries.push_back(entry);
+    if (!outcome.ok()) reports_loss_ = true;
+  }
+  buffer_.stop_holding(entries);
+  in_on_outcome_ = on_outcome_ != nullptr;
+  for (auto& [entry, outcome] : ended) {
+    if (rescue_.has_started() && leaves_doubt(outcome.answer)) outcome.answer = Answer::unknown;
     if (on_outcome_) {
       try {
         on_outcome_(entry->fragment(), outcome);
@@ -419,16 +477,16 @@ void Sender::report(const Ended& ended) {
     } else if (!outcome.ok()) {
       failures_.add(entry->thread, Loss{entry->event, entry->subdetector, outcome});
     }
-    held_.erase(entry->number);
-    reported_.fetch_add(1, std::memory_order_relaxed);
-    entries.push_back(entry);
+    steps_.fetch_add(1, std::memory_order_relaxed);
   }
+  in_on_outcome_ = false;
+  reports_loss_ = false;
   buffer_.give_back(entries);
   announce_progress();
 }
 
 void Sender::announce_progress() {
-  const std::uint64_t oldest = held_.empty() ? taken_ : held_.begin()->first;
+  const std::uint64_t oldest = buffer_.oldest_held() ? buffer_.oldest_held()->number : taken_;
   for (; !flushes_.empty() && flushes_.front().end <= oldest; flushes_.pop_front()) {
     flushes_done_ = flushes_.front().ticket;
   }
@@ -438,11 +496,11 @@ void Sender::announce_progress() {
 void Sender::end() {
   const Outcome outcome{Answer::unknown, "the writer was closed first: " + trouble()};
   Ended left;
-  for (const auto& [number, entry] : held_) {
-    given_up_in_doubt_++;
+  for (Entry* entry = buffer_.oldest_held(); entry; entry = entry->next) {
+    given_up_in_doubt_ += !rescue_.has_started();  // The rescuer counts its own.
     left.emplace_back(entry, outcome);
   }
-  report(left);
+  report(std::move(left));
   sign_off();
   link_.close();
   ended_ = true;

@@ -9,6 +9,7 @@
 #include "buffer.hpp"
 #include "failures.hpp"
 #include "link.hpp"
+#include "rescue.hpp"
 
 namespace evbuf {
 
@@ -22,7 +23,10 @@ constexpr std::string_view kHeldUpMessage =
 class Sender {
  public:
   Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
-         Failures& failures);
+         Failures& failures, std::string_view rescuer);
+
+  // In a rescuer, before `run`.
+  void take_over(const Handover& handover, std::string_view cluster);
 
   // Returns after a `close`.
   void run();
@@ -39,11 +43,11 @@ class Sender {
   bool flush(Deadline deadline);
 
   // Waits until every fragment has its outcome, which at the deadline is `unknown`. False if the
-  // thread is held up past that.
+  // thread is held up past that. A Rescue begins as soon as it is held up.
   bool close(Deadline deadline);
 
   // As `close`, for a caller that can't throw: the thread prints the losses that nobody has heard
-  // of.
+  // of. True if no fragment is lost, but for those of which on_outcome has heard.
   bool close_printing(Deadline deadline);
 
   // For a program that ends. As `close_printing`, but it stays open for later puts unless it times
@@ -76,6 +80,12 @@ class Sender {
     std::uint64_t end;
   };
 
+  template <typename Condition>
+  bool await_unless_held_up(Deadline deadline, Condition holds);
+  template <typename Condition>
+  bool close_until(Deadline deadline, Condition is_done);
+  std::uint64_t ask_for_flush();
+
   void exchange(Batch batch);
   void greet(bool closed);
   void disconnect();
@@ -96,7 +106,7 @@ class Sender {
   void end_wait_of(const Entry& entry);
   void resend_later(Entry* entry, const Outcome& outcome);
   void note_trouble(const Outcome& outcome);
-  void report(const Ended& ended);
+  void report(Ended ended);
   void announce_progress();
   void warn_once(std::string_view line);
   void end();
@@ -108,12 +118,18 @@ class Sender {
   const decltype(WriterOptions::on_outcome) on_outcome_;
   Buffer& buffer_;
   Failures& failures_;
+  const std::int64_t writer_ = link_.worker();
+  Rescue rescue_;
 
   // Shared.
   std::atomic<Deadline> give_up_at_{Deadline::max()};
   std::atomic<std::uint64_t> flushes_asked_{0};
   std::atomic<std::uint64_t> flushes_done_{0};
-  std::atomic<std::uint64_t> reported_{0};
+  std::atomic<std::uint64_t> steps_{0};
+  std::atomic<std::uint64_t> given_up_{0};  // These two count those that no gateway has heard of.
+  std::atomic<std::uint64_t> given_up_in_doubt_{0};
+  std::atomic<bool> in_on_outcome_{false};
+  std::atomic<bool> reports_loss_{false};
   std::atomic<bool> prints_losses_{false};
   std::atomic<bool> sign_off_asked_{false};
   std::atomic<bool> signed_off_{false};
@@ -124,7 +140,6 @@ class Sender {
   std::string trouble_;
 
   // The thread's own.
-  std::map<std::uint64_t, Entry*> held_;
   std::uint64_t taken_ = 0;
   std::uint64_t flushes_seen_ = 0;
   std::deque<Flush> flushes_;
@@ -143,8 +158,6 @@ class Sender {
   std::optional<Event> highest_saved_;
   std::chrono::milliseconds pause_;
   std::string logged_;
-  std::uint64_t given_up_ = 0;
-  std::uint64_t given_up_in_doubt_ = 0;
 };
 
 }  // namespace evbuf

@@ -294,6 +294,7 @@ bool Socket::wait_for(short events, const Limit& limit) const {
   for (pollfd watched{descriptor_.number, events, 0};;) {
     if (limit.has_passed()) return false;
     const auto wait = limited ? std::min(limit.next_wait(), silence_ / 8) : limit.next_wait();
+    limit.count_poll();
     int ready = poll(&watched, 1, static_cast<int>(wait.count()));
     if (ready > 0) return true;
     if (ready < 0 && errno != EINTR) throw ConnectionError(std::generic_category().message(errno));

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <evbuf/client.hpp>
 #include <functional>
 
@@ -24,9 +25,12 @@ inline bool is_path(std::string_view host) { return host.rfind('/', 0) == 0; }
 // When a call must end, which another thread may bring forward while it waits.
 class Limit {
  public:
-  // `latest`, if there is one, must outlive this.
-  Limit(Deadline deadline, const std::function<Deadline()>& latest)
-      : deadline_(deadline), latest_(latest) {}
+  // `latest`, if there is one, and `polls` must outlive this.
+  Limit(Deadline deadline, const std::function<Deadline()>& latest,
+        std::atomic<std::uint64_t>& polls)
+      : deadline_(deadline), latest_(latest), polls_(polls) {}
+
+  void count_poll() const { polls_.fetch_add(1, std::memory_order_relaxed); }
 
   Deadline deadline() const { return latest_ ? std::min(deadline_, latest_()) : deadline_; }
   bool has_passed() const { return Clock::now() >= deadline(); }
@@ -40,11 +44,14 @@ class Limit {
 
   void extend_to(Deadline later) { deadline_ = std::max(deadline_, later); }
 
-  Limit first_half() const { return {deadline() - (deadline() - Clock::now()) / 2, latest_}; }
+  Limit first_half() const {
+    return {deadline() - (deadline() - Clock::now()) / 2, latest_, polls_};
+  }
 
  private:
   Deadline deadline_;
   const std::function<Deadline()>& latest_;
+  std::atomic<std::uint64_t>& polls_;
 };
 
 // A connection on which every wait ends at its limit, in a ConnectionError.

@@ -70,9 +70,9 @@ class Writer::State {
 
   bool try_close() {
     const int interrupted_error = errno;
-    const bool ended = sender_->may_wait() && sender_->close_printing(deadline_in(timeout_));
+    const bool lost_none = sender_->may_wait() && sender_->close_printing(deadline_in(timeout_));
     errno = interrupted_error;
-    return ended && !failures_.any();
+    return lost_none;
   }
 
  private:
@@ -81,7 +81,7 @@ class Writer::State {
     const SignalsBlocked no_handler;  // One that closed the writer would wait for its own thread.
     thread_ = std::thread([&, run] {
       try {
-        sender_.emplace(connection, run, options, buffer_, failures_);
+        sender_.emplace(connection, run, options, buffer_, failures_, rescuer_program());
       } catch (...) {
         return started_.set_exception(std::current_exception());
       }

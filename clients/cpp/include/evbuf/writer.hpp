@@ -64,7 +64,9 @@ class Writer {
   void close();
 
   // As close, but false unless all that was ever put is saved, or has gone to on_outcome. It prints
-  // to stderr what no call has thrown. It is async-signal-safe.
+  // to stderr what no call has thrown. It is async-signal-safe. If the writer's thread waits for a
+  // lock that the signal interrupted, a child process saves the fragments after 2 s. on_outcome
+  // then hears of them only if that thread gets to go on.
   bool try_close() noexcept;
 
  private:

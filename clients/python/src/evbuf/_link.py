@@ -77,7 +77,7 @@ class Link:
         self._silence_s = silence_s and min(max(silence_s, _LEAST_SILENCE_S), _LONGEST_SILENCE_S)
         self._turn = threading.RLock()
         self._in_call = False
-        self._cluster: tuple[bytes, ...] = ()
+        self.cluster: tuple[bytes, ...] = ()
         self._socket: Socket | None = None
         self._batch_sizes: deque[int] = deque()
         self._unanswered_greetings = 0
@@ -247,7 +247,7 @@ class Link:
             socket.send(encode([("AUTH", password)]), deadline)
             checked(outcome_of(read_reply(socket, deadline)))
         naming = ("CLIENT", "SETNAME", self.name.encode(errors="replace"))
-        socket.send(encode([naming, ("EV.CLUSTER", *self._cluster)]), deadline)
+        socket.send(encode([naming, ("EV.CLUSTER", *self.cluster)]), deadline)
         read_reply(socket, deadline)  # If this is refused, the call itself will hear why.
         self._stay_with_cluster(read_reply(socket, deadline))
         return socket
@@ -255,8 +255,8 @@ class Link:
     def _stay_with_cluster(self, reply: Any) -> None:
         """Its runs and tokens would mean something else in a cluster that was formed anew."""
         if isinstance(reply, bytes):
-            self._cluster = (reply,)
-        elif self._cluster or outcome_of(reply).answer.retryable:
+            self.cluster = (reply,)
+        elif self.cluster or outcome_of(reply).answer.retryable:
             checked(reply)
 
     def _drop(self) -> None:

@@ -12,7 +12,7 @@ import secrets
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from evbuf._failures import Account, Failures
 from evbuf._link import Link
@@ -33,6 +33,7 @@ _PROBE_STOPPED_S = 0.25
 _LAST_REPORT_S = 1.0
 _IDLE_GREETING_S = 1.0  # So a lost connection is replaced before the writer is taken for ended.
 _LONGEST_GREETING_S = 5.0
+_RESCUERS_CONNECTION = 1 << 30  # So that its news of the writer counts as the latest.
 _AWAITED = re.compile(r"(?:OWNERLESS|STOPPED) (\d+(?: OR \d+)?)")
 
 
@@ -54,8 +55,15 @@ class _Outage:
     entries: list[Entry] = field(default_factory=list)
 
 
+def _in_doubt(outcome: Outcome) -> Outcome:
+    """What it means for a fragment of which another send may have worked."""
+    if outcome.answer in (Answer.NO_MAJORITY, Answer.DENIED, Answer.WRONG_CLUSTER):
+        return Outcome(Answer.UNKNOWN, f"{outcome.answer.name} {outcome.message}")
+    return outcome
+
+
 class Sender:
-    """Callers and its thread share no lock: each public attribute is changed by one side only."""
+    """Callers and its thread share no lock: each side changes its own public attributes."""
 
     def __init__(
         self,
@@ -64,6 +72,7 @@ class Sender:
         on_outcome: OnOutcome | None,
         failures: Failures,
         missing_bytes: Callable[[], int],
+        log: BackgroundLog,
     ) -> None:
         """`missing_bytes` gives the room that must be made for the puts that wait."""
         self._link, self._run, self._on_outcome = link, run, on_outcome
@@ -72,6 +81,7 @@ class Sender:
         # Callers change these, and then notify `work`.
         self.inbox: deque[Entry] = deque()
         self.give_up_at = math.inf
+        self.has_rescuer = False
         self.work = Wakeup()
 
         # The thread changes these, and then notifies `progress`.
@@ -81,6 +91,7 @@ class Sender:
         """So many of the first fragments all have their outcomes."""
         self.trouble = "the gateway has not answered yet"
         self.has_dialed = self.ended = False
+        self.reporting: list[tuple[Entry, Outcome]] = []
         self.progress = Wakeup()
 
         self._held: OrderedDict[Entry, int] = OrderedDict()
@@ -91,7 +102,7 @@ class Sender:
         self._outages: dict[str, _Outage] = {}
         self._resend_at = self._dial_at = self._probe_at = 0.0
         self._pause_s = _FIRST_PAUSE_S
-        self._log = BackgroundLog()
+        self._log = log
         self._logged: str | None = None
         self._given_up = self._given_up_in_doubt = 0
         self._writer = secrets.randbelow(2**63 - 1) + 1
@@ -111,6 +122,25 @@ class Sender:
                 self._exchange(batch)
         finally:
             self._end()
+
+    def rescue(self, give_up_at: float) -> None:
+        """Sends what has no outcome from the caller's thread, while `on_outcome` holds this one."""
+        self.has_rescuer = True
+        reporting = self.reporting
+        waiting = [*self._held, *self.inbox]
+        if not reporting or self.reporting is not reporting:
+            self.has_rescuer = False  # It has gone on, so the lists may have changed.
+            return
+        known = {entry for entry, _ in reporting}
+        link = self._link.another(self._link.timeout_s / 3)
+        rescuer = Sender(link, self._run, lambda *_: None, self._failures, lambda: 0, self._log)
+        rescuer._link.cluster = self._link.cluster
+        rescuer._writer, rescuer._connections = self._writer, _RESCUERS_CONNECTION
+        rescuer._given_up, self._given_up = self._given_up, 0
+        rescuer._given_up_in_doubt, self._given_up_in_doubt = self._given_up_in_doubt, 0
+        rescuer.inbox += (replace(each, in_doubt=True) for each in waiting if each not in known)
+        rescuer.give_up_at = give_up_at
+        rescuer.run(puts_wait=False)
 
     def _exchange(self, batch: list[Entry]) -> None:
         try:
@@ -269,11 +299,8 @@ class Sender:
                     self._await_owner(entry, awaited[1], outcome)
                     continue
                 self._resend_later(entry, outcome)
-            elif entry.in_doubt and outcome.answer in (Answer.DENIED, Answer.WRONG_CLUSTER):
-                doubt = Outcome(Answer.UNKNOWN, f"{outcome.answer.name} {outcome.message}")
-                ended.append((entry, doubt))
             else:
-                ended.append((entry, outcome))
+                ended.append((entry, _in_doubt(outcome) if entry.in_doubt else outcome))
             self._end_wait_of(entry)
         self._report(ended)
 
@@ -300,6 +327,9 @@ class Sender:
 
     def _report(self, ended: list[tuple[Entry, Outcome]]) -> None:
         freed_bytes = 0
+        if self.has_rescuer:
+            ended = [(entry, _in_doubt(outcome)) for entry, outcome in ended]
+        self.reporting = ended
         for entry, outcome in ended:
             if self._on_outcome is not None:
                 try:
@@ -311,6 +341,7 @@ class Sender:
             del self._held[entry]
             freed_bytes += entry.cost
             self.settled += 1
+        self.reporting = []
         self.settled_bytes += freed_bytes
         self.settled_in_order = next(iter(self._held.values()), self._taken)
         self.progress.notify_all()
@@ -334,7 +365,8 @@ class Sender:
         try:
             self.give_up_at = 0  # Also if a bug ends the thread, so that no put is taken in vain.
             self._empty_inbox()
-            self._given_up_in_doubt += len(self._held)
+            if not self.has_rescuer:  # That counts its own.
+                self._given_up_in_doubt += len(self._held)
             outcome = Outcome(Answer.UNKNOWN, f"the writer was closed first: {self.trouble}")
             self._report([(each, outcome) for each in self._held])
             self._sign_off()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import math
 import os
+import sys
 import threading
 import time
 from operator import index
@@ -14,7 +15,7 @@ from evbuf import _exit
 from evbuf._buffers import copy_of
 from evbuf._failures import Failures
 from evbuf._link import Link
-from evbuf._log import LOG
+from evbuf._log import LOG, BackgroundLog
 from evbuf._sender import Entry, OnOutcome, Sender
 from evbuf._threads import start_daemon
 from evbuf._values import Answer, Fragment, RefusedError
@@ -29,7 +30,7 @@ _OVERHEAD_BYTES = 256  # What a fragment costs besides its data, so that empty o
 _SPARE_DIVISOR = 64  # Room is made for this fraction of the buffer more, so that few puts wait.
 _LEAST_FAILURES_KEPT = 1 << 16
 _FIRST_DIAL_S = 1.0  # The gateway can record the end only of a writer that it knows.
-_HELD_UP_S = 2.5  # Past its deadline, a sender that reports nothing for this long is held up.
+_HELD_UP_S = 2.5  # An `on_outcome` that takes this long, or a sender so late, is held up.
 
 
 class Writer:
@@ -48,7 +49,9 @@ class Writer:
         self._process = os.getpid()
         # A thread that goes on putting hears of its failures before a buffer's worth has gathered.
         self._failures = Failures(max(_LEAST_FAILURES_KEPT, buffer_bytes // _OVERHEAD_BYTES + 1))
-        self._sender = Sender(link, index(run), on_outcome, self._failures, self._missing_bytes)
+        self._sender = Sender(
+            link, index(run), on_outcome, self._failures, self._missing_bytes, BackgroundLog()
+        )
 
         # Among callers only, and never held while waiting, so a signal handler may wait.
         self._taking = threading.RLock()
@@ -118,7 +121,8 @@ class Writer:
     def close(self) -> None:
         """Keeps trying until the timeout. Fragments that are left then end in `UNKNOWN`.
 
-        If the writer's thread is held up for longer, as by `on_outcome`, it raises `RefusedError`.
+        If `on_outcome` holds the writer's thread up, this one sends the rest. If that lasts past
+        the timeout, it raises `RefusedError`, as `on_outcome` has not heard of them.
         """
         if self._process != os.getpid():
             return  # The fragments are the parent's to send.
@@ -126,11 +130,14 @@ class Writer:
         sender = self._sender
         sender.give_up_at = min(sender.give_up_at, time.monotonic() + self._timeout_s)
         sender.work.notify_all()
-        wait_s, settled = sender.give_up_at - time.monotonic(), -1
-        while not sender.progress.wait_for(lambda: sender.ended, wait_s):
-            if sender.settled == settled:
+        settled = sender.settled
+        while not sender.progress.wait_for(lambda: sender.ended, _HELD_UP_S):
+            if sender.settled > settled:
+                settled = sender.settled
+            elif sender.reporting and not sender.has_rescuer:
+                sender.rescue(max(sender.give_up_at, time.monotonic() + _HELD_UP_S))
+            elif time.monotonic() >= sender.give_up_at + _HELD_UP_S or sys.is_finalizing():
                 self._raise_held_up()
-            wait_s, settled = _HELD_UP_S, sender.settled
         self._closer.dismiss()
         self._failures.raise_all()
 

@@ -2,24 +2,48 @@ package org.evbuf.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A library's thread needs a lock of the whole process, which the program holds. */
 @Timeout(300)
 @Tag("slow")
 class HeldLocksTest {
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/try-close-needs-the-allocator.md",
-      withExceptions = AssertionError.class)
-  void aSignalHandlerSavesItsWriterFromInsideMalloc() throws Exception {
-    assertThat(Program.run(Map.of(), Libraries.compile("one_arena_test"))).isEmpty();
+  @ParameterizedTest
+  @CsvSource({
+    "try-close, false",
+    "try-close, true",
+    "exit, true",
+    "own-lock, true",
+    "python, true"
+  })
+  void aSignalHandlerSavesAWriterWhoseThreadIsHeldUp(
+      String ending, boolean secured, @TempDir Path folder) throws Exception {
+    try (Site site =
+        new Site(secured ? LocalCluster.startSecured(folder, 3) : LocalCluster.start(folder, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(1)).join();
+      Map<String, String> environment = site.environment(Role.READOUT);
+      environment.putAll(Libraries.INSTALLED);
+      if (ending.equals("python")) {
+        Libraries.installPython();
+        Program.run(environment, Libraries.PYTHON, Libraries.PY.resolve("tests/held_up.py"), 1);
+      } else {
+        Program.run(environment, Libraries.compile("held_up_test"), ending, 1);
+      }
+      assertThat(site.operator.admin().ledger(1).join().begun()).isEqualTo(2000);
+    }
   }
 
   @Test
