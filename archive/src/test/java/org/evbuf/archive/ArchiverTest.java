@@ -247,7 +247,10 @@ class ArchiverTest {
     run = ++lastRun;
     client
         .admin()
-        .openRun(run, new RunSettings(SUBDETECTORS, 64, 0, 30_000, 300_000, attempts))
+        .openRun(
+            run,
+            new RunSettings(SUBDETECTORS, 64, 0, 0, 300_000, attempts)
+                .withRetryWindowGivingWay(true))
         .join();
     for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
       puts.add(client.put(run, 0, subdetector, new byte[1]));

@@ -227,7 +227,7 @@ final class RunCommand {
                   subdetectors,
                   rangeWidth,
                   (int) incompleteAfter.toMillis(),
-                  DEFAULTS.storedFullAfterMs(),
+                  (int) fullAfter.toMillis(),
                   DEFAULTS.retryWindowMs(),
                   quarantineAfter,
                   eventSpacing,
@@ -236,7 +236,7 @@ final class RunCommand {
               .withHeadStartMs((int) headStart.toMillis())
               .withBlockSize(blockSize)
               .withPartialStreams(streams.stream().map(PartialStream::parse).toList())
-              .withFullAfterMs((int) fullAfter.toMillis())
+              .withRetryWindowGivingWay(true)
               .withStandIns(standIns);
       if (retryWindow != null) {
         settings = settings.withRetryWindowMs((int) retryWindow.toMillis());

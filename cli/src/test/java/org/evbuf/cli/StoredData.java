@@ -122,7 +122,7 @@ public final class StoredData {
 
     client.admin().openRun(OPEN_RUN, RunSettings.of(3)).join();
     client.admin().openRun(CLOSED_RUN, RunSettings.of(3)).join();
-    RunSettings forgetful = new RunSettings(3, 64, 0, 30_000, 100, 10);
+    RunSettings forgetful = new RunSettings(3, 64, 0, 0, 100, 10);
     client.admin().openRun(FORGETFUL_RUN, forgetful).join();
     client.admin().openRun(SPARSE_RUN, forgetful).join();
     sparseEvents().forEach(event -> putAndClaim(client, SPARSE_RUN, event).delete().join());

@@ -144,7 +144,7 @@ class StoredLateCopiesTest {
     assertThat(client.admin().ledger(CLOSED_RUN).join())
         .isEqualTo(new Ledger(2, 0, 1, 0, 0, 0, 1, 0, 1, 0));
     RunSettings settings = client.admin().runs().join().get(0).settings();
-    assertThat(settings).isEqualTo(new RunSettings(3, 64, 0, 30_000, 3_600_000, 3, 0, 10));
+    assertThat(settings).isEqualTo(new RunSettings(3, 64, 0, 0, 3_600_000, 3, 0, 10));
     RunSummary closed = client.admin().summary(CLOSED_RUN).join();
     assertThat(closed.startedMs()).isEqualTo(1_799_250_512_587L);
     assertThat(closed.stoppedMs()).isEqualTo(1_799_250_512_665L);

@@ -165,7 +165,7 @@ class ClusterTest {
 
   @Test
   void aRetryAfterTheWindowIsFinished() throws InterruptedException {
-    long run = open(new RunSettings(1, 64, 0, 30_000, 1, 10));
+    long run = open(new RunSettings(1, 64, 0, 0, 1, 10));
     putEvent(run, 1, 1, 10);
     finish(claimOne(ONE));
     while (put(run, 1, 0, 10) == Answer.SAVED) {

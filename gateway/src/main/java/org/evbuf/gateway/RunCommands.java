@@ -25,6 +25,7 @@ final class RunCommands {
     int incompleteAfterMs = defaults.incompleteAfterMs();
     int fullAfterMs = defaults.fullAfterMs();
     int retryWindowMs = defaults.retryWindowMs();
+    boolean windowGivesWay = true;
     int quarantineAfter = defaults.quarantineAfter();
     List<String> stages = List.of();
     List<String> held = new ArrayList<>();
@@ -46,8 +47,10 @@ final class RunCommands {
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
-        case "RETRY-WINDOW" ->
-            retryWindowMs = defaults.withRetryWindowMs(arguments.count(keyword)).retryWindowMs();
+        case "RETRY-WINDOW" -> {
+          retryWindowMs = arguments.count(keyword);
+          windowGivesWay = false;
+        }
         case "QUARANTINE-AFTER" -> quarantineAfter = arguments.count(keyword);
         case "STAGES" -> stages = List.of(arguments.text("the stages").split(",", -1));
         case "HELD" -> held.add(arguments.text("the stage"));
@@ -60,7 +63,7 @@ final class RunCommands {
                 defaults.subdetectors(),
                 rangeWidth,
                 incompleteAfterMs,
-                defaults.storedFullAfterMs(),
+                fullAfterMs,
                 retryWindowMs,
                 quarantineAfter,
                 eventSpacing,
@@ -69,7 +72,7 @@ final class RunCommands {
             .withHeadStartMs(headStartMs)
             .withBlockSize(blockSize)
             .withPartialStreams(streams)
-            .withFullAfterMs(fullAfterMs);
+            .withRetryWindowGivingWay(windowGivesWay);
     settings = settings.withStages(stages).withClaimAfterMs(claimAfterMs);
     for (String stage : held) {
       settings = settings.withHold(stage.equals("*") ? "" : stage, true);

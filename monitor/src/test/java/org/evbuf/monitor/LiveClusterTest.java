@@ -154,7 +154,10 @@ class LiveClusterTest {
   void namesAQuarantineThoughAnArchiverHasTakenTheEvent() throws Exception {
     readout.close();
     worker.close();
-    client.admin().openRun(8, new RunSettings(1, 64, 0, 30_000, 300_000, 3)).get();
+    client
+        .admin()
+        .openRun(8, new RunSettings(1, 64, 0, 0, 300_000, 3).withRetryWindowGivingWay(true))
+        .get();
     client.put(8, 0, 0, new byte[1]).get();
     ClaimOptions filter =
         ClaimOptions.of(Queue.READY).withRun(8).withMax(1).withWait(Duration.ofMillis(100));

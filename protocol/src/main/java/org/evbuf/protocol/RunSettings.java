@@ -14,11 +14,10 @@ import org.evbuf.protocol.wire.Usually;
  * @param rangeWidth how many consecutive event numbers go to one group, or {@link
  *     #AUTOMATIC_WIDTH}. An open run's record has the width that was chosen
  * @param incompleteAfterMs how long an event may fill before it is marked incomplete; 0 for ever
- * @param storedFullAfterMs {@link #fullAfterMs} as it is stored, where exactly 30 s means never.
- *     {@link #withFullAfterMs} sets it
- * @param retryWindowMs how long after an event's deletion a retry is still compared. Exactly 5
- *     minutes is the default, which gives way when its room is needed; {@link #withRetryWindowMs}
- *     asks for one that doesn't
+ * @param fullAfterMs the same, in a nearly full group that has none of the run ready
+ * @param retryWindowMs how long after an event's deletion a retry is still compared
+ * @param retryWindowGivesWay whether the window shrinks when its room is needed, as the default
+ *     does so that it caps no rate. Otherwise a node sooner refuses new events
  * @param quarantineAfter how many released or expired claims quarantine an event, if three workers
  *     held them and one of those finishes other events
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
@@ -34,8 +33,9 @@ public record RunSettings(
     int subdetectors,
     long rangeWidth,
     int incompleteAfterMs,
-    int storedFullAfterMs,
+    int fullAfterMs,
     int retryWindowMs,
+    boolean retryWindowGivesWay,
     int quarantineAfter,
     long eventSpacing,
     int maxStoppedPercent,
@@ -60,8 +60,6 @@ public record RunSettings(
 
   static final Codec<RunSettings> CODEC = Codec.of(RunSettings.class);
 
-  private static final StandIns DEFAULT_STAND_INS = StandIns.IF_ENOUGH_NODES;
-
   private static final Stages ONE_STAGE = Stages.DEFAULT;
   private static final int WHOLE_BUFFER = 100;
   private static final int NO_HEAD_START = 0;
@@ -69,7 +67,6 @@ public record RunSettings(
   private static final Blocks NO_BLOCKS = Blocks.NONE;
   private static final List<KeptSpan> NO_KEPT_SPANS = List.of();
 
-  private static final int NO_FULL_AFTER = 30_000;
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
   /** The range width that leaves the choice to the controller, when the run opens. */
@@ -82,7 +79,7 @@ public record RunSettings(
     check("subdetectors", subdetectors, 1, Limits.MAX_SUBDETECTORS);
     check("range width", rangeWidth, AUTOMATIC_WIDTH, Limits.MAX_RANGE_WIDTH);
     check("incomplete-after time in ms", incompleteAfterMs, 0, Integer.MAX_VALUE);
-    check("full-after time in ms", storedFullAfterMs, 1, Integer.MAX_VALUE);
+    check("full-after time in ms", fullAfterMs, 0, Integer.MAX_VALUE);
     check("retry window in ms", retryWindowMs, 1, Integer.MAX_VALUE);
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
     check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
@@ -96,13 +93,12 @@ public record RunSettings(
     }
   }
 
-  /** With the defaults for the rest. */
-  @FormerComponents(before = 10)
+  /** With a retry window that holds in full, and the defaults for the rest. */
   public RunSettings(
       int subdetectors,
       long rangeWidth,
       int incompleteAfterMs,
-      int storedFullAfterMs,
+      int fullAfterMs,
       int retryWindowMs,
       int quarantineAfter,
       long eventSpacing,
@@ -112,8 +108,9 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        storedFullAfterMs,
+        fullAfterMs,
         retryWindowMs,
+        false,
         quarantineAfter,
         eventSpacing,
         maxStoppedPercent,
@@ -126,13 +123,12 @@ public record RunSettings(
         NO_KEPT_SPANS);
   }
 
-  /** With the default for the rest. */
-  @FormerComponents(before = 9)
+  /** With a retry window that holds in full, and the defaults for the rest. */
   public RunSettings(
       int subdetectors,
       long rangeWidth,
       int incompleteAfterMs,
-      int storedFullAfterMs,
+      int fullAfterMs,
       int retryWindowMs,
       int quarantineAfter,
       long eventSpacing,
@@ -141,55 +137,71 @@ public record RunSettings(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        storedFullAfterMs,
+        fullAfterMs,
         retryWindowMs,
         quarantineAfter,
         eventSpacing,
         maxStoppedPercent,
-        DEFAULT_STAND_INS);
+        StandIns.IF_ENOUGH_NODES);
   }
 
-  /** With the defaults for the rest. */
-  @FormerComponents(before = 4)
+  /** With a retry window that holds in full, and the defaults for the rest. */
   public RunSettings(
       int subdetectors,
       int rangeWidth,
       int incompleteAfterMs,
-      int storedFullAfterMs,
+      int fullAfterMs,
       int retryWindowMs,
       int quarantineAfter) {
     this(
         subdetectors,
         rangeWidth,
         incompleteAfterMs,
-        storedFullAfterMs,
+        fullAfterMs,
         retryWindowMs,
         quarantineAfter,
         UNKNOWN_SPACING,
         10);
   }
 
+  @FormerComponents(before = 12)
+  static RunSettings from(FormerRunSettings.Before12 stored) {
+    return stored.settings();
+  }
+
+  @FormerComponents(before = 10)
+  static RunSettings from(FormerRunSettings.Before10 stored) {
+    return stored.settings();
+  }
+
+  @FormerComponents(before = 9)
+  static RunSettings from(FormerRunSettings.Before9 stored) {
+    return stored.settings();
+  }
+
+  @FormerComponents(before = 4)
+  static RunSettings from(FormerRunSettings.Before4 stored) {
+    return stored.settings();
+  }
+
   /** The defaults. */
   public static RunSettings of(int subdetectors) {
-    return new RunSettings(
-        subdetectors, AUTOMATIC_WIDTH, 0, NO_FULL_AFTER, DEFAULT_RETRY_WINDOW_MS, 10);
+    return new RunSettings(subdetectors, AUTOMATIC_WIDTH, 0, 0, DEFAULT_RETRY_WINDOW_MS, 10)
+        .withRetryWindowGivingWay(true);
   }
 
-  /**
-   * The retry window that always holds: a node refuses new events sooner than cut it short. Only
-   * the default gives way, so that it caps no rate.
-   */
+  /** The retry window that always holds. */
   public int shortestRetryWindowMs() {
-    return retryWindowGivesWay() ? SHRUNKEN_RETRY_WINDOW_MS : retryWindowMs;
+    return retryWindowGivesWay ? Math.min(retryWindowMs, SHRUNKEN_RETRY_WINDOW_MS) : retryWindowMs;
   }
 
-  public boolean retryWindowGivesWay() {
-    return retryWindowMs == DEFAULT_RETRY_WINDOW_MS;
-  }
-
-  /** With a window that holds in full. 5 minutes get 1 ms more, to tell them from the default. */
+  /** With a window that holds in full. */
   public RunSettings withRetryWindowMs(int ms) {
-    return with(draft -> draft.retryWindowMs = ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms);
+    return withRetryWindowGivingWay(false).with(draft -> draft.retryWindowMs = ms);
+  }
+
+  public RunSettings withRetryWindowGivingWay(boolean givesWay) {
+    return with(draft -> draft.retryWindowGivesWay = givesWay);
   }
 
   public RunSettings withRangeWidth(long width) {
@@ -200,20 +212,8 @@ public record RunSettings(
     return with(draft -> draft.incompleteAfterMs = ms);
   }
 
-  /**
-   * How long an event may fill in a nearly full group that has none of the run ready, before it is
-   * marked incomplete; 0, the default, for ever.
-   */
-  public int fullAfterMs() {
-    return storedFullAfterMs == NO_FULL_AFTER ? 0 : storedFullAfterMs;
-  }
-
-  /** 30 s get 1 ms more, to tell them from never. */
   public RunSettings withFullAfterMs(int ms) {
-    check("full-after time in ms", ms, 0, Integer.MAX_VALUE);
-    return with(
-        draft ->
-            draft.storedFullAfterMs = ms == 0 ? NO_FULL_AFTER : ms == NO_FULL_AFTER ? ms + 1 : ms);
+    return with(draft -> draft.fullAfterMs = ms);
   }
 
   public RunSettings withQuarantineAfter(int claims) {
@@ -310,8 +310,9 @@ public record RunSettings(
   private final class Draft {
     long rangeWidth = rangeWidth();
     int incompleteAfterMs = incompleteAfterMs();
-    int storedFullAfterMs = storedFullAfterMs();
+    int fullAfterMs = fullAfterMs();
     int retryWindowMs = retryWindowMs();
+    boolean retryWindowGivesWay = retryWindowGivesWay();
     int quarantineAfter = quarantineAfter();
     long eventSpacing = eventSpacing();
     int maxStoppedPercent = maxStoppedPercent();
@@ -328,8 +329,9 @@ public record RunSettings(
           subdetectors,
           rangeWidth,
           incompleteAfterMs,
-          storedFullAfterMs,
+          fullAfterMs,
           retryWindowMs,
+          retryWindowGivesWay,
           quarantineAfter,
           eventSpacing,
           maxStoppedPercent,

@@ -2,34 +2,39 @@ package org.evbuf.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The layout of a record that has {@link FormerComponents}. */
 final class ChangedLayout implements Layout {
   /** A former layout, and the mark of the one that replaced it. */
-  private record Former(
-      Constructor<?> constructor, List<Function<ByteBuf, Object>> parts, int nextMark) {
-    static Former of(Constructor<?> constructor) {
-      constructor.setAccessible(true);
+  private record Former(Executable maker, List<Function<ByteBuf, Object>> parts, int nextMark) {
+    static Former of(Executable maker) {
+      maker.setAccessible(true);
       return new Former(
-          constructor,
-          Arrays.stream(constructor.getParameters()).map(ChangedLayout::readerOf).toList(),
-          -constructor.getAnnotation(FormerComponents.class).before());
+          maker,
+          Arrays.stream(maker.getParameters()).map(ChangedLayout::readerOf).toList(),
+          -maker.getAnnotation(FormerComponents.class).before());
     }
 
     Object read(ByteBuf in) {
+      Object[] components = parts.stream().map(part -> part.apply(in)).toArray();
       try {
-        return constructor.newInstance(parts.stream().map(part -> part.apply(in)).toArray());
+        return maker instanceof Method factory
+            ? factory.invoke(null, components)
+            : ((Constructor<?>) maker).newInstance(components);
       } catch (InvocationTargetException e) {
-        throw Layout.refused(e.getTargetException(), constructor.getName());
+        throw Layout.refused(e.getTargetException(), maker.getDeclaringClass().getName());
       } catch (ReflectiveOperationException e) {
-        throw new LinkageError("cannot call " + constructor, e);
+        throw new LinkageError("cannot call " + maker, e);
       }
     }
   }
@@ -49,8 +54,9 @@ final class ChangedLayout implements Layout {
   /** The layout of the record's present components is all of it, if they never changed. */
   static Layout around(Layout current, Class<?> record) {
     List<Former> formers =
-        Arrays.stream(record.getDeclaredConstructors())
-            .filter(constructor -> constructor.isAnnotationPresent(FormerComponents.class))
+        Stream.<Executable[]>of(record.getDeclaredConstructors(), record.getDeclaredMethods())
+            .flatMap(Arrays::stream)
+            .filter(maker -> maker.isAnnotationPresent(FormerComponents.class))
             .map(Former::of)
             .sorted(Comparator.comparingInt(Former::nextMark).reversed())
             .toList();

@@ -7,14 +7,15 @@ import java.lang.annotation.Target;
 
 /**
  * Marks the constructor whose parameters are the components that a record was stored with before a
- * disk format changed them. Such bytes are read through it.
+ * disk format changed them. Such bytes are read through it. A static factory serves too, where
+ * their meaning has changed.
  *
  * <p>Logs and checkpoints mix the records of several formats, so each must tell its own. The record
  * is therefore written after one byte: the format that changed it, negated. Its oldest form has no
  * such byte, and so must never begin with one like it.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target(ElementType.CONSTRUCTOR)
+@Target({ElementType.CONSTRUCTOR, ElementType.METHOD})
 public @interface FormerComponents {
   /** The disk format that replaced these components. */
   int before();

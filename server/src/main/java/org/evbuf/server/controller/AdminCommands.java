@@ -134,7 +134,7 @@ public final class AdminCommands {
     return map.run(run).map(action).orElseGet(() -> invalid("run " + run + " has not been opened"));
   }
 
-  /** The default window and one of 5 minutes that was asked for would look alike. */
+  /** The default window and one of 5 minutes that was asked for are easily confused. */
   private static String difference(RunSettings has, RunSettings wanted) {
     return has.retryWindowGivesWay() && !wanted.retryWindowGivesWay()
         ? "the default retry window, which gives way, and " + has

@@ -124,8 +124,8 @@ class RetryWindowTest {
   }
 
   private static RunSettings withWindow(int windowMs) {
-    return new RunSettings(
-        SETTINGS.subdetectors(), WIDTH, 0, SETTINGS.storedFullAfterMs(), windowMs, 10);
+    return new RunSettings(SETTINGS.subdetectors(), WIDTH, 0, SETTINGS.fullAfterMs(), windowMs, 10)
+        .withRetryWindowGivingWay(windowMs == SETTINGS.retryWindowMs());
   }
 
   private void pass(int durationMs) {

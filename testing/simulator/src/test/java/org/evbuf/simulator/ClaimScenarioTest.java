@@ -59,7 +59,7 @@ class ClaimScenarioTest {
 
   @Test
   void retryAfterDeleteIsComparedThenForgottenAndNeverBringsTheEventBack() {
-    Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 30_000, 20_000, 10));
+    Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 0, 20_000, 10));
     assertThat(scenario.put(0, 0, bytes("first"))).isEqualTo(Answer.SAVED);
     Claim claim = scenario.claimOne();
     assertThat(scenario.act(claim, DELETE)).isEqualTo(Answer.OK);
@@ -90,7 +90,8 @@ class ClaimScenarioTest {
 
   @Test
   void quarantineNeedsThreeWorkers() {
-    Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 30_000, 300_000, 3));
+    Scenario scenario =
+        new Scenario(3, new RunSettings(1, 64, 0, 0, 300_000, 3).withRetryWindowGivingWay(true));
     scenario.save(0);
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(scenario.claim(options(Queue.READY).withWorker(1))).hasSize(1);

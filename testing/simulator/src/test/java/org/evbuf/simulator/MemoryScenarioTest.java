@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class MemoryScenarioTest {
   @Test
   void pastTheRetryWindowAWinningKeepOrDeleteIsFinishedNotStale() {
-    Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 30_000, 1_000, 10));
+    Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 0, 1_000, 10));
     scenario.save(0);
     Claim filter = scenario.claimOne();
     assertThat(scenario.act(filter, KEEP)).isEqualTo(Answer.OK);
@@ -35,7 +35,9 @@ class MemoryScenarioTest {
 
   @Test
   void aHungFilterDoesNotKeepABufferFullOfHalfBuiltEvents() {
-    Scenario scenario = new Scenario(3, new RunSettings(2, 1, 0, 2_000, 300_000, 10));
+    Scenario scenario =
+        new Scenario(
+            3, new RunSettings(2, 1, 0, 2_000, 300_000, 10).withRetryWindowGivingWay(true));
     scenario.save(0);
     assertThat(scenario.put(0, 1, new byte[1])).isEqualTo(Answer.SAVED);
     assertThat(scenario.claim(options(Queue.READY).withLease(Duration.ofMinutes(10)))).hasSize(1);

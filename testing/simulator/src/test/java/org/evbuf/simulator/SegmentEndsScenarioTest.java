@@ -28,7 +28,8 @@ class SegmentEndsScenarioTest {
     Layout layout = new Layout(usual.shape(), 1, SEGMENTS, sizes, usual.indexBytes());
     RunSettings two = RunSettings.of(2);
     RunSettings patient =
-        new RunSettings(2, 1, 0, 3_600_000, two.retryWindowMs(), two.quarantineAfter());
+        new RunSettings(2, 1, 0, 3_600_000, two.retryWindowMs(), two.quarantineAfter())
+            .withRetryWindowGivingWay(true);
     return new Scenario(new Simulation(1, layout, null), patient);
   }
 

@@ -30,8 +30,7 @@ class SpacingScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {10_000, 1_000_000_000, Limits.MAX_EVENT_SPACING})
   void wideRangesAreFilledReadCountedAndForgotten(long spacing) {
-    scenario =
-        new Scenario(3, new RunSettings(1, 0, 0, 30_000, 1_000, 10).withEventSpacing(spacing));
+    scenario = new Scenario(3, new RunSettings(1, 0, 0, 0, 1_000, 10).withEventSpacing(spacing));
     List<Long> events =
         LongStream.range(0, 200)
             .map(nth -> Long.MAX_VALUE + (nth - 100) * spacing)

@@ -175,7 +175,7 @@ class StoppedGroupsScenarioTest {
 
   @Test
   void aLoneSurvivorIsBelievedAndNothingIsMarkedForSpace() {
-    start(3, 1, new RunSettings(2, 1, 0, 1_000, 300_000, 10));
+    start(3, 1, new RunSettings(2, 1, 0, 1_000, 300_000, 10).withRetryWindowGivingWay(true));
     for (int event = 0; event < 9; event++) {
       scenario.save(event);
     }

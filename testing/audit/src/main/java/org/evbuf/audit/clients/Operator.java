@@ -26,10 +26,8 @@ import org.evbuf.protocol.Tokens;
 final class Operator {
   private static final int INCOMPLETE_AFTER_MS = 1500;
   private static final int FULL_AFTER_MS = 2000;
-
-  /** The default as it is stored, since the audit also runs on releases without its setter. */
-  private static final int NO_FULL_AFTER = 30_000;
-
+  private static final int NO_FULL_AFTER = 0;
+  private static final int DEFAULT_WINDOW_MS = RunSettings.of(1).retryWindowMs();
   private static final long RUN_US = 10_000_000;
   private static final int LONG_WINDOW_MS = 60_000;
   private static final int WIDE_SUBDETECTORS = 40;
@@ -82,7 +80,7 @@ final class Operator {
 
   /** The same, with events of many fragments and the default retry window or the long one. */
   synchronized boolean leaveWideRun(boolean defaultWindow) {
-    int windowMs = defaultWindow ? RunSettings.of(1).retryWindowMs() : LONG_WINDOW_MS;
+    int windowMs = defaultWindow ? DEFAULT_WINDOW_MS : LONG_WINDOW_MS;
     away = open(WIDE_SUBDETECTORS, 0, NO_FULL_AFTER, windowMs);
     return away;
   }
@@ -130,14 +128,14 @@ final class Operator {
       int subdetectors, int incompleteAfterMs, int fullAfterMs, int retryWindowMs) {
     // A number whose opening was in doubt may be taken, with other settings.
     long run = ++lastRun;
+    RunSettings usual =
+        RunSettings.of(subdetectors)
+            .withRangeWidth(EventSource.RANGE_WIDTH)
+            .withIncompleteAfterMs(incompleteAfterMs)
+            .withFullAfterMs(fullAfterMs)
+            .withQuarantineAfter(3);
     RunSettings plain =
-        new RunSettings(
-            subdetectors,
-            EventSource.RANGE_WIDTH,
-            incompleteAfterMs,
-            fullAfterMs,
-            retryWindowMs,
-            3);
+        retryWindowMs == DEFAULT_WINDOW_MS ? usual : usual.withRetryWindowMs(retryWindowMs);
     RunSettings settings = standIns ? plain.withStandIns(true) : plain;
     long startUs = history.nowUs();
     if (Recorder.answerOf(() -> JavaDriver.await(admin.openRun(run, settings))) != Answer.OK) {

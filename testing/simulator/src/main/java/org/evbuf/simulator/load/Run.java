@@ -41,6 +41,7 @@ final class Run {
             random.between(3, 5));
     settings =
         settings
+            .withRetryWindowGivingWay(settings.retryWindowMs() == 300_000)
             .withMaxFillPercent(random.oneOf(100, 100, 100, 30, 5))
             .withPartialStreams(Decisions.drawPartialStreams(random, settings.subdetectors()))
             .withHeadStartMs(random.oneOf(0, 0, 1_000, 60_000));
@@ -62,12 +63,22 @@ final class Run {
   /** Fills the buffer within seconds, and has no timeout for events that lack a fragment. */
   static Run large(long number, SeededRandom random) {
     return new Run(
-        number, new RunSettings(3, 2, 0, random.between(200, 1_000), 300_000, 3), 7_000, 0, 1);
+        number,
+        new RunSettings(3, 2, 0, random.between(200, 1_000), 300_000, 3)
+            .withRetryWindowGivingWay(true),
+        7_000,
+        0,
+        1);
   }
 
   /** Its second readout is dead, and nothing but a full buffer or the close ends its events. */
   static Run halfBuilt(long number) {
-    return new Run(number, new RunSettings(2, 1, 0, 1_000, 300_000, 3), 600, 0, 1);
+    return new Run(
+        number,
+        new RunSettings(2, 1, 0, 1_000, 300_000, 3).withRetryWindowGivingWay(true),
+        600,
+        0,
+        1);
   }
 
   /** The same run, most often in two stages, and perhaps held or with its claims delayed. */
