@@ -128,15 +128,16 @@ class Writer:
             return  # The fragments are the parent's to send.
         self._check_caller()
         sender = self._sender
-        sender.give_up_at = min(sender.give_up_at, time.monotonic() + self._timeout_s)
+        give_up_at = min(sender.give_up_at, time.monotonic() + self._timeout_s)
+        sender.give_up_at = give_up_at
         sender.work.notify_all()
         settled = sender.settled
         while not sender.progress.wait_for(lambda: sender.ended, _HELD_UP_S):
             if sender.settled > settled:
                 settled = sender.settled
             elif sender.reporting and not sender.has_rescuer:
-                sender.rescue(max(sender.give_up_at, time.monotonic() + _HELD_UP_S))
-            elif time.monotonic() >= sender.give_up_at + _HELD_UP_S or sys.is_finalizing():
+                sender.rescue(max(give_up_at, time.monotonic() + _HELD_UP_S))
+            elif time.monotonic() >= give_up_at + _HELD_UP_S or sys.is_finalizing():
                 self._raise_held_up()
         self._closer.dismiss()
         self._failures.raise_all()
