@@ -55,12 +55,12 @@ final class FormerRunSettings {
       @Usually("NO_PARTIAL_STREAMS") List<PartialStream> partialStreams,
       @Usually("NO_BLOCKS") Blocks blocks,
       @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans) {
-    private static final Stages ONE_STAGE = Stages.DEFAULT;
-    private static final int WHOLE_BUFFER = 100;
-    private static final int NO_HEAD_START = 0;
-    private static final List<PartialStream> NO_PARTIAL_STREAMS = List.of();
-    private static final Blocks NO_BLOCKS = Blocks.NONE;
-    private static final List<KeptSpan> NO_KEPT_SPANS = List.of();
+    static final Stages ONE_STAGE = Stages.DEFAULT;
+    static final int WHOLE_BUFFER = 100;
+    static final int NO_HEAD_START = 0;
+    static final List<PartialStream> NO_PARTIAL_STREAMS = List.of();
+    static final Blocks NO_BLOCKS = Blocks.NONE;
+    static final List<KeptSpan> NO_KEPT_SPANS = List.of();
 
     RunSettings settings() {
       RunSettings first = start.settings();
