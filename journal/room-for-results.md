@@ -19,20 +19,23 @@ Until 0.13.0 a full group had one reserve for each stage, less all results in th
 `ResultRoom` has them all. A stage's *backlog* is its run's results in all later stages of one group.
 
 1. A run that has room for new events has room for results.
-2. Otherwise the backlog may grow, from where it stood when the stage last had room for claims, by a quarter of the group's part of the room above the last reserve. Each stuck run so leaves most of that to the next.
+2. Otherwise the backlog may take a quarter of the group's part of the room above the last reserve. Each stuck run so leaves most of that to the next.
    At its share a run also gets no more than a sixteenth of its payloads and results, or 34 KiB if that is more.
 3. Failing that, a result borrows from its stage's reserve of 34 KiB, if the backlog is within that, or within half of it beside other runs. Nothing is lent for a held stage.
    The entry says which results borrow, and the event owes the reserve until its result is replaced or deleted. Every replica sets aside what is not lent.
-4. From 85% of a node or of its share on, a claim passes a run by if its stage's largest result would not fit for each claim that is out, and another run that the worker serves can use it.
+4. A verdict without room waits. But it *gives way*, and gets `FULL` at once, if another run has events for the same workers, has lately had some, or has room for new ones. So it does after a minute in which its stage has had only refusals, since a run that has ended in this group may have events in others.
+   A loop that serves several runs then gives the event back.
+5. An event whose claim has ended twice after such a refusal is *set aside*. It is offered again, in its old turn, once there is room for a result like the last one refused. Without room, one is tried every 10 s, as its filter may decide otherwise by now. Only the owner knows which events are set aside.
 
 Archivers need no room. A stage whose later stages are empty has no backlog and all its reserve. So a full buffer drains from the last stage backward.
 
 ## What failed
 
-- With one limit for claims and verdicts, a worker's loop filled with verdicts that had fitted when their events were claimed. Two stuck runs then stopped a farm of two slots. Hence verdicts are measured from the last time with room, and claims from zero with a margin of two.
+- In 0.14.0 claims passed by a run whose largest result might not fit. That [broke head starts](bugs/head-start-yields-without-room-for-results.md) and held up the run's deletes. And whatever the margin, [a loop could fill](bugs/two-stuck-runs-stop-a-third.md) with verdicts that had fitted when their events were claimed.
+- Setting an event aside at its first refusal would save a try, but `HEAD_START` gives each event two.
 - A reserve of three largest results made `ReturningFullScenarioTest`'s events no longer fit.
 - Half of the reserve for a lone run was too little beside an overfull replica.
 
 ## Cost
 
-Reserves are 7% larger, and each packet between nodes has 8 more bytes. Workers that serve several runs give a run without room for results no deletes either, while another run needs them.
+Reserves are 7% larger, and each packet between nodes has 8 more bytes. An event whose verdict gives way is filtered up to twice in vain.

@@ -1,15 +1,14 @@
-# In a full buffer, two runs whose results nobody takes can stop a third
+# In a full buffer, runs whose results nobody took could stop another
 
-Status: open
+Status: fixed
 
-Harm: stall
+**Found by** `StuckRunsScenarioTest`, after changes that only moved messages in time.
 
-Meanwhile: Start their workers or archivers.
+**How it showed.** Two or three runs had no archiver, or a later stage without workers, and no hold. A further run that shared their workers stayed at 257 ready events.
 
-**Found by** `StuckRunsScenarioTest`, after changes that only moved messages in time. One of its cases failed, and after the next change another did instead.
+**Cause.** The stuck runs had not used up the reserve, as was first guessed. In the traced stop nothing was lent, and no result of the waiting run had ever been refused.
+The same six verdicts of one stuck run were refused over and over, and six is all that a loop of two slots holds. The owner had expected room for them when it gave out the claims, and could do nothing about it afterwards.
 
-**How it shows.** Two or three runs have no archiver, or a later stage without workers, and no hold. A further run that shares their workers stayed at 257 ready events.
+**Fix.** It shares its root with [the lost head start](head-start-yields-without-room-for-results.md). The owner now tells the worker when a refused verdict should give way, and a loop then gives the event back.
 
-**Likely cause,** not traced. Each run may borrow half of a stage's reserve for results, so two can take it all. [No reserve is enough for any number of runs](stuck-runs-can-owe-a-whole-reserve.md), but that doesn't show that two must stop a third.
-
-**Test.** `StuckRunsScenarioTest.aRunDrainsBesideSeveralThatAreStuckAndNotHeld` has both cases, on ten seeds. They used to pass on one. The cases with one such run, and with three held ones, must pass.
+**Tests.** `StuckRunsScenarioTest.aRunDrainsBesideSeveralThatAreStuckAndNotHeld`, on ten seeds. Some of the ordinary seeds end in such a drain too.

@@ -68,7 +68,8 @@ public interface Claim {
   /**
    * Keeps the event in up to 16 streams, and saves the filter's result with it in the same step. A
    * repeat succeeds, and the first keep's streams and result stay. It gets {@code FULL}, and the
-   * claim stands, if a full buffer has no room for the result.
+   * claim stands, if a full buffer has no room for the result. A worker that serves several runs
+   * should then {@link #giveBack} the event.
    *
    * @param result up to 16 KiB, which are copied
    */

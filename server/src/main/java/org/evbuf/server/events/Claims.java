@@ -126,6 +126,9 @@ final class Claims {
     index.snapshot.touch(event);
     if (action.kind().finishes()) {
       event.run.onServed(event.stage, index.counters.timeMs);
+      if (event.isSetAside()) {
+        event.run.results.onRetried(event.stage, Decision.extraBytes(action.stream(), result));
+      }
     }
     switch (action.kind()) {
       case RENEW -> renew(event);
@@ -231,6 +234,9 @@ final class Claims {
   }
 
   private void requeue(Event event) {
+    if (event.verdictRefused && !event.isSetAside()) {
+      event.claimsWithoutRoom++;
+    }
     endClaim(event);
     if (event.isSpared()) {
       index.moveOn(event, Stages.ARCHIVE);
@@ -243,6 +249,7 @@ final class Claims {
     event.token = 0;
     event.dueMs = 0;
     event.workerProven = false;
+    event.verdictRefused = false;
   }
 
   private void delete(Event event) {
@@ -285,7 +292,6 @@ final class Claims {
     }
     event.result = result.length == 0 ? Decision.NO_RESULT : result;
     event.lender = (byte) (borrowed ? event.stage : Stages.NONE);
-    event.run.results.onVerdict(event.stage, event.decisionBytes());
     event.run.count(event, 1);
     leaveStage(event, stageAfter(event, action));
   }

@@ -150,6 +150,12 @@ final class Event extends Item {
   /** Whether a verdict on it has come too late, since it was last claimed. */
   boolean outlastedLease;
 
+  /** Whether a verdict under its current claim has found no {@link ResultRoom room}. */
+  boolean verdictRefused;
+
+  /** How many claims in its present stage have ended like that, up to two. */
+  byte claimsWithoutRoom;
+
   boolean awaitsLateCopy;
 
   /** How often in a row this replica, as the owner, has asked in vain for its payloads. */
@@ -179,6 +185,10 @@ final class Event extends Item {
   }
 
   /** Whether an archiver has yet to delete it. */
+  boolean isSetAside() {
+    return claimsWithoutRoom == 2;
+  }
+
   boolean isKept() {
     return stage == Stages.ARCHIVE;
   }

@@ -129,6 +129,7 @@ final class EventIndex {
    */
   void moveOn(Event event, int wanted) {
     int stage = event.run.keptSpans.cover(event.number) ? Stages.ARCHIVE : wanted;
+    event.claimsWithoutRoom = 0;
     advance(event, EventState.WAITING, stage);
     event.laterAttempts = 0;
     event.dueMs = 0;
@@ -161,10 +162,12 @@ final class EventIndex {
   void swap(Event event, EventState state) {
     snapshot.touch(event);
     place(event, state, event.stage);
-    if (state == EventState.WAITING) {
-      listOf(event).addInOrder(event);
-    } else {
+    if (state == EventState.CLAIMED) {
       listOf(event).addFirst(event);
+    } else if (event.isSetAside()) {
+      listOf(event).addLast(event);
+    } else {
+      listOf(event).addInOrder(event);
     }
   }
 

@@ -27,7 +27,7 @@ final class EventQueue {
   /** The list that the event is about to join. */
   EventList joinedBy(Event event) {
     Run run = event.run;
-    EventList list = run.waitingIn(event.stage);
+    EventList list = event.isSetAside() ? run.asideIn(event.stage) : run.waitingIn(event.stage);
     if (list.size == 0 && !runs.contains(run)) {
       runs.removeIf(other -> other.waitingLists().allMatch(each -> each.size == 0));
       runs.add(run);
@@ -43,19 +43,20 @@ final class EventQueue {
   @Nullable Event first(Optional<Runs> wanted, boolean suspects) {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
-      EventList list = offered(runs.get(i), wanted);
-      Event first = list == null ? null : firstOf(list, wanted);
-      while (!suspects
-          && first != null
-          && queue == Queue.READY
-          && ClaimSelector.mayHaveKilled(first)) {
-        first = first.next;
-      }
-      if (first != null && (oldest == null || goesBefore(first, oldest))) {
-        oldest = first;
+      Run run = runs.get(i);
+      int stage = offeredStage(run, wanted);
+      if (stage != Stages.NONE) {
+        oldest = earlier(oldest, firstOf(run.waitingIn(stage), wanted, suspects));
+        if (offersAside(run, stage)) {
+          oldest = earlier(oldest, firstOf(run.asideIn(stage), wanted, suspects));
+        }
       }
     }
     return oldest;
+  }
+
+  private static @Nullable Event earlier(@Nullable Event oldest, @Nullable Event event) {
+    return event != null && (oldest == null || goesBefore(event, oldest)) ? event : oldest;
   }
 
   /** Of the first events of all stages that give out claims, the one that has waited longest. */
@@ -80,18 +81,29 @@ final class EventQueue {
     return leadMs == 0 ? event.order < other.order : leadMs > 0;
   }
 
-  private @Nullable Event firstOf(EventList list, Optional<Runs> wanted) {
-    return queue == Queue.KEPT && wanted.isPresent() && !wanted.get().streams().isEmpty()
-        ? list.firstInStreamsOf(wanted.get())
-        : list.first;
+  private @Nullable Event firstOf(EventList list, Optional<Runs> wanted, boolean suspects) {
+    Event first =
+        queue == Queue.KEPT && wanted.isPresent() && !wanted.get().streams().isEmpty()
+            ? list.firstInStreamsOf(wanted.get())
+            : list.first;
+    while (!suspects
+        && first != null
+        && queue == Queue.READY
+        && ClaimSelector.mayHaveKilled(first)) {
+      first = first.next;
+    }
+    return first;
   }
 
   /** It counts every stream of the runs. */
   int size(Optional<Runs> wanted) {
     int size = 0;
     for (int i = 0; i < runs.size(); i++) {
-      EventList list = offered(runs.get(i), wanted);
-      size += list == null ? 0 : list.size;
+      Run run = runs.get(i);
+      int stage = offeredStage(run, wanted);
+      if (stage != Stages.NONE) {
+        size += run.waitingIn(stage).size + (offersAside(run, stage) ? run.asideIn(stage).size : 0);
+      }
     }
     return size;
   }
@@ -100,16 +112,20 @@ final class EventQueue {
     for (Run run : runs) {
       for (int stage = 0; stage < (queue == Queue.KEPT ? 1 : run.stages().filters()); stage++) {
         lists.add(run.waitingIn(queue == Queue.KEPT ? Stages.ARCHIVE : stage));
+        if (queue == Queue.READY && offersAside(run, stage)) {
+          lists.add(run.asideIn(stage));
+        }
       }
     }
   }
 
-  /** The run's list from which such a claim may take events now. */
-  private @Nullable EventList offered(Run run, Optional<Runs> wanted) {
+  /** The run's stage from which such a claim may take events now, or {@link Stages#NONE}. */
+  private int offeredStage(Run run, Optional<Runs> wanted) {
     Runs choice = wanted.orElse(Runs.ALL);
-    int stage = choice.includes(run.number) ? run.stageFor(queue, choice.stage()) : Stages.NONE;
-    return stage == Stages.NONE || resultRoom.withholds(run, stage, choice)
-        ? null
-        : run.waitingIn(stage);
+    return choice.includes(run.number) ? run.stageFor(queue, choice.stage()) : Stages.NONE;
+  }
+
+  private boolean offersAside(Run run, int stage) {
+    return run.asideIn(stage).size > 0 && resultRoom.offersAside(run, stage);
   }
 }

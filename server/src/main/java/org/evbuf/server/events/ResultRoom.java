@@ -3,9 +3,7 @@ package org.evbuf.server.events;
 import java.util.Objects;
 import java.util.function.LongToIntFunction;
 import org.evbuf.protocol.Action;
-import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Queue;
-import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Stages;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +22,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Archivers need no room. Once the later stages are empty, a stage has no backlog and all its
  * reserve. So a full buffer drains from the last stage backward.
+ *
+ * <p>A verdict without room must not keep its worker from other events, so it may have to {@link
+ * #givesWay give way}. An event that has come back like that twice is <em>set aside</em> until
+ * there is room. No event loses its turn before it has been tried.
  */
 public final class ResultRoom {
   /** At its share, a run's backlog may be this much smaller than all that it holds. */
   private static final int HELD_PER_BACKLOG = 16;
+
+  /** A stage that has had only refusals for so long waits for more than an archiver's next file. */
+  private static final int STUCK_MS = 60_000;
 
   /**
    * What the group's replicas have left.
    *
    * @param freeBytes of the room for new events, which is 0 or less in a full buffer
    * @param backlogBytes of the room beyond that
-   * @param nearlyFull whether one of them is 85% full
    */
-  public record Credit(long freeBytes, long backlogBytes, boolean nearlyFull) {}
+  public record Credit(long freeBytes, long backlogBytes) {}
 
   /** The room of a result whose entry has yet to be applied. */
   public static final class Booking {
@@ -56,7 +60,7 @@ public final class ResultRoom {
   private final EventIndex index;
   private final long[] bookedLoanBytes = new long[Stages.MOST_FILTERS];
   private long bookedBytes;
-  private Credit credit = new Credit(Long.MAX_VALUE, Long.MAX_VALUE, false);
+  private Credit credit = new Credit(Long.MAX_VALUE, Long.MAX_VALUE);
   private int reserveBytes;
 
   private LongToIntFunction sharePermille = run -> 0;
@@ -94,14 +98,15 @@ public final class ResultRoom {
   public @Nullable Booking book(Action action, int bytes) {
     Event event = Objects.requireNonNull(handedOnBy(action));
     Run run = event.run;
-    run.results.onVerdict(event.stage, bytes);
-    // Claims that went out while there was room should get their verdicts in.
-    boolean borrowed = !fitsCredit(run, run.results.growthBytes(event.stage), bytes);
+    boolean borrowed = !fitsCredit(run, event.stage, bytes);
     // A held stage would owe the reserve for as long as its hold lasts.
     int next = event.isSpared() ? Stages.ARCHIVE : Claims.stageAfter(event, action);
     if (borrowed && (run.stages().holds(next) || !fitsReserve(run, event.stage, bytes))) {
+      event.verdictRefused = true;
+      run.results.onRefused(event.stage, bytes, index.clockMs.getAsLong());
       return null;
     }
+    run.results.onAccepted(event.stage);
     Booking booking = new Booking(run, event.stage, bytes, borrowed);
     count(booking, bytes);
 
@@ -121,7 +126,8 @@ public final class ResultRoom {
     }
   }
 
-  private boolean fitsCredit(Run run, long backlogBytes, long bytes) {
+  private boolean fitsCredit(Run run, int stage, long bytes) {
+    long backlogBytes = run.results.backlogBytes(stage);
     boolean atShare = isAtShare(run);
     if (!atShare && bookedBytes + bytes <= credit.freeBytes) {
       return true;
@@ -163,68 +169,58 @@ public final class ResultRoom {
     return bytes;
   }
 
-  /** With a margin, as the credit may fall before the verdicts come. */
   private boolean fits(Run run, int stage, long bytes) {
     int next = stage + 1 < run.stages().filters() ? stage + 1 : Stages.ARCHIVE;
     return bytes == 0
-        || fitsCredit(run, run.results.backlogBytes(stage), 2 * bytes)
+        || fitsCredit(run, stage, bytes)
         || (!run.stages().holds(next) && fitsReserve(run, stage, bytes));
   }
 
-  /** Whether the largest result that the stage has given would find no room now. */
+  /** Whether results wait that would find no room now. */
   boolean stalls(Run run, int stage) {
-    return stage != Stages.ARCHIVE && !fits(run, stage, run.results.largestBytes(stage, 0));
+    return stage != Stages.ARCHIVE
+        && (run.asideIn(stage).size > 0 || wasRefusedLately(run, stage))
+        && !fits(run, stage, run.results.wantedBytes(stage));
+  }
+
+  private boolean wasRefusedLately(Run run, int stage) {
+    return index.clockMs.getAsLong() - Run.LATELY_MS < run.results.lastRefusedMs(stage);
   }
 
   /**
-   * Whether a claim must pass the run by. A worker whose verdict waits for room is lost to the
-   * other runs that it serves. So if one of them needs it, it gets only as many of this run's
-   * events as there is room for results. If none does, it may as well wait, and deletes go on.
+   * Whether a claim may take an event that was set aside. Without room one is tried now and then,
+   * as its filter may give another verdict by now.
    */
-  boolean withholds(Run run, int stage, Runs choice) {
-    if (stage == Stages.ARCHIVE) {
-      return false;
-    }
-    long eachBytes = run.results.largestBytes(stage, lacksRoom(run) ? reserveBytes / 2 : 0);
-    if (eachBytes == 0) {
-      return false;
-    }
-    boolean stalls = stalls(run, stage);
-    if (!stalls && run.results.largestBytes(stage, 0) > 0) {
-      run.results.onRoomy(stage, index.clockMs.getAsLong());
-    }
+  boolean offersAside(Run run, int stage) {
     long claims = (long) run.claimedIn(stage) + index.promised.size;
-    return (credit.nearlyFull || isNearShare(run))
-        && (stalls || (claims > 0 && !fitsClaims(run, stage, (claims + 1) * eachBytes)))
-        && index.active.all().stream()
-            .anyMatch(other -> other.number != run.number && needsWorkers(other, choice));
+    return fits(run, stage, (claims + 1) * run.results.wantedBytes(stage))
+        || (claims == 0 && !wasRefusedLately(run, stage));
   }
 
-  /** A share that is nearly full may be used up by the time of the verdicts. */
-  private boolean fitsClaims(Run run, int stage, long bytes) {
-    return fits(run, stage, bytes) && (!isNearShare(run) || bytes <= backlogAtShareBytes(run));
-  }
-
-  private boolean isNearShare(Run run) {
-    return sharePermille.applyAsInt(run.number) >= BusySignal.FALL_PERMILLE;
-  }
-
-  private boolean lacksRoom(Run run) {
-    return credit.freeBytes < reserveBytes / 2 || isAtShare(run);
+  /**
+   * Whether an action that has just found no room should be given up, so that its worker can serve
+   * other runs. Otherwise it may as well wait, which saves filtering the event again.
+   */
+  public boolean givesWay(Action action) {
+    Event event = Objects.requireNonNull(handedOnBy(action));
+    Run run = event.run;
+    // A run that has ended here may still have events in other groups.
+    return run.results.firstRefusedMs(event.stage) < index.clockMs.getAsLong() - STUCK_MS
+        || index.active.all().stream()
+            .anyMatch(other -> !other.equals(run) && needsWorkersOf(event, other));
   }
 
   /** Its events may be in other groups, so it is enough that some were here lately, or can come. */
-  private boolean needsWorkers(Run run, Runs choice) {
-    int stage =
-        choice.includes(run.number) ? run.stageFor(Queue.READY, choice.stage()) : Stages.NONE;
-    if (stage == Stages.NONE || stage == Stages.ARCHIVE) {
-      return false;
-    }
-    long nowMs = index.clockMs.getAsLong();
-    boolean hasEvents =
-        run.waitingIn(stage).size > 0
-            || run.isServed(stage, nowMs)
-            || (!run.config().closed() && !lacksRoom(run));
-    return hasEvents && (nowMs - Run.LATELY_MS < run.results.roomyMs(stage) || !stalls(run, stage));
+  private boolean needsWorkersOf(Event event, Run other) {
+    int named = other.stageFor(Queue.READY, event.run.stages().nameOf(event.stage));
+    return needsWorkers(other, named)
+        || (event.stage == 0 && needsWorkers(other, other.stageFor(Queue.READY, "")));
+  }
+
+  private boolean needsWorkers(Run run, int stage) {
+    return stage != Stages.NONE
+        && (run.awaitsFiltersIn(stage)
+            || run.isServed(stage, index.clockMs.getAsLong())
+            || (!run.config().closed() && credit.freeBytes > 0 && !isAtShare(run)));
   }
 }

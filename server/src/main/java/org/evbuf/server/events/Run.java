@@ -178,6 +178,9 @@ final class Run extends Item {
   /** By stage, the events that can be claimed unless it is held. */
   private final @Nullable EventList[] waiting = new EventList[Stages.ARCHIVE + 1];
 
+  /** Likewise those that are {@link ResultRoom set aside}, which only their owner knows. */
+  private final @Nullable EventList[] aside = new EventList[Stages.ARCHIVE + 1];
+
   private Stages stages = Stages.DEFAULT;
 
   /** The payloads of the events that an archiver has yet to delete, held here or not. */
@@ -340,7 +343,6 @@ final class Run extends Item {
 
   /** Call when a filter deletes or keeps one of its events. */
   void onFiltered(Event event, long nowMs) {
-    results.onVerdict(event.stage, 0);
     lastHeldMs = event.claimedMs == 0 ? lastHeldMs : nowMs - event.claimedMs;
   }
 
@@ -374,17 +376,25 @@ final class Run extends Item {
   }
 
   EventList waitingIn(int stage) {
-    EventList list = waiting[stage];
+    return listIn(waiting, stage);
+  }
+
+  EventList asideIn(int stage) {
+    return listIn(aside, stage);
+  }
+
+  private static EventList listIn(@Nullable EventList[] lists, int stage) {
+    EventList list = lists[stage];
     if (list == null) {
       list = new EventList();
-      waiting[stage] = list;
+      lists[stage] = list;
     }
     return list;
   }
 
   /** The lists of all its stages. */
   Stream<EventList> waitingLists() {
-    return Arrays.stream(waiting).filter(Objects::nonNull);
+    return Stream.concat(Arrays.stream(waiting), Arrays.stream(aside)).filter(Objects::nonNull);
   }
 
   /** Whether filters have events to take, or will when a hold or the claim-after time ends. */
@@ -398,7 +408,7 @@ final class Run extends Item {
   }
 
   boolean awaitsFiltersIn(int stage) {
-    return waitingIn(stage).size > 0 || withheldIn(stage) > 0;
+    return waitingIn(stage).size > 0 || asideIn(stage).size > 0 || withheldIn(stage) > 0;
   }
 
   int claimedIn(int stage) {

@@ -11,13 +11,13 @@ final class RunResults {
 
   // The rest is not saved, and is by the stage that gave the verdict.
   private final long[] booked = new long[Stages.MOST_FILTERS];
-  private final long[] roomyMs = new long[Stages.MOST_FILTERS];
-  private final long[] roomyBacklog = new long[Stages.MOST_FILTERS];
-  private final int[] largest = new int[Stages.MOST_FILTERS];
+  private final int[] wanted = new int[Stages.MOST_FILTERS];
+  private final long[] firstRefusedMs = new long[Stages.MOST_FILTERS];
+  private final long[] lastRefusedMs = new long[Stages.MOST_FILTERS];
 
   RunResults() {
-    Arrays.fill(roomyMs, Long.MIN_VALUE);
-    Arrays.fill(largest, -1);
+    Arrays.fill(firstRefusedMs, Long.MAX_VALUE);
+    Arrays.fill(lastRefusedMs, Long.MIN_VALUE);
   }
 
   void count(Event event, int change) {
@@ -50,30 +50,35 @@ final class RunResults {
     booked[stage] += moreBytes;
   }
 
-  /** The stage has been found to have room for more claims. */
-  void onRoomy(int stage, long nowMs) {
-    roomyMs[stage] = nowMs;
-    roomyBacklog[stage] = backlogBytes(stage);
+  void onRefused(int stage, int itsBytes, long nowMs) {
+    wanted[stage] = itsBytes;
+    if (lastRefusedMs[stage] < nowMs - Run.LATELY_MS) {
+      firstRefusedMs[stage] = nowMs;
+    }
+    firstRefusedMs[stage] = Math.min(firstRefusedMs[stage], nowMs);
+    lastRefusedMs[stage] = nowMs;
   }
 
-  /** When that last was, in log time. */
-  long roomyMs(int stage) {
-    return roomyMs[stage];
+  void onAccepted(int stage) {
+    firstRefusedMs[stage] = Long.MAX_VALUE;
   }
 
-  /** How far its backlog has grown since. Call it before each result is booked. */
-  long growthBytes(int stage) {
-    long backlogBytes = backlogBytes(stage);
-    roomyBacklog[stage] = Math.min(roomyBacklog[stage], backlogBytes);
-    return backlogBytes - roomyBacklog[stage];
+  /** An event that was set aside has its verdict. A delete has 0 bytes. */
+  void onRetried(int stage, int itsBytes) {
+    wanted[stage] = itsBytes;
   }
 
-  /** A verdict has come, whether or not there is room for it. A delete has 0 bytes. */
-  void onVerdict(int stage, int itsBytes) {
-    largest[stage] = Math.max(largest[stage], itsBytes);
+  /** What the next result of an event that has found no room is likely to take. */
+  int wantedBytes(int stage) {
+    return wanted[stage];
   }
 
-  int largestBytes(int stage, int ifNoVerdictYet) {
-    return largest[stage] < 0 ? ifNoVerdictYet : largest[stage];
+  /** Since when, in log time, the stage's results have been refused without a break. */
+  long firstRefusedMs(int stage) {
+    return firstRefusedMs[stage];
+  }
+
+  long lastRefusedMs(int stage) {
+    return lastRefusedMs[stage];
   }
 }

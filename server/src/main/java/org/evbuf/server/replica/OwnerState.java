@@ -224,8 +224,8 @@ public final class OwnerState {
     ResultRoom.Credit credit =
         health.intake() == NodeHealth.Intake.ALL
             ? new ResultRoom.Credit(
-                health.indexCreditBytes(), health.backlogBytes(), health.nearlyFull())
-            : new ResultRoom.Credit(0, healthOfFollowing().backlogBytes(), true);
+                health.indexCreditBytes(), health.backlogBytes())
+            : new ResultRoom.Credit(0, healthOfFollowing().backlogBytes());
     replica.events().resultRoom().setCredit(credit);
   }
 

@@ -72,7 +72,7 @@ public final class ActionHandler {
   /**
    * Proposes only the actions whose results find room, or that add none. They must not wait, since
    * deletes free space. A keep whose token doesn't hold adds none: it is a repeat or stale, and the
-   * log says which.
+   * log says which. The others are to be sent again, or get {@code FULL} if they must give way.
    */
   private void proposeWithinRoom(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
     Set<ClaimKey> waiting = new HashSet<>();
@@ -82,6 +82,9 @@ public final class ActionHandler {
     ResultRoom room = owner.resultRoom();
     List<ResultRoom.Booking> bookings = new ArrayList<>();
     List<Integer> borrowing = new ArrayList<>();
+    byte[] codes = new byte[request.actions().size()];
+    Arrays.fill(codes, Reply.Answers.AGAIN);
+    boolean anyGivesWay = false;
     for (int i = 0; i < request.actions().size(); i++) {
       Action action = request.actions().get(i);
       ClaimKey key = new ClaimKey(action.run(), action.event(), action.token());
@@ -93,6 +96,10 @@ public final class ActionHandler {
       if (overtakes || (adds && booking == null)) {
         CoverageMark.RESULT_HELD_BACK.reached();
         waiting.add(key);
+        if (!overtakes && room.givesWay(action)) {
+          codes[i] = Answer.FULL.code();
+          anyGivesWay = true;
+        }
         continue;
       }
       if (booking != null) {
@@ -110,14 +117,15 @@ public final class ActionHandler {
     }
     if (taken.isEmpty()) {
       caller.accept(
-          new Reply.Busy(
-              Answer.FULL,
-              "there is no room for results until archivers or the next stage take some"));
+          anyGivesWay
+              ? new Reply.Answers(codes, fillPermille(), "")
+              : new Reply.Busy(
+                  Answer.FULL,
+                  "there is no room for results until archivers or the next stage take some"));
       return;
     }
     Consumer<Reply> ofTaken =
-        counting(
-            actions, outcome -> caller.accept(spread(outcome, taken, request.actions().size())));
+        counting(actions, outcome -> caller.accept(spread(outcome, taken, codes)));
     propose(
         owner,
         new Command.ActWithResults(actions, results, borrowing),
@@ -128,13 +136,11 @@ public final class ActionHandler {
         });
   }
 
-  /** Puts the answers in the places of their actions. The others must be sent again. */
-  private static Reply spread(Reply outcome, IntList places, int actions) {
+  /** Puts the answers in the places of their actions. */
+  private static Reply spread(Reply outcome, IntList places, byte[] codes) {
     if (!(outcome instanceof Reply.Answers answers)) {
       return outcome;
     }
-    byte[] codes = new byte[actions];
-    Arrays.fill(codes, Reply.Answers.AGAIN);
     for (int i = 0; i < places.size(); i++) {
       codes[places.getInt(i)] = answers.codes()[i];
     }
@@ -169,6 +175,10 @@ public final class ActionHandler {
         default -> stats.staleActions++;
       }
     }
-    return new Reply.Answers(codes, peers.healthOf(peers.selfId()).fillPermille(), problem);
+    return new Reply.Answers(codes, fillPermille(), problem);
+  }
+
+  private int fillPermille() {
+    return peers.healthOf(peers.selfId()).fillPermille();
   }
 }

@@ -17,6 +17,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Violation;
 
 /**
@@ -58,6 +59,17 @@ final class DrainBesideStuckRuns {
     readout = simulation.newClient(Role.READOUT).unchecked();
     operator = simulation.operator().unchecked();
     result = new byte[plan.resultBytes];
+  }
+
+  static DrainBesideStuckRuns draw(Simulation simulation, SeededRandom random) {
+    return new DrainBesideStuckRuns(
+        simulation,
+        new Plan(
+            random.pick(List.of(Cause.values())),
+            random.between(1, 3),
+            random.chance(0.5),
+            random.between(1, largestResultBytes(simulation)),
+            random.between(1, 4)));
   }
 
   /** As on a real node, a stage's reserve holds two such results, with their overhead. */

@@ -36,7 +36,7 @@ final class FullBufferDrain {
   private static final int SIGNAL_LINGERS_MS = 5_000;
 
   /** By then the deleted events of the load before give way, and its growth is forgotten. */
-  private static final long AFTERMATH_MS = SHRUNKEN_RETRY_WINDOW_MS;
+  static final long AFTERMATH_MS = SHRUNKEN_RETRY_WINDOW_MS;
 
   private final Simulation simulation;
   private final SeededRandom random;

@@ -137,6 +137,10 @@ public final class Trial {
         new FullBufferDrain(simulation, random.fork()).demand(false);
       } else if (random.chance(0.1)) {
         new FullBufferDrain(simulation, random.fork()).demand(true);
+      } else if (random.chance(0.1)) {
+        workload.rest(true);
+        timeline.runFor(FullBufferDrain.AFTERMATH_MS);
+        DrainBesideStuckRuns.draw(simulation, random).demand();
       }
     }
     return faults.holdersLost();

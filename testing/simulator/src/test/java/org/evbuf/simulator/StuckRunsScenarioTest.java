@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
@@ -17,12 +20,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.DrainBesideStuckRuns.Cause;
 import org.evbuf.simulator.DrainBesideStuckRuns.Plan;
 import org.evbuf.simulator.cluster.Layout;
-import org.evbuf.simulator.world.Violation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nobody takes out of the buffer stays within bounds, and holds up nothing else. */
 class StuckRunsScenarioTest {
@@ -48,15 +50,12 @@ class StuckRunsScenarioTest {
     drainBeside(1, cause, runs, closed);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-stuck-runs-stop-a-third.md",
-      withExceptions = Violation.class)
-  void aRunDrainsBesideSeveralThatAreStuckAndNotHeld() {
-    for (long seed = 1; seed <= 10; seed++) {
-      drainBeside(seed, Cause.STAGE_WITHOUT_WORKERS, 3, false);
-      drainBeside(seed, Cause.NO_ARCHIVER, 2, false);
-    }
+  @ParameterizedTest
+  @Tag("slow")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aRunDrainsBesideSeveralThatAreStuckAndNotHeld(long seed) {
+    drainBeside(seed, Cause.STAGE_WITHOUT_WORKERS, 3, false);
+    drainBeside(seed, Cause.NO_ARCHIVER, 2, false);
   }
 
   private static void drainBeside(long seed, Cause cause, int runs, boolean closed) {
@@ -148,9 +147,6 @@ class StuckRunsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/head-start-yields-without-room-for-results.md",
-      withExceptions = AssertionError.class)
   void aRunWithoutRoomForResultsKeepsItsHeadStart() {
     start(RunSettings.of(1).withRangeWidth(1).withStages(STAGES).withHeadStartMs(600_000));
     buffer.open(OTHER, RunSettings.of(1).withRangeWidth(1));
@@ -162,6 +158,55 @@ class StuckRunsScenarioTest {
     }
 
     assertThat(scenario.await(client.claim(FILTER)).get(0).grant().run()).isEqualTo(RUN);
+  }
+
+  @Test
+  void anEventWithoutRoomForItsResultHasTwoTurnsBeforeItIsSetAside() {
+    Collection<Integer> turns = setAside().values();
+
+    assertThat(turns).allMatch(each -> each >= 2);
+    assertThat(turns).filteredOn(each -> each > 2).hasSizeLessThan(turns.size() / 10);
+  }
+
+  @Test
+  void eventsThatWereSetAsideGoOnOnceThereIsRoom() {
+    int events = setAside().size();
+    scenario.await(client.admin().changeRun(RUN, RunChange.NONE.withMaxFillPercent(100)));
+    scenario.pass(1_000);
+
+    for (int event = 0; event < events; event++) {
+      assertThat(pass(claim(RUN).get(0), 900)).isEqualTo(Answer.OK);
+    }
+  }
+
+  @Test
+  void soTheyDoIfTheirFilterNowDeletesThem() {
+    int events = setAside().size();
+    scenario.pass(10_000);
+
+    for (int event = 0; event < events; event++) {
+      assertThat(scenario.await(claim(RUN).get(0).delete()).answer()).isEqualTo(Answer.OK);
+    }
+  }
+
+  /** A worker gives back what is refused. Returns how often, for each event that is left. */
+  private Map<Long, Integer> setAside() {
+    start(RunSettings.of(1).withStages(STAGES).withHold("b", true).withMaxFillPercent(20));
+    buffer.open(OTHER, RunSettings.of(1));
+    putSmall(RUN, 400, 1);
+    Map<Long, Integer> refusals = new HashMap<>();
+    for (List<Claim> claims = claim(RUN); !claims.isEmpty(); claims = claim(RUN)) {
+      Claim claim = claims.get(0);
+      if (pass(claim, 900) == Answer.FULL) {
+        assertThat(refusals.merge(claim.event(), 1, Integer::sum)).isLessThan(10);
+        scenario.await(claim.giveBack());
+      } else {
+        refusals.remove(claim.event());
+      }
+      scenario.pass(20);
+    }
+    assertThat(refusals).hasSizeGreaterThan(50);
+    return refusals;
   }
 
   private void start(RunSettings settings) {

@@ -36,6 +36,13 @@ public final class ActionBatcher {
   private static final Outcome ENDED_IN_DOUBT =
       new Outcome(Answer.UNKNOWN, "the claim has ended, but an earlier send may have taken effect");
 
+  /** An owner's own {@code FULL}, which comes before the deadline. */
+  static final Outcome GIVE_WAY =
+      new Outcome(
+          Answer.FULL,
+          "there is no room for the result, and other events may be waiting for this worker: give"
+              + " this one back");
+
   private record Item(Action action, byte[] result, CompletableFuture<Answered> answered) {
     int extraBytes() {
       return Decision.extraBytes(action.stream(), result);
@@ -234,6 +241,10 @@ public final class ActionBatcher {
 
     @Override
     public void answer(Item item, Answer answer, String message) {
+      if (answer == Answer.FULL && message.isEmpty()) {
+        settle(item, GIVE_WAY, sentMs);
+        return;
+      }
       String foreign =
           answer == Answer.STALE_TOKEN
               ? Tokens.whyForeign(item.action.token(), context.clusterId, group)

@@ -10,7 +10,7 @@ import org.evbuf.protocol.Answer;
 
 /**
  * A worker loop's verdict, which is sent until its group has answered. The lease is renewed
- * meanwhile.
+ * meanwhile. A loop that serves several runs gives the event back if the group asks for that.
  */
 final class PendingVerdict {
   private static final int RETRY_MS = 100;
@@ -20,6 +20,7 @@ final class PendingVerdict {
   private final Action action;
   private final byte[] result;
   private final LongSupplier giveUpAtMs;
+  private final boolean servesOneRun;
   private final CompletableFuture<Answered> answered = new CompletableFuture<>();
   private boolean inDoubt;
   private boolean abandoned;
@@ -32,12 +33,14 @@ final class PendingVerdict {
       Action action,
       byte[] result,
       boolean inDoubt,
+      boolean servesOneRun,
       LongSupplier giveUpAtMs) {
     this.shared = shared;
     this.lease = lease;
     this.action = action;
     this.result = result;
     this.inDoubt = inDoubt;
+    this.servesOneRun = servesOneRun;
     this.giveUpAtMs = giveUpAtMs;
   }
 
@@ -84,7 +87,8 @@ final class PendingVerdict {
       end(new Outcome(Answer.STALE_TOKEN, ""));
     } else if (abandoned || context.closed()) {
       end(outcome);
-    } else if (context.nowMs() + RETRY_MS * 2 < giveUpAtMs.getAsLong()) {
+    } else if (context.nowMs() + RETRY_MS * 2 < giveUpAtMs.getAsLong()
+        && (servesOneRun || !outcome.equals(ActionBatcher.GIVE_WAY))) {
       context.loop.schedule(context.jitter(RETRY_MS), () -> sendOnce(true));
     } else if (answer == Answer.FULL) {
       // The event is not at fault, and an expiry would count against it.

@@ -226,6 +226,7 @@ final class SlotScheduler {
             lease.action(kind, verdict.stream()),
             verdict.result(),
             inDoubt,
+            options.runs().filter(runs -> runs.first() == runs.last()).isPresent(),
             () -> sinceMs + (stopping ? patienceMs : Math.max(patienceMs, lease.longestHoldMs)));
     verdicts.add(pending);
     ClientContext.when(

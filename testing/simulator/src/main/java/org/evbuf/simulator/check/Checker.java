@@ -104,12 +104,10 @@ public final class Checker {
 
   public void onFull() {
     wasFull = true;
-    headStarts.onFull();
   }
 
   void onShareFull(long run) {
     run(run).shareWasFull = true;
-    headStarts.onShareFull(run);
   }
 
   public void onSalvage() {

@@ -1,9 +1,7 @@
 package org.evbuf.simulator.check;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Tokens;
@@ -14,19 +12,6 @@ final class HeadStartRule {
   private record Given(Grant grant, long askedAt, long turnMs) {}
 
   private final List<Given> given = new ArrayList<>();
-
-  // How many had been given when a node, or a run's share, was first nearly full. From then on a
-  // run may be passed by for want of room for its results.
-  private int givenWithRoom = Integer.MAX_VALUE;
-  private final Map<Long, Integer> givenWithinShare = new HashMap<>();
-
-  void onFull() {
-    givenWithRoom = Math.min(givenWithRoom, given.size());
-  }
-
-  void onShareFull(long run) {
-    givenWithinShare.putIfAbsent(run, given.size());
-  }
 
   /** For a claim that would have taken an event of any run. */
   void onFreeChoice(Grant grant, RunSettings settings, long askedAt) {
@@ -41,8 +26,7 @@ final class HeadStartRule {
     if (settings.headStartMs() == 0 || settings.stages().claimAfterMs() > 0) {
       return;
     }
-    int judged = Math.min(givenWithRoom, givenWithinShare.getOrDefault(grant.run(), given.size()));
-    for (Given other : given.subList(0, judged)) {
+    for (Given other : given) {
       event.require(
           other.turnMs >= settings.headStartMs()
               || other.grant.token() > grant.token()
