@@ -13,10 +13,14 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kPoll{250};
+constexpr milliseconds kPoll{100};
 constexpr milliseconds kPause{100};
 
-// A gateway that is silent for this long can't be counted on to pass a rise on in time.
+// How long "clear" holds, from when it was asked for. The signal leads by a second.
+constexpr milliseconds kClear{600};
+constexpr Deadline kNotClear = Deadline::min();
+
+// A gateway that is silent for this long is dialled anew.
 constexpr milliseconds kSilence{1000};
 
 // How many forks lie between the first watch and this process. Asking for its ID is a system call.
@@ -49,7 +53,7 @@ class BusyWatch::Follower {
 
   bool inherited() const { return forks_ != forks; }
 
-  bool busy() const { return busy_ || inherited(); }
+  bool busy() const { return inherited() || Clock::now() >= clear_until_.load(); }
 
   std::optional<std::string> trouble() {
     check_caller();
@@ -60,7 +64,7 @@ class BusyWatch::Follower {
 
   bool wait_until_clear(milliseconds wait) {
     check_caller();
-    const bool clear = changed_.wait_until(deadline_in(wait), [&] { return !busy_ || failed_; });
+    const bool clear = changed_.wait_until(deadline_in(wait), [&] { return !busy() || failed_; });
     if (failed_) std::rethrow_exception(failure_);
     return clear;
   }
@@ -75,25 +79,27 @@ class BusyWatch::Follower {
   void follow() {
     while (!stopping_ && !failed_) {
       try {
-        set(client_.wait_for_busy(!busy_, kPoll, run_).busy, std::nullopt);
+        const Deadline asked = Clock::now();
+        const bool is_up = client_.wait_for_busy(!busy(), kPoll, run_).busy;
+        set(is_up ? kNotClear : asked + kClear, std::nullopt);
       } catch (const Refused& refusal) {
-        set(true, refusal.what());
+        set(kNotClear, refusal.what());
         failure_ = std::current_exception();
         failed_ = !retryable(refusal.answer());
       } catch (const ConnectionError& error) {
-        set(true, error.what());
+        set(kNotClear, error.what());
       }
       changed_.notify_all();
       if (trouble_) std::this_thread::sleep_for(kPause);
     }
   }
 
-  void set(bool busy, const std::optional<std::string>& trouble) {
+  void set(Deadline clear_until, const std::optional<std::string>& trouble) {
     const bool is_news = trouble && trouble != trouble_;
     {
       std::lock_guard lock(mutex_);
       trouble_ = trouble;
-      busy_ = busy;
+      clear_until_ = clear_until;
     }
     if (is_news)
       warn_unless_stalled("the watch says busy, as it can't read the signal: " + *trouble);
@@ -102,7 +108,7 @@ class BusyWatch::Follower {
   Client client_;
   const std::optional<Run> run_;
   const unsigned forks_ = count_forks();
-  std::atomic<bool> busy_{true};
+  std::atomic<Deadline> clear_until_{kNotClear};
   std::atomic<bool> stopping_{false};
   Wakeup changed_;
   std::exception_ptr failure_;  // Unchanged once failed_ is set.

@@ -23,6 +23,27 @@ void an_error_of_the_connection_is_no_fragments_answer() {
   }
 }
 
+void a_watch_says_busy_within_the_signals_lead_if_its_gateway_freezes() {
+  const std::string clear =
+      "*6\r\n$4\r\nbusy\r\n:0\r\n$5\r\ncause\r\n$4\r\nNONE\r\n$4\r\nfill\r\n:800\r\n";
+  std::atomic<bool> freeze{false};
+  std::promise<void> frozen;
+  ScriptedGateway gateway({[&](int socket) {
+    char command[1024];
+    while (recv(socket, command, sizeof command, 0) > 0 && !freeze) {
+      std::this_thread::sleep_for(10ms);
+      saying(clear)(socket);
+    }
+    frozen.set_value();
+  }});
+  evbuf::BusyWatch watch = evbuf::Client(gateway.options).watch_busy();
+  CHECK(watch.wait_until_clear(30s));
+  freeze = true;
+  frozen.get_future().wait();
+  std::this_thread::sleep_for(700ms);
+  CHECK(watch.busy());
+}
+
 void overload_is_a_kind_of_full() {
   ScriptedGateway gateway({saying("*1\r\n-FULL OVERLOADED Wait.\r\n")});
   evbuf::Client client(gateway.options);
@@ -135,6 +156,7 @@ void neither_a_trickle_nor_signals_put_off_the_deadline() {
 
 int main() try {
   an_error_of_the_connection_is_no_fragments_answer();
+  a_watch_says_busy_within_the_signals_lead_if_its_gateway_freezes();
   overload_is_a_kind_of_full();
   replies_are_taken_in_while_a_batch_goes_out();
   a_writer_resends_in_time_if_its_gateways_machine_is_reset();

@@ -29,6 +29,25 @@ def drop_packets(connection: socket.socket) -> None:
 
 
 class LinkTest(unittest.TestCase):
+    def test_a_watch_says_busy_within_the_signals_lead_if_its_gateway_freezes(self) -> None:
+        clear = b"*6\r\n$4\r\nbusy\r\n:0\r\n$5\r\ncause\r\n$4\r\nNONE\r\n$4\r\nfill\r\n:800\r\n"
+        freeze, frozen = threading.Event(), threading.Event()
+
+        def answer_until_frozen(connection: socket.socket) -> None:
+            while connection.recv(1024) and not freeze.wait(0.01):
+                connection.sendall(clear)
+            frozen.set()
+
+        with (
+            scripted_gateway(answer_until_frozen) as port,
+            Client(port=port).watch_busy() as watch,
+        ):
+            self.assertTrue(watch.wait_until_clear(30_000))
+            freeze.set()
+            frozen.wait()
+            time.sleep(0.7)
+            self.assertTrue(watch.busy)
+
     def test_a_python_that_was_built_for_old_systems_connects(self) -> None:
         with (
             mock.patch.dict(vars(socket)),

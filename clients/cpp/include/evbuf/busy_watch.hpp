@@ -9,15 +9,15 @@ struct Options;
 
 // Follows the signal on a thread and a connection of its own. Client::watch_busy makes one.
 //
-// It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
-// reached. It then prints why. Any thread may call it. In a forked child it says busy, and its
-// other calls throw.
+// It says busy whenever it doesn't know: at first, when its last answer is late, and while the
+// gateway or the cluster can't be reached. It then prints why. Any thread may call it. In a forked
+// child it says busy, and its other calls throw.
 class BusyWatch {
  public:
   BusyWatch(BusyWatch&&) noexcept;
   ~BusyWatch();
 
-  // It only reads memory.
+  // It only reads memory and the clock.
   bool busy() const;
 
   // Why the signal can't be read, if that is what holds it busy.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import sys
 import time
@@ -12,10 +13,12 @@ from evbuf._threads import start_daemon
 from evbuf._values import BusySignal, RefusedError
 from evbuf._wakeup import Wakeup
 
-POLL_MS = 250
+POLL_MS = 100
 PAUSE_S = 0.1
+CLEAR_S = 0.6
+"""How long "clear" holds, from when it was asked for. The signal leads by a second."""
 SILENCE_S = 1
-"""A gateway that is silent for this long can't be counted on to pass a rise on in time."""
+"""A gateway that is silent for this long is dialled anew."""
 _INHERITED = "this watch was made before the fork: make a new one in the child"
 
 
@@ -31,9 +34,9 @@ def ask_busy(link: Link, wanted: bool, wait_ms: int, run: int | None) -> BusySig
 class BusyWatch:
     """Follows the signal on a thread and a connection of its own. `Client.watch_busy` makes one.
 
-    It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
-    reached. It then logs why. Any thread or signal handler may call it. In a forked child it says
-    busy, and `wait_until_clear` raises.
+    It says busy whenever it doesn't know: at first, when its last answer is late, and while the
+    gateway or the cluster can't be reached. It then logs why. Any thread or signal handler may call
+    it. In a forked child it says busy, and `wait_until_clear` raises.
     """
 
     def __init__(self, link: Link, run: int | None) -> None:
@@ -41,7 +44,7 @@ class BusyWatch:
         self._link = link
         self._run = run
         self._process = os.getpid()
-        self._busy = True
+        self._clear_until = -math.inf
         self._trouble: str | None = None
         self._failure: RefusedError | None = None
         self._changed = Wakeup()
@@ -58,7 +61,11 @@ class BusyWatch:
 
     @property
     def busy(self) -> bool:
-        return self._busy or self._process != os.getpid() or sys.is_finalizing()
+        return (
+            self._process != os.getpid()
+            or sys.is_finalizing()
+            or time.monotonic() >= self._clear_until
+        )
 
     @property
     def trouble(self) -> str | None:
@@ -87,7 +94,7 @@ class BusyWatch:
                 if self._trouble:
                     time.sleep(PAUSE_S)
         finally:
-            self._busy = True
+            self._clear_until = -math.inf
             self._link.close()
             self._log.close()
             self._ended = True
@@ -95,11 +102,12 @@ class BusyWatch:
 
     def _poll(self) -> None:
         try:
-            busy = ask_busy(self._link, not self._busy, POLL_MS, self._run).busy
+            asked = time.monotonic()
+            busy = ask_busy(self._link, asked < self._clear_until, POLL_MS, self._run).busy
             self._trouble = None
-            self._busy = busy
+            self._clear_until = -math.inf if busy else asked + CLEAR_S
         except (RefusedError, ConnectionError) as error:
-            self._busy = True
+            self._clear_until = -math.inf
             if str(error) != self._trouble:
                 self._trouble = str(error)
                 self._log.warn(f"the watch says busy, as it can't read the signal: {error}")

@@ -21,7 +21,7 @@ class SignalsLeadScenarioTest {
   private static final int GAP_MS = 20;
 
   /** How long the C++ and Python watches go on saying "clear" after their gateway's last word. */
-  private static final int SILENCE_MS = 1_250;
+  private static final int SILENCE_MS = 600;
 
   private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4));
   private final EvbufClient readout =
@@ -35,9 +35,6 @@ class SignalsLeadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/silent-gateway-outlasts-the-signals-lead.md",
-      withExceptions = AssertionError.class)
   void theSignalLeadsByMoreThanASilentGatewayHidesIt() {
     triggerUntilBusy();
     for (int hiddenMs = 0; hiddenMs < SILENCE_MS; hiddenMs += GAP_MS) {
