@@ -1,13 +1,15 @@
-# Where ledgers crowd a node, an archiver that is a minute away writes manifests without them
+# In a nearly full node, ledgers lasted only a minute, however little room they took
 
-Status: open
-
-Harm: misleading
-
-Meanwhile: Use fewer, larger blocks, and run two archivers.
+Status: fixed
 
 **Found by** the author of the rule that keeps ledgers, a model.
 
-**Cause.** A final ledger stays for two hours. But in a node that is 75% full, and whose ledgers outweigh their group's events, it stays for a minute, so that puts go on. A later manifest then isn't `complete`.
+**How it showed.** In a node that was 75% full, an archiver that was a minute away wrote manifests that weren't `complete`.
 
-**Test.** `BlockTalliesTest.ledgersThatCrowdANodeStillOutlastAnHour`.
+**Cause.** Ledgers counted as crowding a node as soon as they outweighed their own group's events, which they do in any drained group. Then all of them went at once, beyond the 256 KiB that a group always keeps.
+
+**Fix.** Ledgers go early only while they take a quarter of a node that is 75% full, and then only the oldest quarter of them every 10 s. That case is [a limit](ledgers-that-fill-a-node-go-early.md).
+
+**Cost.** Ledgers may keep that quarter for two hours. Packets between nodes have one more byte.
+
+**Tests.** `BlockTalliesTest.ledgersOutlastAnHourInANodeThatIsFullOfOtherThings` and `noMoreOfThemGoThanTheNodeNeeds`.

@@ -60,6 +60,7 @@ public final class CapacityMonitor {
   private boolean outgrown;
   private boolean overfull;
   private boolean crowdedByNumbers;
+  private boolean crowdedByLedgers;
   private long storedBeforeBytes;
   private long changedMs;
   private BitSet votedIn = new BitSet();
@@ -117,6 +118,7 @@ public final class CapacityMonitor {
     storedBytes = 0;
     long keptBytes = 0;
     long numbersBytes = 0;
+    long ledgersBytes = 0;
     long builtEvents = 0;
     long builtBytes = 0;
     long payloadBytes = 0;
@@ -128,6 +130,7 @@ public final class CapacityMonitor {
       index = index.plus(footprint);
       keptBytes += replica.queries().keptBytes();
       numbersBytes += replica.queries().finishedBytes();
+      ledgersBytes += replica.queries().ledgerBytes();
       builtEvents += replica.queries().unheldEvents();
       builtBytes += replica.queries().builtBytes();
       payloadBytes += replica.payloads().storedBytes() + replica.payloads().lackingBytes();
@@ -186,7 +189,9 @@ public final class CapacityMonitor {
     Room whole =
         new Room(onDisk + diskRoomBytes + space.openSegmentsRoomBytes(), inMemory + indexRoomBytes);
     countMovedIn(whole.diskBytes());
-    crowdedByNumbers = 4 * numbersBytes >= Math.min(whole.diskBytes(), whole.heapBytes());
+    long quarterBytes = Math.min(whole.diskBytes(), whole.heapBytes()) / 4;
+    crowdedByNumbers = numbersBytes >= quarterBytes;
+    crowdedByLedgers = ledgersBytes >= quarterBytes;
     shares.survey(
         replicas.ofEvents(),
         whole.plus(new Room(excessOnDisk, excessBytes)),
@@ -329,6 +334,7 @@ public final class CapacityMonitor {
             / 4
             / groups,
         crowdedByNumbers,
+        crowdedByLedgers,
         load.get());
   }
 

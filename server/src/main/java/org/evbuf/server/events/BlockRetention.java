@@ -16,10 +16,14 @@ public final class BlockRetention {
   /** For an archiver that is away. */
   static final int KEPT_MS = 2 * 3_600_000;
 
-  /** What is left of that when ledgers, and not events, are about to fill the buffer. */
+  /** The least that is left of that, however fast ledgers fill the buffer. */
   static final int CROWDED_KEPT_MS = 60_000;
 
   private static final int CROWDED_PERMILLE = 750;
+
+  /** In a crowded node, each look takes one part in so many of the ledgers. */
+  private static final int CROWDED_PARTS = 4;
+
   private static final int LOOK_MS = 10_000;
   private static final long ALL_BLOCKS = -1;
 
@@ -33,6 +37,7 @@ public final class BlockRetention {
   private final EventIndex index;
   private List<Progress> ofAllGroups = List.of();
   private long lookedMs;
+  private boolean crowded;
 
   BlockRetention(EventIndex index) {
     this.index = index;
@@ -67,6 +72,11 @@ public final class BlockRetention {
     ofAllGroups = least;
   }
 
+  /** Takes whether ledgers have a quarter of any replica's node. */
+  public void setCrowded(boolean crowded) {
+    this.crowded = crowded;
+  }
+
   /** The fill is that of the group's fullest replica. */
   void addDue(long nowMs, int fillPermille, List<Command> commands) {
     if (!ofAllGroups.isEmpty()) {
@@ -76,15 +86,12 @@ public final class BlockRetention {
     long excessBytes = index.blocks.excessBytes();
     if (excessBytes > 0 && Math.abs(nowMs - lookedMs) >= LOOK_MS) {
       lookedMs = nowMs;
-      boolean crowded = fillPermille >= CROWDED_PERMILLE && excessBytes > eventBytes();
-      addForgets(nowMs - (crowded ? CROWDED_KEPT_MS : KEPT_MS), excessBytes, commands);
+      if (crowded && fillPermille >= CROWDED_PERMILLE) {
+        addForgets(nowMs - CROWDED_KEPT_MS, excessBytes / CROWDED_PARTS, commands);
+      } else {
+        addForgets(nowMs - KEPT_MS, excessBytes, commands);
+      }
     }
-  }
-
-  private long eventBytes() {
-    return index.active.inUse().stream()
-        .mapToLong(run -> run.payloadBytes + Footprint.of(run).heldBytes())
-        .sum();
   }
 
   private void addFinishes(List<Command> commands) {

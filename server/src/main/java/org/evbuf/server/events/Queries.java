@@ -362,6 +362,11 @@ public final class Queries {
     return sumOfRuns(Run::finishedBytes);
   }
 
+  /** What the ledgers of blocks take, beyond what a group always keeps. */
+  public long ledgerBytes() {
+    return index.blocks.excessBytes();
+  }
+
   private long sumOfRuns(ToLongFunction<Run> part) {
     long sum = 0;
     for (Run run : index.active.inUse()) {

@@ -17,6 +17,7 @@ import org.evbuf.server.store.Room;
  *     from it again
  * @param backlogBytes how much of that the results after one stage of a run may take in a group
  * @param crowdedByNumbers whether the numbers of finished events take a quarter of its room
+ * @param crowdedByLedgers whether the ledgers of blocks do
  */
 public record NodeHealth(
     long mapVersion,
@@ -29,6 +30,7 @@ public record NodeHealth(
     long ordinaryBytes,
     long backlogBytes,
     boolean crowdedByNumbers,
+    boolean crowdedByLedgers,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -41,6 +43,7 @@ public record NodeHealth(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
+          false,
           false,
           NodeLoad.UNKNOWN);
 
@@ -125,6 +128,7 @@ public record NodeHealth(
         ordinaryBytes,
         any,
         crowdedByNumbers,
+        crowdedByLedgers,
         load);
   }
 
@@ -141,6 +145,7 @@ public record NodeHealth(
         Math.min(ordinaryBytes, other.ordinaryBytes),
         Math.min(backlogBytes, other.backlogBytes),
         crowdedByNumbers || other.crowdedByNumbers,
+        crowdedByLedgers || other.crowdedByLedgers,
         load);
   }
 }

@@ -223,8 +223,7 @@ public final class OwnerState {
   private void followCredit(NodeHealth health) {
     ResultRoom.Credit credit =
         health.intake() == NodeHealth.Intake.ALL
-            ? new ResultRoom.Credit(
-                health.indexCreditBytes(), health.backlogBytes())
+            ? new ResultRoom.Credit(health.indexCreditBytes(), health.backlogBytes())
             : new ResultRoom.Credit(0, healthOfFollowing().backlogBytes());
     replica.events().resultRoom().setCredit(credit);
   }
@@ -569,6 +568,7 @@ public final class OwnerState {
     markLostPayloads();
     timers.onServing(unreadMs, health.intake() != NodeHealth.Intake.ALL);
     timers.followRoomForNumbers(!health.crowdedByNumbers(), peers.shares::fillPermille);
+    replica.events().blockRetention().setCrowded(health.crowdedByLedgers());
     List<Command> due = timers.due(health.goneShareBytes(), health.fillPermille());
     for (Command command : due) {
       timersUnderWay++;
