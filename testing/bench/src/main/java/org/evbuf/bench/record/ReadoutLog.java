@@ -16,8 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Gathers a {@link ReadoutRecord}. Any thread may use it. */
 public final class ReadoutLog {
   /** These say nothing about the key: the call didn't get through. */
-  private static final Set<Answer> NO_VERDICT =
-      EnumSet.of(Answer.UNKNOWN, Answer.NO_MAJORITY, Answer.FULL);
+  private static final Set<Answer> NO_VERDICT = EnumSet.of(Answer.UNKNOWN, Answer.NO_MAJORITY);
 
   private final RunPlan plan;
   private final Resolution resolution;

@@ -133,6 +133,7 @@ class CheckerTest {
       "RETRY, EVENT_CLOSED",
       "RETRY, FINISHED",
       "RETRY, TOO_LATE",
+      "RETRY, FULL",
       "CONFLICT, SAVED",
       "CONFLICT, FINISHED"
     })
