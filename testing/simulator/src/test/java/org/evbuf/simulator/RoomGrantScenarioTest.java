@@ -5,7 +5,9 @@ import static org.evbuf.simulator.FullBuffer.ROUND_MS;
 import static org.evbuf.simulator.FullBuffer.ids;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
@@ -14,6 +16,7 @@ import org.evbuf.server.peer.Packet;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,10 @@ public class RoomGrantScenarioTest {
   /** The tests number their events from here. */
   private static final long BASE = 3 * 1_024;
 
+  private static final int SMALL_SEGMENTS = 28;
+
+  private final Set<Host> overfull = new HashSet<>();
+  private Layout layout = LAYOUT;
   private FullBuffer buffer;
   private Scenario scenario;
 
@@ -235,6 +242,14 @@ public class RoomGrantScenarioTest {
   }
 
   @Test
+  void soDoesAGroupOfWhichEveryNodeIsOverfull() {
+    layout = new Layout(LAYOUT.shape(), 1, SMALL_SEGMENTS, LAYOUT.sizes(), LAYOUT.indexBytes());
+    leaveTheSmallNode(0.9);
+    assertThat(overfull).hasSize(3);
+    assertThatItIsBuilt(0, 1_000);
+  }
+
+  @Test
   void alsoAfterPutsThatCompleteNothing() {
     makeBarelyOverfull();
     IntStream.range(1, LATE).forEach(each -> buffer.readout(each, ids(RUN, 0, 3), 3, 3_000));
@@ -308,8 +323,10 @@ public class RoomGrantScenarioTest {
   }
 
   private void fill(RunSettings settings) {
-    Simulation simulation = new Simulation(1, LAYOUT, null);
-    simulation.cluster().sizeNextDisk((12 << 10) + 28L * LAYOUT.sizes().segmentBytes());
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation
+        .cluster()
+        .sizeNextDisk((12 << 10) + (long) SMALL_SEGMENTS * LAYOUT.sizes().segmentBytes());
     buffer = new FullBuffer(simulation, settings);
     scenario = buffer.scenario;
     small = scenario.cluster.nodes().get(0);
@@ -323,6 +340,9 @@ public class RoomGrantScenarioTest {
         .network()
         .tap(
             (from, to, message) -> {
+              if (message instanceof Packet packet && packet.health().overfull()) {
+                overfull.add(from);
+              }
               if (from == small.host() && message instanceof Packet packet) {
                 packet
                     .health()

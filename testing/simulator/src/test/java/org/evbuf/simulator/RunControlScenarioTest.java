@@ -22,6 +22,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changing an open run, and discarding a closed one. */
 @Tag("slow")
@@ -51,6 +52,22 @@ class RunControlScenarioTest {
 
     scenario.drain();
     assertThat(openAndLeaveOut(run - 1, 4096, scattered)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/closed-runs-fill-a-node.md",
+      withExceptions = AssertionError.class)
+  void runsThatAreLongOverLeaveRoomForNewOnes() {
+    Layout usual = Layout.of(3, 1);
+    Layout smallIndex = new Layout(usual.shape(), 1, usual.segments(), usual.sizes(), 60 << 10);
+    scenario = new Scenario(new Simulation(1, smallIndex, null), NARROW);
+    for (long run = RUN + 1; run < RUN + 1_000; run++) {
+      assertThat(scenario.simulation.await(operator().openRun(run, NARROW)).answer())
+          .as("run %d", run)
+          .isEqualTo(Answer.OK);
+      scenario.simulation.await(operator().closeRun(run));
+    }
   }
 
   private boolean openAndLeaveOut(long run, int subdetectors, List<Integer> leftOut) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
@@ -17,6 +20,7 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SeededRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that have a share of the buffer. */
 public class ShareScenarioTest {
@@ -141,6 +145,26 @@ public class ShareScenarioTest {
     scenario.drain();
     scenario.pass(2_000);
     assertThat(putNext()).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/burst-overshoots-a-share.md",
+      withExceptions = AssertionError.class)
+  void aBurstStaysNearItsShare() {
+    scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(1).withMaxFillPercent(5));
+    List<EvbufClient> readouts =
+        Stream.generate(() -> scenario.simulation.newClient(Role.READOUT).unchecked())
+            .limit(16)
+            .toList();
+    readouts.forEach(readout -> scenario.await(readout.prepare(RUN)));
+    for (int round = 0; round < 6; round++) {
+      readouts.forEach(readout -> readout.put(RUN, nextEvent++, 0, FRAGMENT, result -> {}));
+      scenario.pass(2);
+    }
+    scenario.pass(10_000);
+
+    assertThat(scenario.await(readouts.get(0).busy()).fillPermille()).isLessThan(150);
   }
 
   private void start(int nodes, RunSettings settings) {
