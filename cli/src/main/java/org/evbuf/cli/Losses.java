@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
@@ -100,7 +101,20 @@ final class Losses {
         .toList();
   }
 
-  private boolean owned(int group) {
+  /** The addresses of the nodes that are shut out if the controller is among the losses. */
+  List<String> shutOutBy(List<Loss> losses) {
+    if (losses.stream().noneMatch(loss -> loss.group() == ClusterMap.CONTROLLER)) {
+      return List.of();
+    }
+    Set<Long> running = answers.stream().map(NodeReport::id).collect(Collectors.toSet());
+    return map.nodes().stream()
+        .filter(node -> !node.retired() && !running.contains(node.id()))
+        .map(ClusterMap.Node::address)
+        .distinct()
+        .toList();
+  }
+
+  boolean owned(int group) {
     return logs.of(group).stream().anyMatch(log -> log.replica().owner());
   }
 

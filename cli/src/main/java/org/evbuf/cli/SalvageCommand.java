@@ -26,6 +26,9 @@ final class SalvageCommand extends ClientCommand {
   /** By then a node that has just been stopped no longer counts as heard. */
   private static final long JUST_STOPPED_MS = 2_500;
 
+  /** Each order waits for the controller and for a checkpoint, which many can share. */
+  private static final int AT_ONCE = 32;
+
   @Option(
       names = "--group",
       paramLabel = "LIST",
@@ -42,7 +45,9 @@ final class SalvageCommand extends ClientCommand {
 
   record Refused(int group, Answer answer, String message) {}
 
-  record Outcome(List<Loss> salvaged, List<Refused> refused, List<GapView> gaps) {
+  /** {@code shutOut} has the addresses of the nodes that can return only on an empty folder. */
+  record Outcome(
+      List<Loss> salvaged, List<Refused> refused, List<String> shutOut, List<GapView> gaps) {
     String text() {
       Stream<String> failures =
           refused.stream()
@@ -60,6 +65,9 @@ final class SalvageCommand extends ClientCommand {
               + Values.count(salvaged.size(), "group")
               + (salvaged.isEmpty() ? "" : "; repair now restores their copies");
       return Stream.concat(Stream.of(done), failures).collect(Collectors.joining("\n"))
+          + (shutOut.isEmpty()
+              ? ""
+              : "\nshut out, to be dumped and then emptied: " + String.join(", ", shutOut))
           + GapView.text(gaps);
     }
 
@@ -74,25 +82,33 @@ final class SalvageCommand extends ClientCommand {
   int run(EvbufClient client) throws IOException, InterruptedException {
     Admin admin = client.admin();
     NodeSurvey first = survey(admin);
-    List<Loss> losses = chosen(new Losses(first.map(), first.reports()));
+    Losses found = new Losses(first.map(), first.reports());
+    List<Loss> losses = chosen(found);
     if (losses.isEmpty()) {
       output.print(
           "every group has a majority: nothing to salvage",
-          new Outcome(List.of(), List.of(), List.of()));
+          new Outcome(List.of(), List.of(), List.of(), List.of()));
       return Exit.OK;
     }
-    System.err.println(warning(losses));
+    if (losses.get(0).group() != ClusterMap.CONTROLLER && !found.owned(ClusterMap.CONTROLLER)) {
+      throw new Failure(
+          "the controller must record a salvage, and has no owner, so nothing was done. See evbuf"
+              + " status, or salvage it too: it is group 0");
+    }
+    List<String> shutOut = found.shutOutBy(losses);
+    System.err.println(warning(losses, shutOut));
     if (!confirmed) {
       Confirmation.require("salvage");
     }
     NodeSurvey survey = confirmed ? first : survey(admin);
     Losses last = new Losses(survey.map(), survey.reports());
-    if (!chosen(last).equals(losses)) {
+    if (!chosen(last).equals(losses) || !last.shutOutBy(losses).equals(shutOut)) {
       throw new Failure("the cluster changed meanwhile, so nothing was done. Look again");
     }
     Outcome outcome =
         salvage(
             losses,
+            shutOut,
             loss -> admin.salvage(loss.heir(), loss.group(), last.voteless(loss.group()), survey));
     output.print(outcome.text(), outcome);
     if (!outcome.refused.isEmpty()) {
@@ -101,21 +117,35 @@ final class SalvageCommand extends ClientCommand {
     return outcome.exitCode();
   }
 
-  /** Each group is salvaged by itself, so one refusal neither stops nor undoes the others. */
-  static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<List<Gap>>> order) {
+  /**
+   * The controller comes first, as it must record the others. Each of those is salvaged by itself,
+   * so one refusal neither stops nor undoes the rest.
+   */
+  static Outcome salvage(
+      List<Loss> losses, List<String> shutOut, Function<Loss, CompletableFuture<List<Gap>>> order) {
     List<Loss> salvaged = new ArrayList<>();
     List<Refused> refused = new ArrayList<>();
     List<Gap> gaps = new ArrayList<>();
-    for (Loss loss : losses) {
-      try {
-        gaps.addAll(order.apply(loss).join());
-        salvaged.add(loss);
-      } catch (CompletionException failure) {
-        EvbufException refusal = EvbufException.of(failure);
-        refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
+    for (int next = 0; next < losses.size(); ) {
+      boolean controller = losses.get(next).group() == ClusterMap.CONTROLLER;
+      List<Loss> batch =
+          losses.subList(next, Math.min(losses.size(), next + (controller ? 1 : AT_ONCE)));
+      List<CompletableFuture<List<Gap>>> answers = batch.stream().map(order).toList();
+      for (CompletableFuture<List<Gap>> answer : answers) {
+        Loss loss = losses.get(next++);
+        try {
+          gaps.addAll(answer.join());
+          salvaged.add(loss);
+        } catch (CompletionException failure) {
+          EvbufException refusal = EvbufException.of(failure);
+          refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
+        }
+      }
+      if (controller && !refused.isEmpty()) {
+        return new Outcome(salvaged, refused, List.of(), List.of());
       }
     }
-    return new Outcome(salvaged, refused, GapView.of(gaps));
+    return new Outcome(salvaged, refused, shutOut, GapView.of(gaps));
   }
 
   private List<Loss> chosen(Losses losses) {
@@ -151,7 +181,7 @@ final class SalvageCommand extends ClientCommand {
     return survey;
   }
 
-  static String warning(List<Loss> losses) {
+  static String warning(List<Loss> losses, List<String> shutOut) {
     Table table = new Table("GROUP", "GONE", "CARRIES ON AT", "WITH");
     for (Loss loss : losses) {
       boolean controller = loss.group() == ClusterMap.CONTROLLER;
@@ -172,8 +202,18 @@ final class SalvageCommand extends ClientCommand {
           - events that were deleted or kept may be claimed again;
           - for the controller, the latest leave-outs, settings and orders on nodes may be undone.
         Afterwards, close the open runs and open new ones: with stand-ins they may refuse events for good.
-        Start none that is gone if it can't reach the others, or carried on from an earlier salvage.
+        Start none that is gone while it can't reach the others.
         If one of their disks turns up, `evbuf dump` writes its events to archive files."""
-        .formatted(table);
+            .formatted(table)
+        + (losses.get(0).group() == ClusterMap.CONTROLLER ? "\n\n" + shutOutWarning(shutOut) : "");
+  }
+
+  private static String shutOutWarning(List<String> shutOut) {
+    return """
+        Salvaging the controller SHUTS OUT every node that doesn't answer now, for good:
+          %s
+        So it does any that the survivors have never heard of, and the runs that only those know are LOST.
+        Such a node keeps its disk. Dump it, replay the dump, and start it on an empty folder."""
+        .formatted(shutOut.isEmpty() ? "none that the survivors know" : String.join(", ", shutOut));
   }
 }

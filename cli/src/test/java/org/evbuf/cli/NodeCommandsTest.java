@@ -91,6 +91,7 @@ class NodeCommandsTest {
     SalvageCommand.Outcome outcome =
         SalvageCommand.salvage(
             List.of(new Loss(1, List.of(), "n", true, 1, 1)),
+            List.of(),
             loss ->
                 CompletableFuture.failedFuture(new EvbufException(Answer.UNKNOWN, "no answer")));
 
@@ -105,6 +106,7 @@ class NodeCommandsTest {
     SalvageCommand.Outcome outcome =
         SalvageCommand.salvage(
             List.of(new Loss(1, List.of(), "n", true, 1, 1)),
+            List.of(),
             loss -> CompletableFuture.completedFuture(List.of(gap)));
 
     assertThat(outcome.text()).contains("70-127, 128-191");
@@ -123,9 +125,32 @@ class NodeCommandsTest {
   void salvageDoesNotSayToEmptyAnyDisk() {
     Loss loss = new Loss(1, List.of("stopped"), "heir", true, 1, 0);
 
-    assertThat(SalvageCommand.warning(List.of(loss)))
+    assertThat(SalvageCommand.warning(List.of(loss), List.of()))
         .contains("evbuf dump")
         .doesNotContainIgnoringCase("empty");
+  }
+
+  @Test
+  void salvageNamesTheNodesThatItWillShutOut() {
+    Loss controller = new Loss(0, List.of("buf1:7400"), "heir", true, 0, 0);
+
+    assertThat(SalvageCommand.warning(List.of(controller), List.of("buf1:7400", "buf9:7400")))
+        .containsSubsequence("SHUTS OUT", "buf1:7400, buf9:7400", "Dump it");
+  }
+
+  @Test
+  void salvageGoesNoFurtherWithoutTheController() {
+    List<Loss> losses =
+        IntStream.range(0, 3).mapToObj(id -> new Loss(id, List.of(), "n", true, 1, 0)).toList();
+
+    SalvageCommand.Outcome outcome =
+        SalvageCommand.salvage(
+            losses,
+            List.of("buf1:7400"),
+            loss -> CompletableFuture.failedFuture(new EvbufException(Answer.INVALID, "no")));
+
+    assertThat(outcome.refused()).extracting(SalvageCommand.Refused::group).containsExactly(0);
+    assertThat(outcome.shutOut()).isEmpty();
   }
 
   @Test
@@ -136,6 +161,7 @@ class NodeCommandsTest {
     SalvageCommand.Outcome outcome =
         SalvageCommand.salvage(
             losses,
+            List.of(),
             loss ->
                 loss.group() == 1
                     ? CompletableFuture.failedFuture(

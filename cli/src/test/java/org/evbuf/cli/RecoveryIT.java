@@ -133,10 +133,16 @@ class RecoveryIT {
           .evbuf("cluster salvage", "yes\n".getBytes(UTF_8))
           .exits(Exit.FAILED, "nothing was done")
           .exits(Exit.FAILED, "0 (controller)")
-          .exits(Exit.FAILED, "LOST");
+          .exits(Exit.FAILED, "LOST")
+          .exits(Exit.FAILED, "SHUTS OUT");
       cluster.shell.evbuf("cluster salvage", "salvage\n".getBytes(UTF_8)).ok();
       assertThat(cluster.evbuf("scan 1 0 99").ok().out().lines()).hasSize(50);
       cluster.evbuf("run open 2 --subdetectors 1").ok();
+      assertThat(cluster.evbuf("status").out().lines())
+          .filteredOn(line -> line.contains("missed a salvage"))
+          .singleElement()
+          .asString()
+          .contains(cluster.address(0), cluster.address(1));
 
       cluster.shell.run("rm", "-r", "c/node0", "c/node1").ok();
       assertThat(cluster.start()).isEqualTo(2);
@@ -175,14 +181,16 @@ class RecoveryIT {
       cluster.start();
       await()
           .atMost(Shell.PATIENCE)
-          .until(() -> cluster.evbuf("status").out().contains("set aside"));
+          .until(() -> cluster.evbuf("status").out().contains("won't rejoin"));
 
       cluster.kill(0);
-      assertThat(cluster.shell.evbuf("dump c/node0 --out dumped --release").ok().out())
-          .contains("to 1 file", "RELEASED");
+      assertThat(cluster.shell.evbuf("dump c/node0 --out dumped").ok().out()).contains("to 1 file");
+      cluster.shell.run("rm", "-r", "c/node0").ok();
       cluster.start();
-      await().atMost(Shell.PATIENCE).until(() -> eventsHeld(client, cluster.address(0)) == 0);
       cluster.evbuf("cluster wait").ok();
+      cluster.evbuf("run open 9001 --subdetectors 1").ok();
+      cluster.evbuf("replay 9001 dumped/run-1").ok();
+      assertThat(client.get(9001, 0, 0).join()).contains(new byte[9]);
     }
   }
 

@@ -62,6 +62,7 @@ final class Findings {
     facts.runs().forEach(events::leftOut);
     cluster.controller();
     salvage.keptDisks();
+    salvage.shutOutNodes();
     cluster.unreadable();
     salvage.setAside();
     salvage.reusedNumbers();

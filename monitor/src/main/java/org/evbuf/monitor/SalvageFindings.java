@@ -4,7 +4,9 @@ import static org.evbuf.monitor.Words.named;
 import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.LoggedRun;
@@ -171,6 +173,32 @@ final class SalvageFindings {
                       .formatted(named("node", keptDisks), verb(keptDisks.size(), "its", "their")),
                   "Stop each such node, save its events with evbuf dump DIR --out FOLDER, and only then start it on an empty folder.")
               .about(keptDisks));
+    }
+  }
+
+  /** One that runs is among the {@link #keptDisks}. A node that has its address has replaced it. */
+  void shutOutNodes() {
+    Set<String> inUse =
+        map.nodes().stream()
+            .filter(node -> !node.retired())
+            .map(ClusterMap.Node::address)
+            .collect(Collectors.toSet());
+    List<String> nodes =
+        map.nodes().stream()
+            .filter(ClusterMap.Node::missedSalvage)
+            .map(ClusterMap.Node::address)
+            .filter(address -> !inUse.contains(address) && !keptDisks.contains(address))
+            .distinct()
+            .toList();
+    if (!nodes.isEmpty()) {
+      found.add(
+          Finding.standing(
+                  "shut out",
+                  nodes.size(),
+                  "%s missed a salvage of the controller, and may have the only copies of events"
+                      .formatted(named("node", nodes)),
+                  "If a disk turns up, save its events with evbuf dump DIR --out FOLDER, and only then start the node on an empty folder. If it is gone for good, run evbuf node declare-lost on it.")
+              .about(nodes));
     }
   }
 

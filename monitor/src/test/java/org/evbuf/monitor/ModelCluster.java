@@ -117,6 +117,9 @@ final class ModelCluster {
   final Set<Integer> out = new HashSet<>();
   final Set<Integer> lost = new HashSet<>();
 
+  /** Those of the lost that missed a salvage. */
+  final Set<Integer> shutOut = new HashSet<>();
+
   /** Of those that are down, the ones whose machines are back on empty disks. */
   final Set<Integer> emptied = new HashSet<>();
 
@@ -252,7 +255,8 @@ final class ModelCluster {
                         zoneOf.apply(node),
                         node == draining || lost.contains(node),
                         lost.contains(node),
-                        out.contains(node) ? 3_600_000 : 0))
+                        out.contains(node) ? 3_600_000 : 0,
+                        shutOut.contains(node)))
             .toList(),
         IntStream.rangeClosed(0, nodes)
             .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))

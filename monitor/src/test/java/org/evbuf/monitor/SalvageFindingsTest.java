@@ -34,6 +34,16 @@ class SalvageFindingsTest {
   }
 
   @Test
+  void soIsThatOfANodeWhichMissedASalvageThoughItIsDown() {
+    ModelCluster cluster = new ModelCluster(5);
+    cluster.lost.addAll(List.of(2, 4));
+    cluster.shutOut.add(2);
+
+    assertFinding(
+        cluster.diagnose().findings(), "node buffer2:7400 missed a salvage", "evbuf dump");
+  }
+
+  @Test
   void soIsASurvivorThatItWaitsFor() {
     assertFinding(
         findings(Stage.GATHERING, 2L),

@@ -153,10 +153,10 @@ public sealed interface Request {
    * The same for the controller. It begins a {@link Lineage}, and shuts out all other nodes than
    * these. It is answered once each of them has saved the new map.
    *
-   * @param mapVersion the newest that a survivor has. The node first fetches that map
+   * @param newestMap the newest that a survivor has, encoded
    */
   @Tag(87)
-  record SalvageController(List<Long> voteless, List<ClusterMap.Node> survivors, long mapVersion)
+  record SalvageController(List<Long> voteless, List<ClusterMap.Node> survivors, byte[] newestMap)
       implements Order {}
 
   /**

@@ -1,6 +1,7 @@
 package org.evbuf.client.core;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -396,8 +397,7 @@ final class AdminCalls implements Admin {
           long deadlineMs = context.deadlineMs();
           return maps.known(deadlineMs)
               .thenCompose(known -> briefSurvey(deadlineMs))
-              .thenCompose(
-                  survey -> salvage(address, salvageOrder(group, fixed, survey), deadlineMs))
+              .thenCompose(survey -> salvage(address, group, fixed, survey, deadlineMs))
               .thenRun(() -> {});
         });
   }
@@ -405,20 +405,49 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<List<Gap>> salvage(
       String address, int group, List<Long> voteless, NodeSurvey survey) {
-    Request.Salvage order = salvageOrder(group, List.copyOf(voteless), survey);
-    return context.call(() -> salvage(address, order, context.deadlineMs()));
+    List<Long> fixed = List.copyOf(voteless);
+    return context.call(() -> salvage(address, group, fixed, survey, context.deadlineMs()));
   }
 
   private CompletableFuture<List<Gap>> salvage(
-      String address, Request.Salvage order, long deadlineMs) {
-    return changeNode(address, order, Reply.Gaps.class, deadlineMs).thenApply(Reply.Gaps::gaps);
+      String address, int group, List<Long> voteless, NodeSurvey survey, long deadlineMs) {
+    CompletableFuture<Request.Order> order =
+        group == ClusterMap.CONTROLLER
+            ? newestMap(address, survey, deadlineMs)
+                .thenApply(map -> new Request.SalvageController(voteless, nodesOf(survey), map))
+            : CompletableFuture.completedFuture(
+                new Request.Salvage(group, voteless, holdersOf(group, survey)));
+    return order
+        .thenCompose(request -> changeNode(address, request, Reply.Gaps.class, deadlineMs))
+        .thenApply(Reply.Gaps::gaps);
   }
 
-  private static Request.Salvage salvageOrder(int group, List<Long> voteless, NodeSurvey survey) {
-    List<Long> holders =
-        new GroupLogs(survey.reports())
-            .holding(group).stream().map(log -> log.node().id()).toList();
-    return new Request.Salvage(group, voteless, holders);
+  /** The heir may not reach the survivor that has it. */
+  private CompletableFuture<byte[]> newestMap(String heir, NodeSurvey survey, long deadlineMs) {
+    String holder =
+        survey.reports().stream()
+            .max(
+                Comparator.comparingLong(NodeReport::mapVersion)
+                    .thenComparing(node -> node.address().equals(heir)))
+            .map(NodeReport::address)
+            .orElse(heir);
+    SingleCall<byte[]> call =
+        SingleCall.query(
+            new Request.FetchMap(0),
+            deadlineMs,
+            reply -> RetryingCall.expect(Reply.Map.class, reply).encoded());
+    return NodeCall.start(context, connections.at(holder), call);
+  }
+
+  private static List<ClusterMap.Node> nodesOf(NodeSurvey survey) {
+    return survey.reports().stream()
+        .map(node -> new ClusterMap.Node(node.id(), node.address(), node.zone(), false))
+        .toList();
+  }
+
+  private static List<Long> holdersOf(int group, NodeSurvey survey) {
+    return new GroupLogs(survey.reports())
+        .holding(group).stream().map(log -> log.node().id()).toList();
   }
 
   private SingleCall<RunRecord> orderOnRun(long run, Request.Order request) {

@@ -337,8 +337,11 @@ public final class MapMachine extends Item implements StateMachine {
         map.lineage());
   }
 
-  /** Goes on in a new lineage, with these nodes. */
-  public void beginLineage(Lineage lineage, List<ClusterMap.Node> nodes) {
+  /** Goes on in a new lineage, with these nodes. It follows {@link #salvage}. */
+  public void beginLineage(Lineage next, List<ClusterMap.Node> nodes) {
+    // The heir has applied its uncommitted edits, and may have spread them.
+    Lineage lineage =
+        new Lineage(next.id(), next.formerId(), map.version() - VERSIONS_PER_GENERATION);
     adopt(
         new ClusterMap(
             map.clusterId(),

@@ -24,8 +24,10 @@ import org.evbuf.server.cluster.MembershipReconciler;
 import org.evbuf.server.cluster.OwnershipPolicy;
 import org.evbuf.server.cluster.ReportRelay;
 import org.evbuf.server.cluster.Reporter;
+import org.evbuf.server.cluster.RollCall;
 import org.evbuf.server.cluster.RunRecorder;
 import org.evbuf.server.cluster.SeedAddresses;
+import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
@@ -108,6 +110,8 @@ final class ActiveNode implements NodeState {
   private final Reporter reporter;
   private final ReportRelay reportRelay;
   private final ControllerClient controllerClient;
+  private final RollCall rollCall;
+  private final Succession succession;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
   private final PacketFilter packets;
@@ -218,6 +222,11 @@ final class ActiveNode implements NodeState {
             census,
             reportRelay,
             reporter::report);
+    rollCall =
+        new RollCall(
+            boot, settings.seeds(), clockMs, cachedMap, peers, environment.links(), replicas);
+    succession =
+        new Succession(clockMs, cachedMap, peers, replicas, checkpointer, controllerClient);
     SeedAddresses seedAddresses = new SeedAddresses(peers);
     requests = newRequestDispatcher(boot, seedAddresses);
     MessageDispatcher messages =
@@ -231,10 +240,19 @@ final class ActiveNode implements NodeState {
             seedAddresses,
             census,
             gossip,
+            rollCall,
+            succession,
             requests);
     packets =
         new PacketFilter(
-            sender, cachedMap, peers, rollbackDetector, restart, controllerClient, messages);
+            sender,
+            cachedMap,
+            peers,
+            rollbackDetector,
+            restart,
+            controllerClient,
+            rollCall,
+            messages);
     capacity.start();
     checkpointer.request(
         () -> {
@@ -284,6 +302,8 @@ final class ActiveNode implements NodeState {
         controller,
         new Bootstrap(
             settings, clockMs, random, cachedMap, peers, seedAddresses, replicas, checkpointer),
+        succession,
+        rollCall,
         new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
@@ -321,6 +341,7 @@ final class ActiveNode implements NodeState {
       return;
     }
     ticks++;
+    rollCall.tick();
     groupCommit.tick();
     requests.tick();
     environment.scheduler().takeLongUnread(requests::showLife);
@@ -364,6 +385,7 @@ final class ActiveNode implements NodeState {
     replicas.ledger.tick();
     transfers.tick();
     repair.tick();
+    succession.tick();
     salvages.tick();
     scrubber.tick();
     rereader.tick();
@@ -512,7 +534,8 @@ final class ActiveNode implements NodeState {
   private NodeState becomeUntrusted() {
     requests.closeAll();
     if (packets.declaredLost()) {
-      return UntrustedNode.declaredLost(environment, peers.selfId(), cachedMap.map());
+      return UntrustedNode.declaredLost(
+          environment, peers.selfId(), cachedMap.map(), packets.shutOutBy());
     }
     CoverageMark.DISK_ROLLED_BACK.reached();
     LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");

@@ -4,7 +4,9 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.GroupCensus;
+import org.evbuf.server.cluster.RollCall;
 import org.evbuf.server.cluster.SeedAddresses;
+import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.Salvages;
@@ -26,6 +28,8 @@ final class MessageDispatcher {
   private final SeedAddresses seedAddresses;
   private final GroupCensus census;
   private final BusyGossip gossip;
+  private final RollCall rollCall;
+  private final Succession succession;
   private final RequestDispatcher requests;
 
   MessageDispatcher(
@@ -38,6 +42,8 @@ final class MessageDispatcher {
       SeedAddresses seedAddresses,
       GroupCensus census,
       BusyGossip gossip,
+      RollCall rollCall,
+      Succession succession,
       RequestDispatcher requests) {
     this.cachedMap = cachedMap;
     this.replicas = replicas;
@@ -48,6 +54,8 @@ final class MessageDispatcher {
     this.seedAddresses = seedAddresses;
     this.census = census;
     this.gossip = gossip;
+    this.rollCall = rollCall;
+    this.succession = succession;
     this.requests = requests;
   }
 
@@ -62,6 +70,8 @@ final class MessageDispatcher {
       seedAddresses.onQuestion(from, question);
     } else if (message instanceof PeerMessage.IAm answer) {
       seedAddresses.onAnswer(from, answer.seed());
+    } else if (message instanceof PeerMessage.AskIfCurrent question) {
+      rollCall.onQuestion(from, question);
     } else if (cachedMap.map().clusterId() == 0) {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {
@@ -76,6 +86,12 @@ final class MessageDispatcher {
       repair.onPutOff(later);
     } else if (message instanceof PeerMessage.Held held) {
       salvages.onAnswer(from, held);
+    } else if (message instanceof PeerMessage.OfSalvage news) {
+      controllerClient.onSalvageNews(news);
+    } else if (message instanceof PeerMessage.SaveMap) {
+      succession.onSaveMap(from);
+    } else if (message instanceof PeerMessage.MapSaved) {
+      succession.onMapSaved(from);
     } else if (message instanceof PeerMessage.AskIfMember ask) {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {

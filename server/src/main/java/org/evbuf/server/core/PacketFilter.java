@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import java.util.List;
 import org.evbuf.server.cluster.ControllerClient;
+import org.evbuf.server.cluster.RollCall;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -20,9 +21,12 @@ final class PacketFilter {
   private final RollbackDetector rollbackDetector;
   private final Restart restart;
   private final ControllerClient controllerClient;
+  private final RollCall rollCall;
+  private final LineageFence fence;
   private final MessageDispatcher messages;
   private boolean excluded;
   private boolean declaredLost;
+  private String shutOutBy = "";
 
   PacketFilter(
       Packet.Sender self,
@@ -31,6 +35,7 @@ final class PacketFilter {
       RollbackDetector rollbackDetector,
       Restart restart,
       ControllerClient controllerClient,
+      RollCall rollCall,
       MessageDispatcher messages) {
     this.self = self;
     this.cachedMap = cachedMap;
@@ -38,6 +43,8 @@ final class PacketFilter {
     this.rollbackDetector = rollbackDetector;
     this.restart = restart;
     this.controllerClient = controllerClient;
+    this.rollCall = rollCall;
+    fence = new LineageFence(cachedMap, peers, controllerClient, rollCall);
     this.messages = messages;
   }
 
@@ -52,6 +59,11 @@ final class PacketFilter {
     return declaredLost;
   }
 
+  /** The address of the node of a later lineage that has declared it lost, or empty. */
+  String shutOutBy() {
+    return shutOutBy;
+  }
+
   void onPacket(Packet packet) {
     long from = packet.from().id();
     long clusterId = cachedMap.map().clusterId();
@@ -61,8 +73,17 @@ final class PacketFilter {
     }
     if (from == self.id()) {
       packet.messages().stream()
-          .filter(PeerMessage.WhoIs.class::isInstance)
+          .filter(
+              each -> each instanceof PeerMessage.WhoIs || each instanceof PeerMessage.AskIfCurrent)
           .forEach(question -> messages.onMessage(from, question));
+      return;
+    }
+    if (fence.stops(packet)) {
+      if (fence.onStopped(packet)) {
+        excluded = true;
+        declaredLost = true;
+        shutOutBy = packet.from().address();
+      }
       return;
     }
     if (packet.to() != 0 && packet.to() != self.id()) {
@@ -89,6 +110,12 @@ final class PacketFilter {
       } else if (message instanceof PeerMessage.Gone gone) {
         restart.onGone(gone.node());
         return;
+      } else if (message instanceof PeerMessage.Current answer) {
+        rollCall.onAnswer(answer);
+        if (packet.from().boot() == 0) {
+          // It is from an untrusted node.
+          return;
+        }
       }
       declaredLost |= message instanceof PeerMessage.DeclaredLost;
       excluded |= declaredLost;
@@ -97,6 +124,7 @@ final class PacketFilter {
     }
     if (!excluded && peers.hear(packet)) {
       restart.onHeard(from);
+      rollCall.onHeard(from);
       controllerClient.onHealth(from, packet.health());
       for (PeerMessage message : packet.messages()) {
         messages.onMessage(from, message);

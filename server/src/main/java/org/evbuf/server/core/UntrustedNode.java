@@ -26,6 +26,8 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Refusals;
+import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
   private static final int ASK_TICKS = 8;
+  private static final int REMINDER_TICKS = 2 * Ticks.PER_SECOND;
   private static final String UNTRUSTED =
       "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it";
 
@@ -45,6 +48,11 @@ final class UntrustedNode implements NodeState {
       "this node was declared lost, so it keeps its data and takes no part. To use its machine"
           + " again, start it on an empty folder. If a group was salvaged without it, first save its"
           + " events with evbuf dump";
+
+  private static final String SHUT_OUT =
+      "this node missed a salvage of the controller, so it keeps its data and takes no part. It may"
+          + " have the only copies of events. Stop it, save them with evbuf dump, and start it on an"
+          + " empty folder";
 
   private final NodeEnvironment environment;
   private final Packet.Sender self;
@@ -58,6 +66,10 @@ final class UntrustedNode implements NodeState {
   private boolean keepsEvents;
   private Optional<GroupLosses> keptFor = Optional.empty();
   private boolean declaredLost;
+  private String shutOutBy = "";
+
+  /** Whether the leave came from a later lineage than the map's. */
+  private boolean mapOutdated;
 
   /**
    * Peers are told the {@code sequence}, so that an older copy of this disk can't pass for it
@@ -83,26 +95,40 @@ final class UntrustedNode implements NodeState {
     new Marker(environment.markers().of(id)).vouchForNone();
   }
 
-  static UntrustedNode declaredLost(NodeEnvironment environment, long id, ClusterMap map) {
+  /** {@code shutOutBy} is the address of a node of a later lineage, if such a one has said so. */
+  static UntrustedNode declaredLost(
+      NodeEnvironment environment, long id, ClusterMap map, String shutOutBy) {
     UntrustedNode node = new UntrustedNode(environment, map.clusterId(), id, 0, map);
-    node.onDeclaredLost();
+    node.onDeclaredLost(shutOutBy);
     return node;
   }
 
-  private void onDeclaredLost() {
-    LOG.error(LOST);
+  private String whyIdle() {
+    if (!declaredLost) {
+      return UNTRUSTED;
+    }
+    return shutOutBy.isEmpty() ? LOST : SHUT_OUT;
+  }
+
+  private void onDeclaredLost(String byLaterLineage) {
     declaredLost = true;
+    shutOutBy = byLaterLineage;
+    LOG.error(whyIdle());
   }
 
   @Override
   public void onPacket(Packet packet) {
-    if (declaredLost || packet.to() != self.id()) {
+    boolean later = packet.lineage() > map.lineage().id();
+    if (declaredLost || packet.lineage() < map.lineage().id()) {
       return;
+    } else if (packet.to() != self.id()) {
+      answerRollCall(packet);
     } else if (packet.messages().contains(new PeerMessage.DeclaredLost())) {
-      onDeclaredLost();
+      onDeclaredLost(later ? packet.from().address() : "");
     } else {
       for (PeerMessage message : packet.messages()) {
         if (message instanceof PeerMessage.Rejoin leave && !mayRejoin && !stillKeeps(leave)) {
+          mapOutdated = later;
           onLeave(leave);
         }
       }
@@ -111,6 +137,16 @@ final class UntrustedNode implements NodeState {
       }
       if (packet.asksToCompare()) {
         send(packet.from().address(), new PeerMessage.Gone(self.id()));
+      }
+    }
+  }
+
+  private void answerRollCall(Packet packet) {
+    for (PeerMessage message : packet.messages()) {
+      if (message instanceof PeerMessage.AskIfCurrent question) {
+        send(
+            packet.from().address(),
+            new PeerMessage.Current(question.number(), question.address(), false, 0));
       }
     }
   }
@@ -145,11 +181,8 @@ final class UntrustedNode implements NodeState {
   }
 
   private Reply replyTo(Request request) {
-    if (request instanceof Request.ToOwner || request instanceof Request.Locate) {
-      // A client repeats a refused call at the same node. Only a redirect makes it look elsewhere.
-      return new Reply.Owner(0, 0, "");
-    } else if (!(request instanceof Request.Describe)) {
-      return new Reply.Busy(Answer.NO_MAJORITY, declaredLost ? LOST : UNTRUSTED);
+    if (!(request instanceof Request.Describe)) {
+      return Refusals.elsewhere(request, new Reply.Busy(Answer.NO_MAJORITY, whyIdle()));
     }
     // By this answer the status tells it from a node that is down.
     return new Reply.Refused(Answer.DAMAGED, description());
@@ -157,7 +190,8 @@ final class UntrustedNode implements NodeState {
 
   private String description() {
     if (declaredLost) {
-      return SalvageState.DISK_KEPT + ", since it was declared lost";
+      return SalvageState.DISK_KEPT
+          + (shutOutBy.isEmpty() ? ", since it was declared lost" : ", since it missed a salvage");
     }
     return keepsEvents ? SalvageState.DISK_KEPT : UNTRUSTED;
   }
@@ -167,16 +201,28 @@ final class UntrustedNode implements NodeState {
 
   @Override
   public void tick(long number) {
-    if (ticks++ % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
+    if (ticks % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
       send(
           addresses.get(environment.random().nextInt(addresses.size())),
           new PeerMessage.AskToRejoin(self.id(), self.address(), List.copyOf(stored.groups()), 0));
+    } else if (ticks % REMINDER_TICKS == 0 && !shutOutBy.isEmpty()) {
+      // The salvaged map may lack this node, and the status can name it only once it is there.
+      send(shutOutBy, new PeerMessage.ShutOut(self.id(), self.address()));
     }
+    ticks++;
   }
 
   private void send(String address, PeerMessage message) {
     Packet packet =
-        new Packet(self, clusterId, 0, sequence, 0, NodeHealth.UNKNOWN, List.of(message));
+        new Packet(
+            self,
+            clusterId,
+            map.lineage().id(),
+            0,
+            sequence,
+            0,
+            NodeHealth.UNKNOWN,
+            List.of(message));
     environment.links().send(address, false, packet);
   }
 
@@ -190,7 +236,7 @@ final class UntrustedNode implements NodeState {
     LOG.warn(
         "every group has a majority without this node, so it rejoins empty, under a new identity");
     RecoveredState empty = environment.emptyState();
-    empty.map.adopt(map);
+    empty.map.adopt(mapOutdated ? ClusterMap.NONE : map);
     return new ActiveNode(environment, environment.newId(), empty).flush();
   }
 

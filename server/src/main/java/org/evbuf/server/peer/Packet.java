@@ -8,6 +8,7 @@ import org.evbuf.server.support.RoomForRuns;
 /**
  * A frame between nodes. Each stands alone, so any may be lost, repeated or reordered.
  *
+ * @param lineage the id of that of the sender's map
  * @param to 0 for whichever node is at the address
  * @param sequence the sender's durable sequence, which covers every promise that the packet makes
  * @param yourBoot the receiver's boot, as the sender last saw and accepted it
@@ -15,6 +16,7 @@ import org.evbuf.server.support.RoomForRuns;
 public record Packet(
     Sender from,
     long clusterId,
+    long lineage,
     long to,
     long sequence,
     long yourBoot,
@@ -27,16 +29,17 @@ public record Packet(
   public Packet(
       Sender from,
       long clusterId,
+      long lineage,
       long to,
       long sequence,
       long yourBoot,
       NodeHealth health,
       List<PeerMessage> messages) {
-    this(from, clusterId, to, sequence, yourBoot, health, Work.NONE, messages);
+    this(from, clusterId, lineage, to, sequence, yourBoot, health, Work.NONE, messages);
   }
 
   public Packet with(List<PeerMessage> others) {
-    return new Packet(from, clusterId, to, sequence, yourBoot, health, work, others);
+    return new Packet(from, clusterId, lineage, to, sequence, yourBoot, health, work, others);
   }
 
   /** Whether the sender waits for the receiver's word on a log. */

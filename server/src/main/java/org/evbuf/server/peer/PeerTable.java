@@ -296,6 +296,7 @@ public final class PeerTable {
           new Packet(
               self,
               map.map().clusterId(),
+              map.map().lineage().id(),
               to,
               log.durableSequence(),
               rollbackDetector.bootOf(to),

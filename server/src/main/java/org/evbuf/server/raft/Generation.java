@@ -24,22 +24,20 @@ public final class Generation {
   private Generation() {}
 
   /**
-   * The generation that a node starts by a salvage. It skips a round for each absent member, and so
-   * outranks a salvage by one of those that nobody has heard of.
+   * The generation that a node starts by a salvage. Its place keeps its tokens apart from those of
+   * an heir in another lineage.
    *
    * @param known the latest generation that the node has heard of
    * @param members the group's, as the map has them
    * @param nodes all of the map's
    */
-  public static long ofSalvage(
-      long known, long heir, List<Long> survivors, List<Long> members, List<Long> nodes) {
+  public static long ofSalvage(long known, long heir, List<Long> members, List<Long> nodes) {
     List<Long> placed = members.stream().limit(MEMBERS_PLACES).toList();
-    long absent = placed.stream().filter(member -> !survivors.contains(member)).count();
     int place =
         placed.contains(heir)
             ? placed.indexOf(heir)
             : MEMBERS_PLACES + Math.floorMod(nodes.indexOf(heir), PLACES - 1 - MEMBERS_PLACES);
-    return (known / PLACES + 1 + absent) * PLACES + 1 + place;
+    return (known / PLACES + 1) * PLACES + 1 + place;
   }
 
   /** It outranks any salvage that an operator may be ordering meanwhile. */

@@ -19,6 +19,8 @@ import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.ControllerService;
 import org.evbuf.server.cluster.Reporter;
+import org.evbuf.server.cluster.RollCall;
+import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.peer.PeerMessage;
@@ -46,6 +48,8 @@ public final class RequestDispatcher {
   private final Replicas replicas;
   private final ControllerService controller;
   private final Bootstrap bootstrap;
+  private final Succession succession;
+  private final RollCall rollCall;
   private final Absences absences;
   private final Reporter reporter;
 
@@ -71,6 +75,8 @@ public final class RequestDispatcher {
       Replicas replicas,
       ControllerService controller,
       Bootstrap bootstrap,
+      Succession succession,
+      RollCall rollCall,
       Absences absences,
       Reporter reporter,
       OwnerWatches owners,
@@ -88,6 +94,8 @@ public final class RequestDispatcher {
     this.replicas = replicas;
     this.controller = controller;
     this.bootstrap = bootstrap;
+    this.succession = succession;
+    this.rollCall = rollCall;
     this.absences = absences;
     this.reporter = reporter;
     replies = new ReplyQueue(limits, clockMs);
@@ -111,7 +119,7 @@ public final class RequestDispatcher {
     }
     ClientSession session = sessions.computeIfAbsent(link, key -> new ClientSession(key, replies));
     Consumer<Reply> caller = session.begin(call.id());
-    Request request = call.request();
+    Request request = Addressing.inLineageOf(cachedMap.map(), call);
 
     if (!request.allows(link.role())) {
       String name = request.getClass().getSimpleName();
@@ -121,6 +129,8 @@ public final class RequestDispatcher {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
+    } else if (Addressing.isOfLaterLineage(call, cachedMap.map())) {
+      caller.accept(Refusals.elsewhere(request, Refusals.FORMER_LINEAGE));
     } else if (request instanceof Request.Order order) {
       onOrder(session, order, null, caller);
     } else if (request instanceof Request.Ticketed send) {
@@ -181,7 +191,9 @@ public final class RequestDispatcher {
   }
 
   private void toNode(ClientSession session, Request request, Consumer<Reply> caller) {
-    if (request instanceof Request.Claim claim) {
+    if (request instanceof Request.Claim && rollCall.underWay()) {
+      caller.accept(Refusals.ROLL_CALL);
+    } else if (request instanceof Request.Claim claim) {
       admission.workers.submit(session, () -> claims.claim(session, claim, caller), caller);
     } else if (request instanceof Request.Watch watch) {
       claims.watch(session, watch, caller);
@@ -210,7 +222,9 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.Form form) {
       bootstrap.form(form.shape(), caller);
     } else if (request instanceof Request.Salvage salvage) {
-      bootstrap.salvage(salvage, caller);
+      succession.salvage(salvage, caller);
+    } else if (request instanceof Request.SalvageController salvage) {
+      succession.salvageController(salvage, caller);
     } else if (request instanceof Request.EndControllersWait order) {
       absences.endControllersWait(order.nodes(), caller);
     } else if (request instanceof Request.ConfirmLost order) {
@@ -234,6 +248,8 @@ public final class RequestDispatcher {
         && !(request instanceof Request.ToController
             || request instanceof Request.AskIfOutNeeded)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
+    } else if (leadership != null && rollCall.underWay()) {
+      caller.accept(Refusals.ROLL_CALL);
     } else if (replica != null && replica.takingOver() && request instanceof Request.Put put) {
       admission.hold(
           session, replica, put, readouts.track(put, ReadoutTable.Events.UNKNOWN, caller));

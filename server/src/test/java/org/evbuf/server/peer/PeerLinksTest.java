@@ -34,7 +34,8 @@ class PeerLinksTest {
 
   private void send(PeerMessage... messages) {
     Packet.Sender self = new Packet.Sender(1, "a:1", 1, 0);
-    links.send("b:1", false, new Packet(self, 1, 2, 0, 0, NodeHealth.UNKNOWN, List.of(messages)));
+    links.send(
+        "b:1", false, new Packet(self, 1, 0, 2, 0, 0, NodeHealth.UNKNOWN, List.of(messages)));
   }
 
   private final class FramedLink implements Link {

@@ -15,9 +15,7 @@ class GenerationTest {
   @ValueSource(longs = {0, 1, 63, 64, 195})
   void noTwoWhoStartOneGetTheSame(long known) {
     List<Long> salvages =
-        NODES.stream()
-            .map(heir -> Generation.ofSalvage(known, heir, List.of(heir), MEMBERS, NODES))
-            .toList();
+        NODES.stream().map(heir -> Generation.ofSalvage(known, heir, MEMBERS, NODES)).toList();
 
     assertThat(salvages)
         .doesNotHaveDuplicates()

@@ -7,6 +7,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 import static org.evbuf.simulator.Scenario.bytes;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
@@ -157,7 +159,7 @@ class ForgottenRunScenarioTest {
 
   @Test
   void aNumberThatOnlyStoppedGroupsKnowIsNotUsedAnew() {
-    int[] groups = putARunThatTheSurvivorMisses();
+    putARunThatTheSurvivorMisses();
     List<SimNode> survivors = crashAndRestart(1);
     salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);
     salvageIfStopped(scenario, 1, survivors);
@@ -166,20 +168,11 @@ class ForgottenRunScenarioTest {
     assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.NO_MAJORITY);
     startTheRest();
 
-    ClusterMap map = scenario.cluster.map();
-    RunRecord restored = map.run(RUN + 1).orElseThrow();
-    assertThat(map.groupListOf(restored)).isEqualTo(groups);
-    List<Long> owed =
-        LongStream.range(0, EVENTS)
-            .filter(event -> groups[map.placementOf(restored).slotOf(event)] != 1)
-            .boxed()
-            .toList();
-    assertThat(order(admin -> admin.ledger(RUN + 1)).value().begun())
-        .isPositive()
-        .isEqualTo(owed.size());
-    for (long event : owed) {
-      assertThat(scenario.await(scenario.worker.unchecked().get(RUN + 1, event, 0)))
-          .contains(bytes("old"));
+    List<SimNode> absent =
+        scenario.cluster.nodes().stream().filter(node -> !survivors.contains(node)).toList();
+    Map<Key, byte[]> dumped = ShutOutNodes.dumpAndEmpty(scenario, absent);
+    for (long event = 0; event < EVENTS; event++) {
+      assertThat(dumped.get(new Key(RUN + 1, event, 0))).isEqualTo(bytes("old"));
     }
   }
 
@@ -207,30 +200,40 @@ class ForgottenRunScenarioTest {
     if (closed) {
       assertThat(order(admin -> admin.closeRun(RUN + 1)).answer()).isEqualTo(Answer.OK);
     }
-    salvageIfStopped(scenario, 1, crashAndRestart(1));
+    ClusterMap.Group group =
+        scenario.cluster.map().groups().stream()
+            .filter(each -> each.members().includes(others.get(0).report().id()))
+            .filter(each -> controller.stream().filter(node -> isIn(each, node)).count() < 2)
+            .findFirst()
+            .orElseThrow();
+    List<SimNode> survivors = crashAndRestart(1);
+    controller.stream().filter(node -> !isIn(group, node)).forEach(SimNode::start);
+    salvageIfStopped(scenario, group.id(), survivors);
     startTheRest();
 
     assertThat(order(admin -> admin.gaps(RUN + 1, 0, EVENTS)).value())
         .extracting(Gap::group)
-        .containsExactly(1);
+        .containsExactly(group.id());
     assertThat(open(RUN + 2, SETTINGS)).isEqualTo(Answer.OK);
     assertThat(order(admin -> admin.gaps(RUN + 2, 0, EVENTS)).value()).isEmpty();
   }
 
-  /** Returns its groups. */
-  private int[] putARunThatTheSurvivorMisses() {
+  private void putARunThatTheSurvivorMisses() {
     others.get(0).kill();
     scenario.pass(4_000);
     assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
     for (long event = 0; event < EVENTS; event++) {
       scenario.await(scenario.readout.unchecked().put(RUN + 1, event, 0, bytes("old")));
     }
-    return scenario.cluster.groupsOf(RUN + 1);
+  }
+
+  private static boolean isIn(ClusterMap.Group group, SimNode node) {
+    return group.members().includes(node.report().id());
   }
 
   private void startTheRest() {
     for (SimNode node : scenario.cluster.nodes()) {
-      if (node != others.get(0)) {
+      if (!node.up()) {
         node.start();
         scenario.pass(4_000);
       }

@@ -22,10 +22,8 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.simulator.cluster.SimNode;
-import org.evbuf.simulator.world.Violation;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage of the controller forks the cluster's history, and nodes of the old one return. */
 @Tag("slow")
@@ -42,9 +40,6 @@ class ForkedHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-disks-overwrite-puts-after-a-salvage.md",
-      withExceptions = {AssertionError.class, Violation.class})
   void whatIsPutAfterTheSalvageOutlivesTheReturnOfForgottenGroups() {
     growBehindTheHeirsBack();
     salvageAloneAt(heir);
@@ -58,9 +53,6 @@ class ForkedHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/starting-a-recovered-disk-destroys-its-events.md",
-      withExceptions = {AssertionError.class, Violation.class})
   void aDiskKeepsItsEventsOfGroupsThatWereFoundedAgain() {
     growBehindTheHeirsBack();
     salvageAloneAt(heir);
@@ -95,9 +87,6 @@ class ForkedHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/woken-nodes-save-puts-after-a-salvage.md",
-      withExceptions = AssertionError.class)
   void nodesThatReturnAskBeforeTheyServe() {
     salvageAloneAt(heir);
     Runnable mend = simulation.network().lag(heir.host(), 1_000);
@@ -128,9 +117,6 @@ class ForkedHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/earlier-heir-displaces-the-later.md",
-      withExceptions = AssertionError.class)
   void anEarlierHeirDoesNotDisplaceTheLater() {
     List<Long> members = heir.map().groups().get(scenario.groupOf(0)).members().all();
     SimNode earlier = withId(members.get(2));
@@ -146,9 +132,6 @@ class ForkedHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/returning-node-shuts-the-heir-out.md",
-      withExceptions = AssertionError.class)
   void anHeirThatTheOldHistoryDeclaredLostGoesOn() {
     List<Long> lost = List.of(heir.report().id());
     heir.kill();

@@ -449,12 +449,20 @@ public class LostPayloadScenarioTest {
     scenario.simulation.insist(
         () -> scenario.simulation.operator().openRun(run, RunSettings.of(2).withRangeWidth(1)));
     for (int subdetector = 0; subdetector < 2; subdetector++) {
-      Answer answer = Answer.SAVED;
-      for (long event = 0; answer == Answer.SAVED; event++) {
+      // Compaction may free more after the first refusal.
+      for (long event = 0, refusals = 0; refusals < 5; ) {
         Key key = new Key(run, event, subdetector);
-        answer = scenario.simulation.await(scenario.readout.put(key, new byte[8_000])).answer();
+        Answer answer =
+            scenario.simulation.await(scenario.readout.put(key, new byte[8_000])).answer();
+        if (answer == Answer.SAVED) {
+          event++;
+          refusals = 0;
+        } else {
+          assertThat(answer).isEqualTo(Answer.FULL);
+          refusals++;
+          scenario.pass(1_000);
+        }
       }
-      assertThat(answer).isEqualTo(Answer.FULL);
     }
   }
 

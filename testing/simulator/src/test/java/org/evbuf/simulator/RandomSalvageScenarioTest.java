@@ -115,6 +115,11 @@ class RandomSalvageScenarioTest {
       scenario.pass(8_000);
     }
     scenario.pass(40_000);
+    ShutOutNodes.dumpAndEmpty(
+        scenario,
+        lost.stream()
+            .filter(node -> scenario.cluster.map().node(node.report().id()).orElseThrow().lost())
+            .toList());
     for (SimNode node : scenario.cluster.nodes()) {
       if (node.report().replicas().stream()
           .anyMatch(each -> each.salvage().stage() == Stage.SET_ASIDE)) {

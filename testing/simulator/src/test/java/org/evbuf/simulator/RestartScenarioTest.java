@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.protocol.RunSettings;
@@ -243,12 +244,14 @@ class RestartScenarioTest {
     assertThat(fault.witnessCopy().trust()).isEqualTo(Trust.DIVERGED);
     assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
     String address = fault.witness.host().address();
-    scenario.simulation.insist(
-        () ->
-            scenario
-                .simulation
-                .operator()
-                .admin("salvage", admin -> admin.salvage(address, fault.group)));
+    for (int group : List.of(ClusterMap.CONTROLLER, fault.group)) {
+      scenario.simulation.insist(
+          () ->
+              scenario
+                  .simulation
+                  .operator()
+                  .admin("salvage", admin -> admin.salvage(address, group)));
+    }
     scenario.awaitThat("the group serves", () -> fault.witnessCopy().owner());
     assertThat(fault.witnessCopy().heldEvents()).isEqualTo(EVENTS);
   }

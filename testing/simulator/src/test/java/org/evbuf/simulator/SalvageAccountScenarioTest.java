@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.NodeSurvey;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Gap;
@@ -18,7 +19,6 @@ import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a salvage says that it has cost. */
 class SalvageAccountScenarioTest {
@@ -39,9 +39,6 @@ class SalvageAccountScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/salvage-gives-no-account-of-runs-it-never-heard-of.md",
-      withExceptions = AssertionError.class)
   void andOfOneThatTheHeirHasYetToHearOf() {
     stopTheHeir();
     scenario.await(admin.openRun(RUN + 1, RunSettings.of(1)));
@@ -97,9 +94,10 @@ class SalvageAccountScenarioTest {
     scenario.simulation.checker().onSalvage();
     NodeSurvey survey = scenario.await(admin.survey());
     List<Gap> gaps = new ArrayList<>();
-    for (ClusterMap.Group group : heir.map().groups()) {
-      gaps.addAll(
-          scenario.await(admin.salvage(heir.host().address(), group.id(), List.of(), survey)));
+    assertThat(SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir))
+        .isIn(Answer.OK, Answer.UNKNOWN);
+    for (int group = 1; group < heir.map().groups().size(); group++) {
+      gaps.addAll(scenario.await(admin.salvage(heir.host().address(), group, List.of(), survey)));
     }
     return gaps;
   }

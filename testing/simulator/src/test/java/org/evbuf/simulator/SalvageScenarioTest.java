@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.evbuf.client.Admin;
 import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.NodeSurvey;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -188,27 +191,32 @@ class SalvageScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void salvagedControllerKeepsItsRunsAndOpensNewOnes(boolean stoppedGroupsReturn) {
+  void salvagedControllerKeepsItsRunsAndOpensNewOnes(boolean othersReturnFirst) {
     Scenario scenario = new Scenario(6, RunSettings.of(1));
     scenario.save(0);
     SimNode survivor = scenario.cluster.holdersOf(ClusterMap.CONTROLLER).get(1);
     List<SimNode> gone = killOtherHolders(scenario, ClusterMap.CONTROLLER, survivor);
+    List<SimNode> survivors = scenario.cluster.upNodes();
 
     assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
-    if (stoppedGroupsReturn) {
+    if (othersReturnFirst) {
       gone.forEach(SimNode::start);
-    } else {
-      for (int group : scenario.cluster.groupsOf(RUN)) {
-        salvageIfStopped(scenario, group, scenario.cluster.upNodes());
-      }
+      scenario.pass(3_000);
+    }
+    for (int group : scenario.cluster.groupsOf(RUN)) {
+      salvageIfStopped(scenario, group, survivors);
     }
 
     scenario.simulation.insist(
         () -> scenario.simulation.operator().openRun(RUN + 1, RunSettings.of(1)));
-    if (!stoppedGroupsReturn) {
+    if (!othersReturnFirst) {
       gone.forEach(SimNode::start);
     }
     scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
+    Optional<byte[]> dumped =
+        Optional.ofNullable(ShutOutNodes.dumpAndEmpty(scenario, gone).get(Scenario.key(0, 0)));
+    assertThat(scenario.await(scenario.worker.unchecked().get(RUN, 0, 0)).or(() -> dumped))
+        .contains(bytes("the fragment of event 0"));
     scenario.simulation.awaitFullCopies();
     scenario.drain();
   }
@@ -276,19 +284,24 @@ class SalvageScenarioTest {
     assertThat(scenario.scanAll().value()).hasSize(1);
   }
 
-  @Test
-  void nodesThatRunButCannotVoteDoNotHoldSalvageUp() {
-    Scenario scenario = new Scenario(3, RunSettings.of(1));
-    scenario.save(0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatRunButCannotVoteDoNotHoldSalvageUp(boolean ofController) {
+    Scenario scenario = new Scenario(12, RunSettings.of(1).withRangeWidth(1));
     scenario.pass(5_000);
-    int group = scenario.groupOf(0);
-    List<SimNode> waiting = scenario.followersOf(0);
-    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    long event =
+        scenario.eventHeldAwayFrom(scenario.cluster.holdersOf(ClusterMap.CONTROLLER).subList(0, 3));
+    scenario.save(event);
+    int group = ofController ? ClusterMap.CONTROLLER : scenario.groupOf(event);
+    List<SimNode> members = scenario.cluster.holdersOf(group);
+    List<SimNode> waiting = members.subList(0, members.size() / 2 + 1);
+    members.forEach(SimNode::cutPower);
     waiting.forEach(SimNode::start);
     scenario.pass(3_000);
     assertThat(salvage(scenario, group, waiting.get(0))).isEqualTo(Answer.INVALID);
 
-    assertThat(salvage(scenario, group, waiting.get(0), waiting.get(1))).isEqualTo(Answer.OK);
+    SimNode[] voteless = waiting.stream().skip(1).toArray(SimNode[]::new);
+    assertThat(salvage(scenario, group, waiting.get(0), voteless)).isEqualTo(Answer.OK);
 
     scenario.awaitThat("the group serves", () -> scenario.cluster.ownerOf(group).isPresent());
   }
@@ -313,19 +326,11 @@ class SalvageScenarioTest {
     scenario.cluster.nodes().forEach(SimNode::start);
     scenario.pass(5_000);
 
-    // The groups of events go on with the second history, so its runs come back from their logs.
+    ShutOutNodes.dumpAndEmpty(scenario, scenario.cluster.nodes().subList(1, 3));
+    scenario.pass(5_000);
     assertThat(scenario.cluster.nodes())
         .allSatisfy(
-            node -> {
-              assertThat(node.map().runs())
-                  .filteredOn(run -> run.revision() < RunRecord.RESTORED_REVISION)
-                  .map(RunRecord::run)
-                  .containsExactly(RUN, FIRST);
-              assertThat(node.map().runs())
-                  .filteredOn(run -> run.revision() >= RunRecord.RESTORED_REVISION)
-                  .map(RunRecord::run)
-                  .containsExactlyElementsOf(LongStream.range(SECOND, SECOND + 8).boxed().toList());
-            });
+            node -> assertThat(node.map().runs()).map(RunRecord::run).containsExactly(RUN, FIRST));
   }
 
   private static void assertHasOnly(SimNode node, long keptRun, long otherRun) {
@@ -385,18 +390,45 @@ class SalvageScenarioTest {
   static void salvageIfStopped(Scenario scenario, int group, List<SimNode> survivors) {
     GroupLogs logs = new GroupLogs(scenario.cluster.reports());
     if (!logs.hasMajority(group)) {
-      Optional<Long> newest =
-          logs.of(group).stream().max(GroupLogs.BY_END).map(log -> log.node().id());
-      SimNode heir =
-          survivors.stream()
-              .filter(node -> newest.isEmpty() || newest.get() == node.report().id())
-              .findFirst()
-              .orElseThrow();
+      SimNode heir = newestOf(logs, group, survivors, survivors.get(0));
       assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
     }
   }
 
+  private static SimNode newestOf(GroupLogs logs, int group, List<SimNode> nodes, SimNode ifNone) {
+    return logs.of(group).stream()
+        .max(GroupLogs.BY_END)
+        .flatMap(
+            log -> nodes.stream().filter(node -> node.report().id() == log.node().id()).findAny())
+        .orElse(ifNone);
+  }
+
+  /** Salvages the controller with nodes that answered the operator's survey, and have stopped. */
+  static void salvageControllerWith(Scenario scenario, SimNode heir, List<NodeReport> stopped) {
+    Admin admin = scenario.simulation.newClient(Role.OPERATOR).unchecked().admin();
+    List<NodeReport> reports =
+        Stream.concat(scenario.cluster.reports().stream(), stopped.stream()).toList();
+    NodeSurvey survey = new NodeSurvey(heir.map(), reports, List.of());
+    scenario.simulation.checker().onSalvage();
+    var order = admin.salvage(heir.host().address(), ClusterMap.CONTROLLER, List.of(), survey);
+    assertThat(
+            scenario.<Answer>await(
+                order.handle((gaps, doubt) -> EvbufException.of(doubt).answer())))
+        .isEqualTo(Answer.UNKNOWN);
+    assertThat(scenario.cluster.ownerOf(ClusterMap.CONTROLLER)).contains(heir);
+  }
+
+  /** As the command does, it first salvages a controller that has no majority. */
   static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {
+    GroupLogs logs = new GroupLogs(scenario.cluster.reports());
+    if (group != ClusterMap.CONTROLLER && !logs.hasMajority(ClusterMap.CONTROLLER)) {
+      SimNode heir =
+          replicaAt(node, ClusterMap.CONTROLLER).anyMatch(replica -> replica.lastIndex() > 0)
+              ? node
+              : newestOf(logs, ClusterMap.CONTROLLER, scenario.cluster.upNodes(), node);
+      // The answer is in doubt if a survivor is cut off from the heir.
+      assertThat(salvage(scenario, ClusterMap.CONTROLLER, heir)).isIn(Answer.OK, Answer.UNKNOWN);
+    }
     List<Long> ids = Stream.of(voteless).map(each -> each.report().id()).toList();
     Simulation simulation = scenario.simulation;
     simulation.checker().onSalvage();

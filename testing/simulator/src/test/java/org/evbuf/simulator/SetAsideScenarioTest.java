@@ -8,16 +8,13 @@ import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.client.Admin;
-import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
-import org.evbuf.server.raft.Generation;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Tag;
@@ -36,6 +33,8 @@ public class SetAsideScenarioTest {
   private final SimNode heir;
   private final SimNode late;
   private final SimNode lost;
+  private final NodeReport heirBefore;
+  private final NodeReport lateBefore;
 
   public SetAsideScenarioTest() {
     scenario.pass(3_000);
@@ -45,6 +44,8 @@ public class SetAsideScenarioTest {
     lost = scenario.ownerOf(0);
     LongStream.range(0, KNOWN).forEach(scenario::save);
     scenario.pass(10_000);
+    heirBefore = heir.report();
+    lateBefore = late.report();
   }
 
   @Test
@@ -288,24 +289,31 @@ public class SetAsideScenarioTest {
             .network()
             .cut((from, to) -> List.of(first.host(), second.host()).containsAll(List.of(from, to)));
     scenario.pass(5_000);
+    SalvageScenarioTest.salvageControllerWith(scenario, first, List.of());
     assertThat(salvage(scenario, group, first)).isEqualTo(Answer.OK);
-    long firstGeneration = generationAt(first);
     first.kill();
     mend.run();
 
     salvageAllAt(second);
-    assertThat(generationAt(second)).isGreaterThan(firstGeneration);
-    scenario.save(KNOWN);
+    // The checks would judge this put by the first heir's log, if that ranks higher.
+    var put = scenario.readout.unchecked().put(Scenario.RUN, KNOWN, 0, new byte[1]);
+    assertThat(scenario.await(put).answer()).isEqualTo(Answer.SAVED);
     List.of(first, lost).forEach(SimNode::start);
+    ShutOutNodes.dumpAndEmpty(scenario, List.of(first, lost));
 
     scenario.simulation.awaitFullCopies();
-    assertThat(scenario.scanAll().value()).map(Fragment::event).contains(0L, (long) KNOWN);
+    assertThat(List.of(0, KNOWN))
+        .allMatch(
+            event ->
+                scenario
+                    .await(scenario.worker.unchecked().get(Scenario.RUN, event, 0))
+                    .isPresent());
   }
 
-  /** Neither ran at the other's salvage, so either may win. */
+  /** Neither ran at the other's salvage. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void ofTwoHeirsTheLoserIsSetAside(boolean swapped) {
+  void ofTwoHeirsTheEarlierIsShutOut(boolean swapped) {
     List<SimNode> heirs = swapped ? List.of(heir, late) : List.of(late, heir);
     List.of(heir, late, lost).forEach(SimNode::kill);
     for (SimNode each : heirs) {
@@ -324,10 +332,11 @@ public class SetAsideScenarioTest {
     heirs.forEach(this::restart);
     scenario.pass(40_000);
 
-    assertThat(heirs)
-        .map(each -> replicaOf(each).salvage().stage())
-        .containsExactlyInAnyOrder(Stage.NONE, Stage.SET_ASIDE);
-    assertThat(heirs).allMatch(each -> replicaOf(each).heldEvents() == KNOWN + 1);
+    assertThat(replicaOf(heirs.get(1)).salvage().stage()).isEqualTo(Stage.NONE);
+    assertThat(replicaOf(heirs.get(1)).heldEvents()).isEqualTo(KNOWN + 1);
+    assertThat(ShutOutNodes.dumpAndEmpty(scenario, heirs.subList(0, 1)))
+        .hasSize(KNOWN + 1)
+        .containsKey(Scenario.key(KNOWN, 0));
   }
 
   @Test
@@ -348,10 +357,6 @@ public class SetAsideScenarioTest {
     assertIsSetAside(late, SAVED);
   }
 
-  private long generationAt(SimNode node) {
-    return Generation.ofIndex(replicaOf(node).lastIndex());
-  }
-
   private void salvageAtAnOlderLog() {
     leaveAnOlderLog();
     salvageAllAt(heir);
@@ -364,9 +369,12 @@ public class SetAsideScenarioTest {
     restart(heir);
   }
 
+  /** The other of the two still counts as a survivor of the controller, so it is not shut out. */
   private void salvageAllAt(SimNode node) {
-    for (ClusterMap.Group each : scenario.cluster.map().groups()) {
-      assertThat(salvage(scenario, each.id(), node)).isEqualTo(Answer.OK);
+    SalvageScenarioTest.salvageControllerWith(
+        scenario, node, List.of(node == heir ? lateBefore : heirBefore));
+    for (int each = 1; each < scenario.cluster.map().groups().size(); each++) {
+      assertThat(salvage(scenario, each, node)).isEqualTo(Answer.OK);
     }
     scenario.pass(3_000);
   }

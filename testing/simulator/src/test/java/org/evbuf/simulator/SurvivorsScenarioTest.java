@@ -15,6 +15,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -133,10 +134,12 @@ public class SurvivorsScenarioTest {
     scenario.pass(5_000);
     salvageAndAwaitTheHolder();
     assertThat(replicaAt(holder, group)).allMatch(each -> each.members().voters().size() == 1);
+    // With these the controller outlasts the holder, which is so not shut out.
+    scenario.cluster.addNodes(newNodes);
+    scenario.pass(10_000);
     holder.cutPower();
     mend.run();
     salvageTheOtherGroups();
-    scenario.cluster.addNodes(newNodes);
     SimDisk.Backup unmounted = holder.disk().backUp();
     holder.disk().wipe();
     holder.start();
@@ -164,7 +167,6 @@ public class SurvivorsScenarioTest {
 
   private void salvageTheOtherGroups() {
     scenario.pass(5_000);
-    SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir);
     for (int other = 1; other < scenario.cluster.map().groups().size(); other++) {
       SalvageScenarioTest.salvage(scenario, other, heir);
     }
@@ -270,8 +272,6 @@ public class SurvivorsScenarioTest {
     killTheOthers();
     scenario.pass(3_000);
     assertThat(salvage()).isEqualTo(Answer.OK);
-    assertThat(SalvageScenarioTest.salvage(scenario, ClusterMap.CONTROLLER, heir))
-        .isEqualTo(Answer.OK);
     scenario.pass(30_000);
 
     heir.kill();
@@ -389,7 +389,12 @@ public class SurvivorsScenarioTest {
     scenario.pass(3_000);
     assertThat(replicaAt(heir, group))
         .anyMatch(each -> each.lackingBytes() > 0 && each.members().includes(learner) != callOff);
-    return rejoin;
+    List<Host> pair = List.of(heir.host(), holder.host());
+    Runnable mend =
+        scenario.simulation.network().cut((from, to) -> pair.containsAll(List.of(from, to)));
+    rejoin.run();
+    SalvageScenarioTest.salvageControllerWith(scenario, heir, List.of());
+    return mend;
   }
 
   private Runnable isolate(SimNode node) {

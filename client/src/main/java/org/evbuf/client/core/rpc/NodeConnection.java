@@ -472,7 +472,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     named |= !dialled.isEmpty();
     long queuedBefore = queuedBytes();
     Objects.requireNonNull(link)
-        .send(Call.CODEC, new Call(++lastId, context.clusterId, dialled, request));
+        .send(Call.CODEC, new Call(++lastId, context.clusterId, context.lineage, dialled, request));
     queue.onQueued(queuedBytes() - queuedBefore);
     flush.fireSoon();
 

@@ -2,7 +2,6 @@ package org.evbuf.simulator.cluster;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class Cluster implements Checker.Groups {
   /** What a deleted event with a few fragments counts for against its node's cap. */
   private static final int DELETED_EVENT_BYTES = 330;
 
-  private record Applied(long cluster, int group, long index) {}
+  private record Applied(long cluster, long lineage, int group, long index) {}
 
   private record Copy(int group, long node) {}
 
@@ -90,7 +89,8 @@ public final class Cluster implements Checker.Groups {
           continue;
         }
         long cluster = replica.machine() instanceof MapMachine map ? map.map().clusterId() : 0;
-        Applied applied = new Applied(cluster, replica.group, replica.commit());
+        Applied applied =
+            new Applied(cluster, node.core().map().lineage().id(), replica.group, replica.commit());
         long digest = replica.machine().digest();
         if (digests.computeIfAbsent(applied, first -> digest) != digest) {
           throw new Violation(
@@ -196,8 +196,7 @@ public final class Cluster implements Checker.Groups {
   public ClusterMap map() {
     return nodes.stream()
         .map(SimNode::map)
-        .max(Comparator.comparingLong(ClusterMap::version))
-        .orElse(ClusterMap.NONE);
+        .reduce(ClusterMap.NONE, (one, other) -> other.supersedes(one) ? other : one);
   }
 
   /** The running node that owns the group in the newest term. */
