@@ -1,13 +1,11 @@
 # The status doesn't miss a stopped node whose drain was undone
 
-Status: open
+Status: fixed
 
-Harm: misleading
+**Found by** the tester of the operator's fixes, a model. It was new in 0.14.0.
 
-Meanwhile: Check with `evbuf cluster wait ADDRESS` that it is back.
+**Cause.** An undo covers a zone's absent nodes, some of which are [gone for good](zone-undo-revives-retired-nodes.md). So all stayed marked as taken away until they returned, even one that the operator had named.
 
-**Found by** the tester of the operator's fixes, a model. It is new in 0.14.0.
+**Fix.** A node's record says which order drained it. An undo awaits the nodes of the last such order among those that a name stands for. So it awaits a node that is named, and the nodes that a zone's or server's drain took out together.
 
-**Cause.** An undo now covers a zone's absent nodes, some of which are gone for good. So all stay marked as taken away until they return, even one that the operator named.
-
-**Test.** `UndoneDrainScenarioTest`.
+**Tests.** `UndoneDrainScenarioTest`, which was expected to fail, and `PlannerTest.anUndoAwaitsNoNodeThatAnEarlierDrainTookAway`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** An undo leaves such a node marked as away until it reports. The first fix left it out of the order, which [skipped nodes that were only late](drain-undo-skips-late-nodes.md).
 
-**Tests.** `PlannerTest.aDrainCanBeUndoneWhileItsNodeIsAway`.
+**Tests.** `PlannerTest.anUndoAwaitsNoNodeThatAnEarlierDrainTookAway`.

@@ -49,7 +49,14 @@ final class DrainCommand extends ClientCommand {
     ClusterMap map = admin.map().join();
     Set<Long> ids = identities(map);
 
-    map = admin.drain(List.copyOf(ids), !undo).join();
+    if (undo) {
+      // Each name stands for the last drain of its own nodes.
+      for (List<ClusterMap.Node> nodes : byName(map).toList()) {
+        map = admin.drain(List.copyOf(idsOf(Stream.of(nodes))), false).join();
+      }
+    } else {
+      map = admin.drain(List.copyOf(ids), true).join();
+    }
     hasDone("the drain has begun, and goes on");
     long left = groupsOn(map, ids).count();
     if (!undo && !noWait) {
@@ -76,9 +83,17 @@ final class DrainCommand extends ClientCommand {
   }
 
   Set<Long> identities(ClusterMap map) {
+    return idsOf(byName(map));
+  }
+
+  private Stream<List<ClusterMap.Node>> byName(ClusterMap map) {
     return Stream.concat(
-            NodeNames.of(words).stream().map(name -> named(map, name)),
-            zones.stream().map(zone -> NodeNames.inZone(map, zone)))
+        NodeNames.of(words).stream().map(name -> named(map, name)),
+        zones.stream().map(zone -> NodeNames.inZone(map, zone)));
+  }
+
+  private static Set<Long> idsOf(Stream<List<ClusterMap.Node>> byName) {
+    return byName
         // An earlier disk at an address may have been declared lost, and stays so.
         .flatMap(nodes -> nodes.stream().filter(node -> !node.lost() || nodes.size() == 1))
         .map(ClusterMap.Node::id)

@@ -1,6 +1,7 @@
 package org.evbuf.cli;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.monitor.Servers;
 import org.evbuf.protocol.ClusterMap;
@@ -38,11 +39,18 @@ final class NodeNames {
 
   /** Whether the newest node at the address was declared lost. */
   static boolean isLost(ClusterMap map, String address) {
+    return newestAt(map, address).filter(ClusterMap.Node::lost).isPresent();
+  }
+
+  /** Whether it was that, or is drained, so that no group needs it to run. */
+  static boolean isOutOfService(ClusterMap map, String address) {
+    return newestAt(map, address).filter(node -> !node.inService()).isPresent();
+  }
+
+  private static Optional<ClusterMap.Node> newestAt(ClusterMap map, String address) {
     return map.nodes().stream()
         .filter(node -> node.address().equals(address))
-        .reduce((older, newer) -> newer)
-        .filter(ClusterMap.Node::lost)
-        .isPresent();
+        .reduce((older, newer) -> newer);
   }
 
   /** By address or id, oldest first: an address has several if its disk was replaced. */

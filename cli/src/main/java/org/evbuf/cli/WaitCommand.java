@@ -89,7 +89,8 @@ final class WaitCommand extends ClientCommand {
         reports.stream()
             .filter(report -> names.contains(servers.at(report.address())))
             .map(report -> report.kin().nextOnServer())
-            .filter(address -> !address.isEmpty() && !NodeNames.isLost(status.map(), address));
+            .filter(
+                address -> !address.isEmpty() && !NodeNames.isOutOfService(status.map(), address));
     return Stream.of(
             NodeNames.of(status.map(), newNodes).stream(),
             announced,

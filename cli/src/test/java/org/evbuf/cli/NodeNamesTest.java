@@ -25,6 +25,14 @@ class NodeNamesTest {
   }
 
   @Test
+  void aWaitForAServerPassesOverItsDrainedNode() {
+    ClusterMap map = mapOf(PRESENT, TAKEN_AWAY);
+    assertThat(List.of("a:1", "b:1", "new:1"))
+        .filteredOn(address -> NodeNames.isOutOfService(map, address))
+        .containsExactly("a:1");
+  }
+
+  @Test
   void aServerMeansItsOwnNodesAndNotItsRacks() {
     ClusterMap map =
         mapOf(

@@ -89,8 +89,9 @@ public record ClusterMap(
    * @param lost an operator has declared it lost. The record stays, so that it is never heard again
    * @param outUntilMs when its zone's time out ends by the controller's clock, since 1970; or 0
    * @param away it was drained, and has then fallen silent. The record stays, so that it is still
-   *     draining if it returns. Only its return ends this, even if the drain is undone. A lost node
-   *     is away if it {@linkplain #missedSalvage missed a salvage}
+   *     draining if it returns. A lost node is away if it {@linkplain #missedSalvage missed a
+   *     salvage}
+   * @param drainedIn the map version after which it was ordered to drain, which tells orders apart
    */
   public record Node(
       long id,
@@ -99,7 +100,8 @@ public record ClusterMap(
       boolean draining,
       boolean lost,
       long outUntilMs,
-      boolean away) {
+      boolean away,
+      long drainedIn) {
     @FormerComponents(before = 4)
     public Node(long id, String address, String zone, boolean draining) {
       this(id, address, zone, draining, false, 0);
@@ -109,6 +111,18 @@ public record ClusterMap(
     public Node(
         long id, String address, String zone, boolean draining, boolean lost, long outUntilMs) {
       this(id, address, zone, draining, lost, outUntilMs, false);
+    }
+
+    @FormerComponents(before = 12)
+    public Node(
+        long id,
+        String address,
+        String zone,
+        boolean draining,
+        boolean lost,
+        long outUntilMs,
+        boolean away) {
+      this(id, address, zone, draining, lost, outUntilMs, away, 0);
     }
 
     /** Whether its zone is taken out: it owns no group, and its silence starts no repair. */
@@ -129,19 +143,32 @@ public record ClusterMap(
     /** It has reported from there. The time out of a zone that it has left is no longer its own. */
     public Node heardAt(String newAddress, String newZone) {
       return new Node(
-          id, newAddress, newZone, draining, lost, zone.equals(newZone) ? outUntilMs : 0, false);
+          id,
+          newAddress,
+          newZone,
+          draining,
+          lost,
+          zone.equals(newZone) ? outUntilMs : 0,
+          false,
+          drainedIn);
     }
 
-    public Node withDraining(boolean newDraining) {
-      return new Node(id, address, zone, newDraining, lost, outUntilMs, away);
+    /** A repeated order changes nothing. */
+    public Node drained(long version) {
+      return draining ? this : new Node(id, address, zone, true, lost, outUntilMs, away, version);
+    }
+
+    /** One that is away stays so, unless it is now awaited. */
+    public Node undrained(boolean awaited) {
+      return new Node(id, address, zone, false, lost, outUntilMs, away && !awaited, drainedIn);
     }
 
     public Node withOutUntilMs(long newOutUntilMs) {
-      return new Node(id, address, zone, draining, lost, newOutUntilMs, away);
+      return new Node(id, address, zone, draining, lost, newOutUntilMs, away, drainedIn);
     }
 
     public Node goneAway() {
-      return new Node(id, address, zone, draining, lost, 0, true);
+      return new Node(id, address, zone, draining, lost, 0, true, drainedIn);
     }
 
     /** A lost node is draining too. */

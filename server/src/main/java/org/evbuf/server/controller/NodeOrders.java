@@ -66,7 +66,13 @@ final class NodeOrders {
     } else if (draining && zonesOf(left.stream().filter(this::reports)) < map.shape().replicas()) {
       return listeningFor(left.stream().filter(node -> !reports(node)).toList());
     }
-    return change(nodes, node -> node.withDraining(draining));
+    return draining ? change(nodes, node -> node.drained(map.version())) : undoDrain(nodes);
+  }
+
+  /** It undoes the last drain of these nodes. One that an earlier drain took away may be gone. */
+  private @Nullable Reply undoDrain(List<Node> nodes) {
+    long last = nodes.stream().mapToLong(Node::drainedIn).max().orElseThrow();
+    return change(nodes, node -> node.undrained(node.drainedIn() == last));
   }
 
   private static long zonesOf(Stream<Node> nodes) {

@@ -16,7 +16,7 @@ final class Milestones {
   /** No event up to a milestone has a higher order than its key. */
   private final NavigableMap<Long, Event> byHighestOrder = new TreeMap<>();
 
-  private final Map<Event, Long> keys = new IdentityHashMap<>();
+  private final IdentityHashMap<Event, Long> keys = new IdentityHashMap<>();
 
   /** The event in front of the first that has this order or a higher one. */
   @Nullable Event lastBefore(long order, @Nullable Event first) {

@@ -120,11 +120,24 @@ class PlannerTest {
     cluster.order(new Request.Drain(6, false));
     assertThat(node(6).draining()).isFalse();
     cluster.settle();
-    assertThat(node(6).retired()).as("nobody looks for a node that may never return").isTrue();
+    assertThat(node(6).retired()).as("it is missed until it returns").isFalse();
     cluster.up.add(6L);
     cluster.settle();
 
     assertThat(cluster.map.groups()).anyMatch(group -> group.target().contains(6L));
+  }
+
+  @Test
+  void anUndoAwaitsNoNodeThatAnEarlierDrainTookAway() {
+    drainAndStop(5);
+    drainAndStop(6);
+
+    cluster.order(new Request.Drain(List.of(5L, 6L), false));
+    cluster.settle();
+
+    assertThat(List.of(node(5), node(6))).noneMatch(node -> node.draining());
+    assertThat(node(5).retired()).isTrue();
+    assertThat(node(6).retired()).isFalse();
   }
 
   @Test

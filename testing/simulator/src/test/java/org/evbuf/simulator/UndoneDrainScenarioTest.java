@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The status and the metrics' targets leave out a node that the map has as retired. */
 class UndoneDrainScenarioTest {
   private final Scenario scenario = new Scenario(4, RunSettings.of(1));
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undone-node-is-never-missed.md",
-      withExceptions = AssertionFailedError.class)
   void aStoppedNodeIsLookedForOnceItsDrainIsUndone() {
     SimNode node = scenario.cluster.nodes().get(3);
     long id = node.report().id();
