@@ -1,17 +1,17 @@
-# Lettuce reports a whole `EV.MPUT` as refused if one of its fragments is
+# Lettuce reported a whole `EV.MPUT` as refused if one of its fragments was
 
-Status: open
-
-Harm: misleading
-
-Meanwhile: With Lettuce, pipeline `EV.PUT` instead.
+Status: fixed
 
 **Found by** the tester of outside tools, a model.
 
-**How it shows.** One of 100 fragments conflicted. Lettuce 6.5.5 threw one `CONFLICT`, though 99 were saved.
+**How it showed.** One of 100 fragments conflicted. Lettuce 6.5.5 threw one `CONFLICT`, though 99 were saved. `EV.OFFER` and `EV.NEXT` nest errors too.
 
 **Cause.** The reply has Redis errors inside an array, and Lettuce fails the command on any.
 
-**What was weighed.** Neither was built. With statuses in place of those errors, today's programs that look for errors would take refused fragments for saved. A second command with such a reply would be safe, but leaves `EV.MPUT` as it is.
+**Fix.** Lettuce names itself with `CLIENT SETINFO`, and then gets such refusals as statuses with the same text. For a client that doesn't, each of an `EV.MPUT`'s errors says that it is for one fragment alone.
 
-**Test.** `StockClientsTest.lettuceGetsNoErrorInsideAnArray` is expected to fail.
+**Not taken.** With statuses for all clients, today's programs that look for errors would take refused fragments for saved. A second command would leave `EV.MPUT` as it was.
+
+**Cost.** A Lettuce program that relied on the exception must compare each answer with `SAVED`.
+
+**Test.** `StockClientsTest.lettuceGetsNoErrorInsideAnArray`.

@@ -176,6 +176,9 @@ public interface EvbufClient extends AutoCloseable {
    */
   CompletableFuture<Long> clusterId();
 
+  /** As {@link #clusterId}, but only once a node of that cluster has answered again. */
+  CompletableFuture<Long> reachCluster();
+
   /** The calls of a program that puts for others. */
   Relay relay();
 

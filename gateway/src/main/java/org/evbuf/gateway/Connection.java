@@ -357,7 +357,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (!isFirstFinished()) {
       return false;
     }
-    RespWriter replies = new RespWriter(session.respVersion);
+    RespWriter replies = new RespWriter(session.respVersion, session.failsOnNestedError);
     int runningBefore = running.size();
     try {
       while (isFirstFinished()) {

@@ -51,6 +51,9 @@ final class FragmentCommands {
     }
   }
 
+  /** A Redis client may show one of a batch's errors as if it were the whole reply. */
+  private static final String ONE_OF_SEVERAL = " (for this fragment of the batch alone)";
+
   private FragmentCommands() {}
 
   static CompletableFuture<Result> put(Session session, Arguments arguments) {
@@ -59,10 +62,7 @@ final class FragmentCommands {
     arguments.end();
     spareMemory(session);
     CompletableFuture<Result> reply = new CompletableFuture<>();
-    item.put(
-        session,
-        run,
-        result -> reply.complete(unlessWrongCluster(out -> write(out, result), result)));
+    item.put(session, run, result -> reply.complete(resultOf(result, "")));
     return reply;
   }
 
@@ -72,7 +72,7 @@ final class FragmentCommands {
     readRest(arguments, fragments);
     spareMemory(session);
     return answerEach(fragments, (item, onResult) -> item.put(session, run, onResult))
-        .thenApply(FragmentCommands::reply);
+        .thenApply(results -> reply(results, results.length > 1 ? ONE_OF_SEVERAL : ""));
   }
 
   /** A writer's batch. What has no owner goes back to the writer, and so holds up no reply. */
@@ -96,7 +96,7 @@ final class FragmentCommands {
     return answered.thenApply(
         results -> {
           session.writer.onAnswered(highestSaved(fragments, results));
-          return reply(results);
+          return reply(results, "");
         });
   }
 
@@ -139,14 +139,10 @@ final class FragmentCommands {
         .max(Long::compareUnsigned);
   }
 
-  private static Result reply(PutResult[] results) {
-    return unlessWrongCluster(out -> write(out.array(results.length), results), results);
-  }
-
-  private static Result unlessWrongCluster(Result reply, PutResult... results) {
+  private static Result reply(PutResult[] results, String ending) {
     for (PutResult result : results) {
       if (result.answer() != Answer.WRONG_CLUSTER) {
-        return reply;
+        return out -> writeAll(out, results, ending);
       }
     }
     return Result.of(Answer.WRONG_CLUSTER, results[0].message());
@@ -196,10 +192,20 @@ final class FragmentCommands {
                 .thenApply(page -> out -> writePage(out, span, page)));
   }
 
-  private static void write(RespWriter out, PutResult... results) {
+  private static void writeAll(RespWriter out, PutResult[] results, String ending) {
+    out.array(results.length);
     for (PutResult result : results) {
-      Result.of(result.answer(), cause(result) + result.message()).writeTo(out);
+      out.outcome(resultOf(result, ending));
     }
+  }
+
+  private static Result resultOf(PutResult result, String ending) {
+    if (result.saved()) {
+      return Result.SAVED;
+    }
+    String message = cause(result) + result.message();
+    return Result.of(
+        result.answer(), (message.isEmpty() ? result.answer().advice() : message) + ending);
   }
 
   /** The words after a refusal's name, by which programs tell its causes apart. */

@@ -210,7 +210,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
           out.array(recall ? 4 : 3).text(said).map(answered.size());
           for (Answered each : answered) {
             out.id(each.token);
-            Result.of(each.outcome.answer(), each.outcome.message()).writeTo(out);
+            out.outcome(Result.of(each.outcome.answer(), each.outcome.message()));
           }
           if (recall) {
             out.text("RECALL");

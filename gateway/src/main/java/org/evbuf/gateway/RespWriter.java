@@ -22,16 +22,30 @@ final class RespWriter {
   private static final int LONGEST_NUMBER_LINE = (":" + Long.MAX_VALUE + "\r\n").length();
 
   private final int version;
+  private final boolean failsOnNestedError;
   private final List<ByteBuf> pieces = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
   private final byte[] numberLine = new byte[LONGEST_NUMBER_LINE];
   private ByteBuf out = Unpooled.buffer(0);
   private long piecesBytes;
   private long inheritedBytes;
+  private char errorType = '-';
 
   /** For version 2 or 3 of the Redis protocol. */
   RespWriter(int version) {
+    this(version, false);
+  }
+
+  RespWriter(int version, boolean failsOnNestedError) {
     this.version = version;
+    this.failsOnNestedError = failsOnNestedError;
+  }
+
+  /** One of several outcomes in a reply. An error is a status, if it would hide the others. */
+  void outcome(Result result) {
+    errorType = failsOnNestedError ? '+' : '-';
+    result.writeTo(this);
+    errorType = '-';
   }
 
   /** All that has been written. */
@@ -71,7 +85,7 @@ final class RespWriter {
   /** The message may quote a user's bytes, which must not end the line. */
   RespWriter error(String name, String message) {
     errors.add(name);
-    return line('-', name + " " + message.replace('\r', ' ').replace('\n', ' '));
+    return line(errorType, name + " " + message.replace('\r', ' ').replace('\n', ' '));
   }
 
   RespWriter integer(long value) {

@@ -18,6 +18,14 @@ interface Result {
     }
   }
 
+  /** Nothing was done, as no owner took the command. */
+  record Unreached(String message) implements Result {
+    @Override
+    public void writeTo(RespWriter out) {
+      out.error(Answer.NO_MAJORITY.name(), message);
+    }
+  }
+
   void writeTo(RespWriter out);
 
   /** Called instead of {@link #writeTo} if the connection has closed. */
@@ -33,6 +41,7 @@ interface Result {
       case OK -> OK;
       case SAVED -> SAVED;
       case WRONG_CLUSTER -> new WrongCluster(message);
+      case NO_MAJORITY -> new Unreached(message.isEmpty() ? answer.advice() : message);
       default -> error(answer.name(), message.isEmpty() ? answer.advice() : message);
     };
   }

@@ -62,6 +62,9 @@ final class Session {
   private String password = "";
   int respVersion = 2;
 
+  /** Whether its library would take an error inside an array for the whole command's. */
+  boolean failsOnNestedError;
+
   boolean quitting;
 
   final WriterWatch writer = new WriterWatch();
@@ -254,7 +257,7 @@ final class Session {
                 client = stillInUse ? cluster.replace(asked, refusal.message()) : client;
                 return runOnCurrentCluster(verb, command);
               }
-              tiedToCluster |= stillInUse;
+              tiedToCluster |= stillInUse && !(result instanceof Result.Unreached);
               return completedFuture(result);
             },
             thread);

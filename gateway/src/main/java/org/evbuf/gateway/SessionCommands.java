@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.Answer;
@@ -85,8 +86,13 @@ final class SessionCommands {
         String name = session.givenName();
         return completedFuture(name.isEmpty() ? RespWriter::nil : out -> out.text(name));
       }
-      // A library's name and version, for which the gateway has no use.
-      case "SETINFO" -> {}
+      case "SETINFO" -> {
+        if (arguments.keyword().equals("LIB-NAME")) {
+          // Frameworks add their own names to it.
+          String library = arguments.text("name").toLowerCase(Locale.ROOT);
+          session.failsOnNestedError = library.contains("lettuce");
+        }
+      }
       default -> throw arguments.unknownKeyword(keyword);
     }
     return completedFuture(Result.OK);
@@ -96,9 +102,8 @@ final class SessionCommands {
   static CompletableFuture<Result> cluster(Session session, Arguments arguments) {
     String expected = arguments.remaining() > 0 ? arguments.text("name") : null;
     arguments.end();
-    return session
-        .client
-        .clusterId()
+    // A new program must not be tied to a cluster that is already gone.
+    return (expected == null ? session.client.reachCluster() : session.client.clusterId())
         .thenApply(ClusterMap::nameOf)
         .thenApply(
             name ->

@@ -297,7 +297,9 @@ class ConnectionTest {
     assertThat(retry.arguments()).startsWith("127.0.0.1", 1L, 8L, 0, 4 << 20, hash);
     retry.result().complete(SAVED);
     script.next("putIfSaved").result().complete(new PutResult(Answer.FULL, 250, "Wait."));
-    assertThat(other.read()).isEqualTo(List.of("+SAVED", "-FULL OVERLOADED Wait."));
+    assertThat(other.read())
+        .isEqualTo(
+            List.of("+SAVED", "-FULL OVERLOADED Wait. (for this fragment of the batch alone)"));
     connect().send("EV.DELETE", 1, 1, 5);
     script.next("act");
 

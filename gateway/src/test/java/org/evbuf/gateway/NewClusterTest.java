@@ -10,14 +10,10 @@ import org.evbuf.protocol.Role;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster behind a running gateway is emptied and formed anew. */
 class NewClusterTest {
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/early-writer-is-tied-to-a-dead-cluster.md",
-      withExceptions = AssertionError.class)
   void aLibraryThatConnectedWhileNoNodeRanGetsTheNewCluster(@TempDir Path folder)
       throws IOException {
     try (Site site = new Site(LocalCluster.start(folder, 1))) {
@@ -27,7 +23,7 @@ class NewClusterTest {
       }
       site.cluster.stop(0);
       try (Wire early = Wire.to(gateway)) {
-        early.ask("EV.CLUSTER");
+        assertThat(early.ask("EV.CLUSTER")).startsWith("-NO_MAJORITY ");
         site.cluster.formAnew();
 
         assertThat(early.ask("EV.OPEN 2 1")).isEqualTo("+OK");

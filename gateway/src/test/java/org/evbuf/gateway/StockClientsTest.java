@@ -8,14 +8,10 @@ import org.evbuf.protocol.Role;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replies that some Redis clients misread. */
 class StockClientsTest {
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lettuce-sees-one-error-for-a-batch.md",
-      withExceptions = AssertionError.class)
   void lettuceGetsNoErrorInsideAnArray(@TempDir Path folder) throws IOException {
     try (Site site = new Site(LocalCluster.start(folder, 1));
         Wire wire = Wire.to(site.gateway(Role.OPERATOR))) {
@@ -25,6 +21,12 @@ class StockClientsTest {
       assertThat(wire.ask("EV.MPUT 1 1 0 hits 2 0 hits"))
           .contains("CONFLICT")
           .doesNotContain("-CONFLICT");
+      assertThat(wire.ask("EV.PUT 1 2 0 hits")).startsWith("-CONFLICT");
+
+      wire.ask("CLIENT SETINFO lib-name jedis");
+      assertThat(wire.ask("EV.MPUT 1 1 0 hits 2 0 hits"))
+          .startsWith("[+SAVED, -CONFLICT")
+          .contains("this fragment of the batch alone");
     }
   }
 }

@@ -37,6 +37,7 @@ import org.evbuf.client.core.put.RefusalReporter;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
 import org.evbuf.client.core.routing.ClusterQuery;
+import org.evbuf.client.core.routing.EndorsedMap;
 import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.client.core.routing.MapRefresher;
@@ -171,7 +172,7 @@ public final class ClientCore implements EvbufClient {
           run.ifPresentOrElse(
               number ->
                   ClientContext.when(
-                      runs.find(number, context.deadlineMs()),
+                      runs.findForSignal(number, context.deadlineMs()),
                       known -> await.run(),
                       result::completeExceptionally),
               await);
@@ -273,6 +274,17 @@ public final class ClientCore implements EvbufClient {
   @Override
   public CompletableFuture<Long> clusterId() {
     return context.call(() -> ClusterQuery.start(context, connections, maps));
+  }
+
+  @Override
+  public CompletableFuture<Long> reachCluster() {
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return maps.fetch(deadlineMs)
+              .thenCompose(fetched -> EndorsedMap.await(context, maps, deadlineMs))
+              .thenApply(mapIndex -> mapIndex.map.clusterId());
+        });
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.routing.EndorsedMap;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
@@ -77,12 +78,12 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     this.timer = new CoalescingTimer(context.loop, this::advance);
   }
 
-  /** Queues a call, once the client has a map. {@link #advance} takes it from there. */
+  /** Queues a call, once the client has an endorsed map. {@link #advance} takes it from there. */
   public PendingClaim claim(ClaimOptions options, CompletableFuture<List<Claim>> result) {
     lastCallMs = context.nowMs();
     PendingClaim call = new PendingClaim(options, result, context.nowMs(), offers.serial());
     ClientContext.when(
-        maps.known(context.deadlineMs()),
+        EndorsedMap.await(context, maps, context.deadlineMs()),
         mapIndex -> {
           calls.add(call);
           wake();

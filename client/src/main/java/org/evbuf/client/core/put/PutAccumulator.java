@@ -313,7 +313,7 @@ public final class PutAccumulator implements Relay {
       }
       collected++;
       if (placement == null || placement.run().run() != put.run) {
-        placement = runs.knownForPuts(put.run);
+        placement = runs.known(put.run);
       }
       if (placement == null) {
         awaitRun(put);
@@ -333,7 +333,7 @@ public final class PutAccumulator implements Relay {
     }
     awaitingRunBytes += put.bytes();
     ClientContext.when(
-        runs.findForPuts(put.run, put.deadlineMs),
+        runs.find(put.run, put.deadlineMs),
         placement -> {
           awaitingRunBytes -= put.bytes();
           batch(put, placement);

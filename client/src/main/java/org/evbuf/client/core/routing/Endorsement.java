@@ -18,9 +18,14 @@ import org.evbuf.protocol.Request;
  * Whether most seeds, most of the map's nodes, or most of every group have ever answered for the
  * client's cluster. Its first map may come from the only seed that is up, and that may have missed
  * a forming anew. A few such nodes still have majorities of some groups, and would confirm puts
- * that nobody will read.
+ * that nobody will read, and answer reads, claims and orders. Only the calls that show or mend a
+ * cluster which has lost most nodes go without it.
  */
 final class Endorsement {
+  static final String LACKING =
+      "most seeds and most nodes have not answered for this cluster, so the rest may be left from a"
+          + " former one. If they are not, connect with only them as seeds";
+
   private final ConnectionPool connections;
   private final Set<NodeConnection> endorsers = new HashSet<>();
   private final Set<NodeConnection> asked = new HashSet<>();

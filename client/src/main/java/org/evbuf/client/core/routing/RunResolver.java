@@ -22,11 +22,8 @@ public final class RunResolver implements DeadlineTimer.Task {
   /** While the controller is slow to answer, other nodes are asked this often. */
   private static final int ROUND_MS = 250;
 
-  private static final String UNENDORSED =
-      "most seeds and most nodes have not answered for this cluster, so the rest may be left from a former one";
-
   private record Lookup(
-      long run, boolean forPuts, long deadlineMs, CompletableFuture<RunPlacement> result) {}
+      long run, boolean endorsed, long deadlineMs, CompletableFuture<RunPlacement> result) {}
 
   private final ClientContext context;
   private final MapRefresher maps;
@@ -42,26 +39,27 @@ public final class RunResolver implements DeadlineTimer.Task {
     this.router = router;
   }
 
-  public @Nullable RunPlacement known(long run) {
+  private @Nullable RunPlacement inMap(long run) {
     return maps.mapIndex().placementOf(run);
   }
 
-  /** Puts also wait for the cluster's {@link Endorsement}. */
-  public @Nullable RunPlacement knownForPuts(long run) {
-    return maps.isEndorsed() ? known(run) : null;
+  /** Null until the cluster has its {@link Endorsement}. */
+  public @Nullable RunPlacement known(long run) {
+    return maps.isEndorsed() ? inMap(run) : null;
   }
 
   public CompletableFuture<RunPlacement> find(long run, long deadlineMs) {
-    return find(run, false, deadlineMs);
-  }
-
-  public CompletableFuture<RunPlacement> findForPuts(long run, long deadlineMs) {
     return find(run, true, deadlineMs);
   }
 
-  private CompletableFuture<RunPlacement> find(long run, boolean forPuts, long deadlineMs) {
+  /** The busy signal must still tell of a cluster that has lost most nodes. */
+  public CompletableFuture<RunPlacement> findForSignal(long run, long deadlineMs) {
+    return find(run, false, deadlineMs);
+  }
+
+  private CompletableFuture<RunPlacement> find(long run, boolean endorsed, long deadlineMs) {
     ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
-    RunPlacement placement = forPuts ? knownForPuts(run) : known(run);
+    RunPlacement placement = endorsed ? known(run) : inMap(run);
     // A call that waited for the run must not be overtaken.
     if (placement != null && lookups.stream().noneMatch(earlier -> earlier.run == run)) {
       return CompletableFuture.completedFuture(placement);
@@ -69,7 +67,7 @@ public final class RunResolver implements DeadlineTimer.Task {
     if (context.closed()) {
       return CompletableFuture.failedFuture(ClientContext.invalid(ClientContext.CLOSED));
     }
-    Lookup lookup = new Lookup(run, forPuts, deadlineMs, new CompletableFuture<>());
+    Lookup lookup = new Lookup(run, endorsed, deadlineMs, new CompletableFuture<>());
     lookups.add(lookup);
     context.deadlines.add(this);
     if (!askingController) {
@@ -122,7 +120,7 @@ public final class RunResolver implements DeadlineTimer.Task {
   private void askController() {
     settle(context.nowMs());
     if (askingController
-        || lookups.stream().allMatch(each -> known(each.run) != null)
+        || lookups.stream().allMatch(each -> inMap(each.run) != null)
         || context.closed()) {
       return;
     }
@@ -133,12 +131,14 @@ public final class RunResolver implements DeadlineTimer.Task {
         mapIndex -> {
           askingController = false;
           for (Lookup lookup : covered) {
-            if (mapIndex.placementOf(lookup.run) == null) {
+            if (mapIndex.placementOf(lookup.run) == null && maps.isEndorsed()) {
               lookup.result.completeExceptionally(
                   ClientContext.invalid("run " + lookup.run + " has not been opened"));
             }
           }
-          askController();
+          if (maps.isEndorsed()) {
+            askController();
+          }
         },
         failure -> askingController = false);
   }
@@ -146,13 +146,13 @@ public final class RunResolver implements DeadlineTimer.Task {
   /** Ends the lookups that the map in hand answers, and those whose time is up. */
   private void settle(long nowMs) {
     for (Lookup lookup : List.copyOf(lookups)) {
-      RunPlacement placement = lookup.forPuts ? knownForPuts(lookup.run) : known(lookup.run);
+      RunPlacement placement = lookup.endorsed ? known(lookup.run) : inMap(lookup.run);
       if (placement != null) {
         lookup.result.complete(placement);
       } else if (lookup.deadlineMs <= nowMs) {
         String message =
-            known(lookup.run) != null
-                ? UNENDORSED
+            inMap(lookup.run) != null || !maps.isEndorsed()
+                ? Endorsement.LACKING
                 : "no node knows run " + lookup.run + ", and the controller doesn't answer";
         lookup.result.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, message));
       }

@@ -1,6 +1,7 @@
 package org.evbuf.client.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +32,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
 class SeedCheckTest {
@@ -117,17 +117,35 @@ class SeedCheckTest {
     assertThat(put(client)).isEqualTo(Answer.SAVED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-client-reads-a-former-cluster.md",
-      withExceptions = AssertionError.class)
-  void norDoesItReadUntilThen() {
+  static Stream<Function<EvbufClient, CompletableFuture<?>>> callsOnRuns() {
+    return Stream.of(
+        Call.GET.start,
+        Call.CLAIM.start,
+        EvbufClient::reachCluster,
+        client -> client.get(FakeCluster.RUN + 1, 0, 0),
+        client -> client.admin().ledger(FakeCluster.RUN));
+  }
+
+  @ParameterizedTest
+  @MethodSource("callsOnRuns")
+  void norDoesItReadUntilThen(Function<EvbufClient, CompletableFuture<?>> call) {
     cluster.node(0).kill();
     cluster.node(1).kill();
     cluster.node(4).script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
-    CompletableFuture<?> read = Call.GET.start.apply(cluster.client());
+    CompletableFuture<?> read = call.apply(cluster.client());
     cluster.loop.pass(60_000);
     assertThat(read).isCompletedExceptionally();
+    assertThatThrownBy(read::join).hasMessageContaining("may be left from a former one");
+  }
+
+  @Test
+  void butItDoesOnceTheSurvivorsAreItsSeeds() {
+    cluster.node(0).kill();
+    cluster.node(1).kill();
+    cluster.node(4).kill();
+    EvbufClient client =
+        cluster.client(options -> ClientOptions.of(List.of(cluster.node(2).address)));
+    assertThat(answerTo(Call.GET, client)).isEqualTo(Answer.OK);
   }
 
   @Test
