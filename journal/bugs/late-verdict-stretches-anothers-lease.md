@@ -1,17 +1,17 @@
 # One worker's late verdict stretches the next worker's lease past its bound
 
-Status: open
-
-Harm: stall
-
-Meanwhile: the event comes back within two minutes, or at once with `take-back`.
+Status: fixed
 
 **Found by** the tester who records clients' calls, a model.
 
-**How it shows.** Two workers stalled on an event, and one sent its verdict late. A third claimed it for 30 s and died. It came back after 120 s, where the promised bound is 90 s.
+**How it showed.** Two workers stalled on an event, and one sent its verdict late. A third claimed it for 30 s and died. It came back after 120 s, where the promised bound is 90 s.
 
-**Cause.** `ClaimSelector.leaseFor` lengthens the lease of an event that has stalled its workers, whether or not the next one asks for that.
+**Cause.** `ClaimSelector.leaseFor` lengthened the lease of an event that had stalled its workers, whether or not the next one asked for that.
 
-**No fix has been tried.** Without that rule, an event that stalls each new worker [never finishes](../loop-promises.md). A claim could say how long a lease it accepts.
+**Fix.** A claim says how long a lease it accepts. A plain claim accepts only the one that it names. A worker loop, whose leases `STALL` already let grow to 2 minutes or its longest hold, accepts that much.
 
-**Test.** `LengthenedLeaseTest` is expected to fail.
+**Not taken.** Without any lengthening, an event that stalls each new worker [never finishes](../loop-promises.md). A cap of 30 s more would keep the bound only while no owner changes.
+
+**Cost.** Four bytes in each claim. A program that claims by itself has to lengthen its own leases.
+
+**Tests.** `LengthenedLeaseTest`, which was expected to fail, and `ClaimRulesTest.lateVerdictGetsASuspectOneLongerLeaseInALoop`.

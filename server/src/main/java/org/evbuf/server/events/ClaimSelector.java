@@ -158,7 +158,7 @@ public final class ClaimSelector {
     List<Command.Key> keys = events.stream().map(Event::key).toList();
     boolean alone = events.size() == 1 && goesAlone(events.get(0));
     boolean proven = alone && index.provenWorkers.provenFor(events.get(0), request.worker());
-    int leaseMs = alone ? leaseFor(events.get(0), request.leaseMs()) : request.leaseMs();
+    int leaseMs = alone ? leaseFor(events.get(0), request) : request.leaseMs();
     return new Chosen(
         new Command.Claim(
             request.queue(), leaseMs, request.worker(), keys, ClientName.of(request.name())),
@@ -189,12 +189,14 @@ public final class ClaimSelector {
    * A late verdict shows that a suspect doesn't kill its filter, but stalls it, perhaps for as long
    * as all its failed claims took. Its next filter may not have learnt to ask for a longer lease.
    */
-  private static int leaseFor(Event suspect, int askedMs) {
+  private static int leaseFor(Event suspect, Request.Claim request) {
+    int askedMs = request.leaseMs();
     if (!suspect.outlastedLease || suspect.released) {
       return askedMs;
     }
     long neededMs = 2L * suspect.failures.count() * askedMs;
-    return (int) Math.max(askedMs, Math.min(neededMs, Limits.MAX_LENGTHENED_LEASE_MS));
+    int longestMs = Math.min(request.longestLeaseMs(), Limits.MAX_LENGTHENED_LEASE_MS);
+    return (int) Math.max(askedMs, Math.min(neededMs, longestMs));
   }
 
   /** An archiver gathers many claims into one file, so it gains nothing by taking events singly. */

@@ -147,7 +147,8 @@ class ClaimRulesTest extends GroupFixture {
   }
 
   @Test
-  void lateVerdictGetsASuspectOneLongerLease() {
+  void lateVerdictGetsASuspectOneLongerLeaseInALoop() {
+    longestLeaseMs = 120_000;
     fill(0);
     Grant stalled = grant(Queue.READY);
     pass(2 * leaseMs);

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
@@ -46,6 +47,7 @@ abstract class GroupFixture {
   Timers timers = new Timers(machine, 1024);
   ClaimSelector selector = new ClaimSelector(machine);
   int leaseMs = 1_000;
+  int longestLeaseMs;
   int entries;
 
   GroupFixture() {
@@ -136,7 +138,19 @@ abstract class GroupFixture {
   private List<Grant> grants(Queue queue, long worker, int max) {
     ClaimSelector.Chosen chosen =
         selector.choose(
-            new Request.Claim(queue, max, leaseMs, worker, Selection.NONE), store.reader());
+            new Request.Claim(
+                queue,
+                max,
+                leaseMs,
+                longestLeaseMs,
+                worker,
+                Selection.NONE,
+                Optional.empty(),
+                0,
+                0,
+                true,
+                ""),
+            store.reader());
     propose(chosen);
     return selector.granted(chosen.claim(), Selection.NONE).grants();
   }

@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.evbuf.protocol.Action;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LengthenedLeaseTest extends GroupFixture {
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-verdict-stretches-anothers-lease.md",
-      withExceptions = AssertionError.class)
   void aLeaseEndsWithinItsBoundAfterAnotherWorkersLateVerdict() {
     leaseMs = 30_000;
     fill(0);
@@ -22,6 +18,6 @@ class LengthenedLeaseTest extends GroupFixture {
     }
     claim(3, 1);
 
-    assertThat(msUntil(() -> event(0).token == 0)).isLessThan(90_000);
+    assertThat(msUntil(() -> event(0).token == 0)).isBetween(30_000L, 31_000L);
   }
 }

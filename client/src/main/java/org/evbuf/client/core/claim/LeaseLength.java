@@ -43,6 +43,11 @@ final class LeaseLength {
     return Math.max(Limits.MIN_LEASE_MS, usualMs) / LEASE_PER_STALL;
   }
 
+  /** The most that it grows to, for this worker's stalls or for an event that stalled others. */
+  int longestMs() {
+    return (int) Math.max(usualMs, capMs);
+  }
+
   Duration at(long nowMs) {
     shrink(nowMs);
     return longerMs == 0 ? usual : Duration.ofMillis(longerMs);

@@ -34,6 +34,9 @@ public final class PendingClaim {
   /** See {@link Request.Claim#patienceMs}. Only a worker loop knows what a wait would cost it. */
   int patienceMs;
 
+  /** See {@link Request.Claim#longestLeaseMs}. Only a worker loop lets its leases grow. */
+  int longestLeaseMs;
+
   /** See {@link Request.Claim#takesSuspect}. It may change while the call waits. */
   BooleanSupplier takesSuspect = () -> true;
 
@@ -53,6 +56,7 @@ public final class PendingClaim {
     this.max = options.max();
     this.result = result;
     this.leaseMs = (int) ms(options.lease());
+    this.longestLeaseMs = leaseMs;
     this.waitMs = ms(options.maxWait());
     this.waitUntilMs = nowMs + waitMs;
     this.afterSerial = afterSerial;
@@ -76,6 +80,7 @@ public final class PendingClaim {
     return options.worker() == other.options.worker()
         && options.name().equals(other.options.name())
         && options.lease().equals(other.options.lease())
+        && longestLeaseMs == other.longestLeaseMs
         && (patienceMs == 0) == (other.patienceMs == 0)
         && takesSuspect.getAsBoolean() == other.takesSuspect.getAsBoolean()
         && options.selection().equals(other.options.selection());
@@ -87,6 +92,7 @@ public final class PendingClaim {
         options.queue(),
         max,
         leaseMs,
+        longestLeaseMs,
         worker,
         options.selection(),
         options.runs(),

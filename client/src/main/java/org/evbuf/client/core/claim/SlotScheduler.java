@@ -412,6 +412,7 @@ final class SlotScheduler {
       return;
     }
     call.patienceMs = claimPatienceMs;
+    call.longestLeaseMs = leaseLength.longestMs();
     call.needsBacklog = ahead > 0;
     call.takesSuspect = this::takesSuspect;
     calls.add(call);
