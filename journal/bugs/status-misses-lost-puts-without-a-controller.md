@@ -1,17 +1,19 @@
-# The status misses unsaved puts that no run's summary has counted yet
+# The status misses unsaved puts while the controller is down
 
-Status: open
-
-Harm: misleading
-
-Meanwhile: while the controller or a group is down, read the readouts' logs and `evbuf readouts`.
+Status: fixed
 
 **Found by** a model, from the code.
 
-**How it showed.** While the controller is down, puts that are refused for good don't lead the sentence. Nor do those that a C++ or Python writer holds for a stopped group, in a run with stand-ins.
+**How it showed.** While the controller was down, puts that were refused for good didn't lead the sentence. Once it was back, they all counted as failed in the last 7 s.
 
-**Cause.** Clients report to the controller, and only the puts that have ended.
+**Cause.** The status took them from what the runs' summaries had just gained, and only the controller keeps those.
 
-**Not tried.** The nodes' counts by readout could stand in, and writers could report what they hold.
+**Fix.** A client tells the same counts to any node that it has a link to (`RefusalNotices`), and the status adds up what the nodes were told. The summaries no longer feed it.
 
-**Tests.** `OpenStatusBugsTest`.
+**Not taken.** The nodes' own counts miss what a client refuses by itself, as for a closed run, and count a refusal that another node then made good.
+
+**No bug.** This file also listed the fragments that a writer holds for a stopped group. Those have not failed, and count as soon as the writer gives them up. The status names the stopped group meanwhile.
+
+**Cost.** One more small message a second from a client whose puts fail.
+
+**Test.** `LostPutsTest.theyAreALossWhileTheControllerIsDownToo`.

@@ -63,6 +63,28 @@ class LostPutsTest {
   }
 
   @Test
+  void theyAreALossWhileTheControllerIsDownToo() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 5);
+        EvbufClient client =
+            EvbufClient.connect(
+                ClientOptions.of(cluster.addresses()).withDeadline(Duration.ofSeconds(2)))) {
+      client.admin().openRun(7, RunSettings.of(1)).get();
+      client.admin().closeRun(7).get();
+      ClusterMap map = client.admin().map().get();
+      List<Long> voters = map.groups().get(ClusterMap.CONTROLLER).members().voters();
+      for (long voter : voters.subList(0, voters.size() / 2 + 1)) {
+        cluster.stop(cluster.addresses().indexOf(map.node(voter).orElseThrow().address()));
+      }
+
+      Runnable put = () -> client.put(7, nextEvent++, 0, new byte[1]).join();
+      await(
+          client,
+          put,
+          summary -> summary.sentence().matches(LOSS) && summary.facts().controller().isEmpty());
+    }
+  }
+
+  @Test
   void putsForRangesInStoppedGroupsAreALossThoughStandInsTakeTheNewOnes() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(folder, 7);
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()));

@@ -53,7 +53,7 @@ public record NodeReport(
    * @param busyTime since the cluster was formed
    * @param failedPuts the sum of all runs' summaries; none unless it holds a replica of the
    *     controller
-   * @param failedLately what those gained in the last seconds, while it owned the controller
+   * @param failedLately those of which clients have told this node in the last seconds
    */
   public record Costs(
       BusySignal.Cause busy,

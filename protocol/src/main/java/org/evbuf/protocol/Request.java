@@ -15,7 +15,10 @@ public sealed interface Request {
 
   /** Whether the role may ask this. An operator may ask anything. */
   default boolean allows(Role role) {
-    if (this instanceof Put || this instanceof Compare || this instanceof ReportRefusals) {
+    if (this instanceof Put
+        || this instanceof Compare
+        || this instanceof ReportRefusals
+        || this instanceof NoteRefusals) {
       return role == Role.READOUT || role == Role.OPERATOR;
     } else if (this instanceof Watch
         || this instanceof Claim
@@ -176,6 +179,7 @@ public sealed interface Request {
    * Claims up to {@code max} of the node's oldest events, all of one group, without waiting: {@link
    * Reply.Claimed}.
    *
+   * @param longestLeaseMs up to which the lease may grow for an event that has stalled its workers
    * @param worker tells workers apart, so that one alone can't quarantine an event
    * @param with the fragments to send along
    * @param runs nothing for any run
@@ -189,6 +193,7 @@ public sealed interface Request {
       Queue queue,
       int max,
       int leaseMs,
+      int longestLeaseMs,
       long worker,
       Selection with,
       Optional<Runs> runs,
@@ -198,7 +203,7 @@ public sealed interface Request {
       String name)
       implements Request {
     public Claim(Queue queue, int max, int leaseMs, long worker, Selection with) {
-      this(queue, max, leaseMs, worker, with, Optional.empty(), 0, 0, true, "");
+      this(queue, max, leaseMs, leaseMs, worker, with, Optional.empty(), 0, 0, true, "");
     }
   }
 
@@ -483,7 +488,8 @@ public sealed interface Request {
     }
 
     public Claim asClaim() {
-      return new Claim(queue, 1, leaseMs, worker, with, Optional.empty(), 0, 0, true, name);
+      return new Claim(
+          queue, 1, leaseMs, leaseMs, worker, with, Optional.empty(), 0, 0, true, name);
     }
   }
 
@@ -522,6 +528,17 @@ public sealed interface Request {
       if (writers.size() > WriterNews.MAX_PER_REPORT) {
         throw new IllegalArgumentException(
             "a report covers at most " + WriterNews.MAX_PER_REPORT + " writers");
+      }
+    }
+  }
+
+  /** Has any node show the same refusals in its reports, for the status: {@link Reply.Done}. */
+  @Tag(56)
+  record NoteRefusals(List<RefusalReport.OfRun> runs) implements Request {
+    public NoteRefusals {
+      if (runs.size() > RefusalReport.MAX_RUNS) {
+        throw new IllegalArgumentException(
+            "a notice covers at most " + RefusalReport.MAX_RUNS + " runs");
       }
     }
   }

@@ -216,7 +216,9 @@ public final class FakeCluster {
       return claim(node, claim.asClaim());
     } else if (request instanceof Request.FetchMap || request instanceof Request.FetchLatestMap) {
       return new Reply.Map(ClusterMap.CODEC.encode(map));
-    } else if (request instanceof Request.ReportRefusals || request instanceof Request.TryCommit) {
+    } else if (request instanceof Request.ReportRefusals
+        || request instanceof Request.NoteRefusals
+        || request instanceof Request.TryCommit) {
       return new Reply.Done();
     }
     throw new AssertionError("no script for " + request);

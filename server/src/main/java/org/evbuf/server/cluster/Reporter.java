@@ -20,6 +20,7 @@ import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RefusalCounts;
+import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
@@ -133,7 +134,7 @@ public final class Reporter {
       doubtedMs += gossip.doubtful() ? stepMs : 0;
       awakeMs += stepMs;
     }
-    refusals.tick(nowMs, newlyRefused());
+    refusals.tick(nowMs);
     boolean slow =
         syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
             || putDelay.longestMs() >= NodeReport.Gauges.SLOW_PUT_MS;
@@ -226,13 +227,9 @@ public final class Reporter {
         : RefusalCounts.NONE;
   }
 
-  /** A follower drops them, as they may be old, and the owner tells of the new ones. */
-  private Map<Long, RefusalCounts> newlyRefused() {
-    if (replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica controller) {
-      Map<Long, RefusalCounts> gained = controller.records().summaries().takeNewlyRefused();
-      return controller.serving() ? gained : Map.of();
-    }
-    return Map.of();
+  /** A client's puts have ended unsaved. */
+  public void note(List<RefusalReport.OfRun> runs) {
+    runs.forEach(refusals::add);
   }
 
   private List<Integer> changingOwner() {

@@ -230,9 +230,6 @@ public final class RunSummaries {
   /** By client or writer, the least recent first. */
   private final Map<Long, Long> lastReports = new LinkedHashMap<>();
 
-  /** For the status alone, so no part of the replicated state. */
-  private final Map<Long, RefusalCounts> newlyRefused = new TreeMap<>();
-
   private final UnclosedWriters unclosed = new UnclosedWriters();
   private long nowMs;
   private long uptimeMs;
@@ -290,13 +287,6 @@ public final class RunSummaries {
   /** The sum over all runs. */
   public RefusalCounts refused() {
     return refused;
-  }
-
-  /** By run, what clients have reported since the last call. */
-  public Map<Long, RefusalCounts> takeNewlyRefused() {
-    Map<Long, RefusalCounts> taken = new TreeMap<>(newlyRefused);
-    newlyRefused.clear();
-    return taken;
   }
 
   public RunSummary of(RunRecord record, long askedMs) {
@@ -376,7 +366,6 @@ public final class RunSummaries {
 
   private void addRefusals(RefusalReport.OfRun counted) {
     save(itemOf(counted.run()).run.plus(counted.counts()));
-    newlyRefused.merge(counted.run(), counted.counts(), RefusalCounts::plus);
   }
 
   /** Time in which no node ran counts as stopped, as far as it isn't counted already. */

@@ -213,6 +213,9 @@ public final class RequestDispatcher {
         announcer.subscribe(session);
       }
       caller.accept(cachedMap.newsSince(fetch.knownVersion()));
+    } else if (request instanceof Request.NoteRefusals notice) {
+      reporter.note(notice.runs());
+      caller.accept(new Reply.Done());
     } else if (request instanceof Request.DescribeDelays) {
       caller.accept(new Reply.Delayed(reporter.delays()));
     } else if (request instanceof Request.ListReadouts list) {

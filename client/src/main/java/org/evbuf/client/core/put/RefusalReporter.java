@@ -46,6 +46,8 @@ public final class RefusalReporter {
   private final Router router;
   private final long client;
   private final CoalescingTimer timer;
+  private final RefusalNotices notices;
+  private final CoalescingTimer noticeTimer;
 
   // Guarded by this.
   private final NavigableMap<Long, RefusalCounts> unsent = new TreeMap<>();
@@ -66,6 +68,8 @@ public final class RefusalReporter {
     this.router = router;
     this.client = client;
     timer = new CoalescingTimer(context.loop, this::send);
+    notices = new RefusalNotices(context, router, this::noticeSoon);
+    noticeTimer = new CoalescingTimer(context.loop, notices::send);
   }
 
   /** Any thread may call it. */
@@ -86,6 +90,13 @@ public final class RefusalReporter {
   /** Any thread may call it. */
   void count(long run, RefusalCounts counts) {
     sendSoonIf(add(unsent, run, counts, RefusalCounts::plus));
+    if (notices.add(run, counts)) {
+      context.post(this::noticeSoon, () -> {});
+    }
+  }
+
+  private void noticeSoon() {
+    noticeTimer.fireBy(context.nowMs() + GATHER_MS);
   }
 
   /** Any thread may call it. */
@@ -108,6 +119,7 @@ public final class RefusalReporter {
   public synchronized CompletableFuture<Void> flush() {
     flushing = true;
     if (!allReported.isDone()) {
+      context.post(notices::send, () -> {});
       context.post(this::send, () -> {});
     }
     return allReported;
@@ -173,6 +185,9 @@ public final class RefusalReporter {
 
   private void onSent(boolean settled) {
     sending = false;
+    if (flushing) {
+      notices.send();
+    }
     if (settled) {
       unanswered.remove();
     }

@@ -1,9 +1,11 @@
 package org.evbuf.client.core.routing;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.core.rpc.ClientContext;
@@ -49,6 +51,14 @@ public final class Router {
   /** A client that puts will soon need every node. */
   public void dialAhead() {
     pacer.dialAhead();
+  }
+
+  /** The node that was heard last, of those that are linked and seem to work. It dials none. */
+  public Optional<NodeConnection> linkedNode() {
+    return maps.mapIndex().addresses.stream()
+        .map(connections::at)
+        .filter(node -> node.linked() && node.usable() && !node.seemsFrozen())
+        .min(Comparator.comparingLong(NodeConnection::quietMs));
   }
 
   /** 0 until a map is known. Any thread may ask. */

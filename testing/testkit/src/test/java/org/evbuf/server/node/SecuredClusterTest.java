@@ -45,7 +45,7 @@ class SecuredClusterTest {
           "Forward");
   private static final Map<Role, Set<String>> OWN =
       Map.of(
-          Role.READOUT, Set.of("Put", "Compare", "ReportRefusals"),
+          Role.READOUT, Set.of("Put", "Compare", "ReportRefusals", "NoteRefusals"),
           Role.WORKER,
               Set.of(
                   "Watch",
