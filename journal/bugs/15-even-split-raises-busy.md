@@ -12,6 +12,6 @@ Status: fixed
 A node that reaches just half is no longer believed at once.
 
 **Cost.** With exactly half of the nodes dead, the signal rises half a second later. A side that has most nodes is still believed at first, so an uneven split pauses the trigger for 2 to 3 s.
-That side also goes on counting the split as dead time in the run's summary.
+What that side counts in the run's summary is [a bug of its own](summary-counts-a-harmless-split.md).
 
 **Tests.** `StoppedGroupsScenarioTest.aSplitDoesNotKeepItUpWhileEveryGroupServes`. In `StoppedGroupsTest`, half of the nodes no longer counts as enough.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Such time is no uptime. That alone made a controller that was cut off from a working majority record 15 s of 20 as stopped, so an owner finds no outage while it is in doubt itself.
 
-**What is left.** If most nodes are down but the controller's own run, and no client follows the signal, only the last 10 s count.
+**A like case** is [a bug of its own](summary-misses-an-outage-that-spares-the-controller.md).
 
 **Tests.** `WholeOutageScenarioTest.soDoesOneThatASingleNodeOutlives` and `norDoesAControllerThatIsCutOffFromMostNodes`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** [No batch is refused unread any more](flood-gets-no-majority.md), and that count went with it. The same flood now has no refusal, heard or counted.
 
-**What stays.** A put that the cluster did refuse counts even if its reply is lost. The same flood into a closed run had 311,296 counted for 262,674 heard, and 299,008 for 250,938.
+**A put that the cluster did refuse** [counts even if its reply is lost](unheard-refusals-count.md).
 
 **Test.** That of the flood.

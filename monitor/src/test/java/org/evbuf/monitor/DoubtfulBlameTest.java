@@ -73,6 +73,18 @@ class DoubtfulBlameTest {
   }
 
   @Test
+  void aLinkIsCalledCutOnceBothEndsMissEachOther() {
+    cluster.unreached.put(2, List.of(cluster.report(4).id()));
+    assertThat(cluster.diagnose().state()).isEqualTo(Summary.State.FLOWING);
+
+    cluster.unreached.put(4, List.of(cluster.report(2).id()));
+    assertThat(cluster.diagnose().sentence())
+        .endsWith(
+            "nodes %s and %s can't reach each other."
+                .formatted(cluster.report(2).address(), cluster.report(4).address()));
+  }
+
+  @Test
   void workersAreNotBlamedForAStalledDisk() {
     cluster.arriving = cluster.building = cluster.filtering = 0;
     cluster.ready = 20;

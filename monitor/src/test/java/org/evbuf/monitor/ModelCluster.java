@@ -54,6 +54,7 @@ final class ModelCluster {
 
   final List<ClusterStatus.Unheard> unheard = new ArrayList<>();
   final List<Long> awaited = new ArrayList<>();
+  final Map<Integer, List<Long>> unreached = new HashMap<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
   final Map<Integer, Fitness.Reason> unfit = new HashMap<>();
   final Map<Integer, Integer> readMs = new HashMap<>();
@@ -345,7 +346,7 @@ final class ModelCluster {
             false,
             (syncMs.containsKey(node) || readMs.containsKey(node)) && !thawed.contains(node),
             Fitness.USUAL.atBest(unfit.getOrDefault(node, Fitness.Reason.NONE)),
-            List.of()),
+            unreached.getOrDefault(node, List.of())),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,

@@ -1,5 +1,6 @@
 package org.evbuf.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -89,6 +90,43 @@ class WholeOutageScenarioTest {
     heal.run();
     scenario.pass(20_000);
     assertThat(stoppedMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/summary-misses-an-outage-that-spares-the-controller.md",
+      withExceptions = AssertionError.class)
+  void oneThatTheControllersNodesOutliveCountsToo() {
+    scenario = new Scenario(16, RunSettings.of(1));
+    takeData();
+    List<SimNode> spared = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    List<SimNode> most =
+        scenario.cluster.nodes().stream().filter(node -> !spared.contains(node)).toList();
+    most.forEach(SimNode::kill);
+    scenario.pass(3 * OUTAGE_MS);
+    most.forEach(SimNode::start);
+    scenario.pass(20_000);
+    assertThat(stoppedMs()).isGreaterThan(3 * OUTAGE_MS - 6_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/summary-counts-a-harmless-split.md",
+      withExceptions = AssertionError.class)
+  void aSplitInWhichEveryGroupServesIsNoOutage() {
+    scenario = new Scenario(5, RunSettings.of(1));
+    takeData();
+    List<Host> all = scenario.cluster.nodes().stream().map(SimNode::host).toList();
+    List<Host> two = all.subList(0, 2);
+    Runnable heal =
+        scenario
+            .simulation
+            .network()
+            .cut((a, b) -> all.containsAll(List.of(a, b)) && two.contains(a) != two.contains(b));
+    scenario.pass(3 * OUTAGE_MS);
+    heal.run();
+    scenario.pass(20_000);
+    assertThat(stoppedMs()).isLessThan(6_000);
   }
 
   private void takeData() {
