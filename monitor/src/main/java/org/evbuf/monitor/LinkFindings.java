@@ -13,7 +13,9 @@ import org.evbuf.protocol.NodeReport;
 final class LinkFindings {
   private LinkFindings() {}
 
-  /** Each end must miss the other. One that has just started or woken may simply not have dialled. */
+  /**
+   * Each end must miss the other. One that has just started or woken may simply not have dialled.
+   */
   static void cuts(Sample sample, Traffic traffic, List<Finding> found) {
     Map<Long, NodeReport> steady =
         sample.up().stream()
@@ -32,7 +34,8 @@ final class LinkFindings {
     }
     if (!links.isEmpty()) {
       String first = links.stream().min(Comparator.naturalOrder()).orElseThrow();
-      String more = links.size() > 1 ? ", nor can " + Words.count(links.size() - 1, "more pair") : "";
+      String more =
+          links.size() > 1 ? ", nor can " + Words.count(links.size() - 1, "more pair") : "";
       found.add(
           standing(
                   "cut link",

@@ -58,7 +58,9 @@ final class Traffic {
     awakeMsByNode.put(
         report.id(),
         new Series(
-            Arrays.stream(aligned).mapToLong(counts -> counts[Count.AWAKE_MS.ordinal()]).toArray()));
+            Arrays.stream(aligned)
+                .mapToLong(counts -> counts[Count.AWAKE_MS.ordinal()])
+                .toArray()));
     return aligned;
   }
 
