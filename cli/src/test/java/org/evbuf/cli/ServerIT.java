@@ -111,7 +111,9 @@ class ServerIT {
     NodeProcesses.running(List.of(healthy)).get(0).destroyForcibly();
 
     awaitLog(server, "(?s)has exited.*has exited.*Serving \\S+node0");
-    stop(server);
+    server.process().destroy();
+    server.finish();
+    assertThat(Ports.isFree(port)).isTrue();
   }
 
   @Test

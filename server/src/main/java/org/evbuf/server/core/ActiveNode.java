@@ -442,6 +442,9 @@ final class ActiveNode implements NodeState {
     if (ticks % 4 == 0) {
       reconciler.reconcile();
     }
+    if (ticks % Ticks.PER_SECOND == 0) {
+      restart.keepMarkerIn(environment.markers());
+    }
     ownership.tick(ticks);
     if (ticks % (5 * Ticks.PER_SECOND) == 0) {
       replicas.askAboutStrays();

@@ -3,6 +3,7 @@ package org.evbuf.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -111,6 +112,41 @@ public final class MarkerFiles implements Markers {
           parent,
           e.toString());
       return NONE.of(node);
+    }
+  }
+
+  /**
+   * A logout deletes an ordinary user's files there. The copy appears whole, and never over a
+   * marker that another start of this identity has made meanwhile.
+   */
+  @Override
+  public ByteBuffer renewed(ByteBuffer marker) {
+    synchronized (HELD) {
+      Path file = held;
+      if (file == null || !Files.notExists(file)) {
+        return marker;
+      }
+      Path draft = Path.of(file + ".new");
+      try {
+        prepare(file.resolveSibling(""));
+        Files.deleteIfExists(draft);
+        FileChannel channel =
+            FileChannel.open(draft, Set.of(CREATE_NEW, READ, WRITE), OwnerOnly.FILE);
+        try {
+          channel.lock(0, Long.MAX_VALUE, true);
+          ByteBuffer copy = map(channel).put(0, marker, 0, Marker.BYTES);
+          Files.createLink(file, draft);
+          // From here on the file must get every store.
+          marker = copy;
+          channel = Objects.requireNonNull(HELD.put(file, channel));
+        } finally {
+          channel.close();
+          Files.deleteIfExists(draft);
+        }
+      } catch (IOException e) {
+        LOG.debug("The deleted marker {} can't be made again", file, e);
+      }
+      return marker;
     }
   }
 

@@ -27,10 +27,15 @@ public final class Marker {
 
   public static final int BYTES = GROUPS + MOST_GROUPS / Byte.SIZE;
 
-  private final ByteBuffer bytes;
+  private ByteBuffer bytes;
 
   public Marker(ByteBuffer bytes) {
     this.bytes = bytes;
+  }
+
+  /** Call now and then, in case its memory has been taken away. */
+  public void keepIn(Markers markers) {
+    bytes = markers.renewed(bytes);
   }
 
   /** A new identity has promised nothing. */

@@ -13,6 +13,11 @@ public interface Markers {
   /** The {@link Marker#BYTES} of an identity as they were last left, or zeros. */
   ByteBuffer of(long node);
 
+  /** The running node's marker, or a copy that takes its place if it has been deleted. */
+  default ByteBuffer renewed(ByteBuffer marker) {
+    return marker;
+  }
+
   /** The node has stopped. Its marker stays. */
   default void release() {}
 }

@@ -63,6 +63,10 @@ public final class Restart {
     }
   }
 
+  public void keepMarkerIn(Markers markers) {
+    marker.keepIn(markers);
+  }
+
   /** The node has said that it can't trust its disk, so waiting for it would tell nothing. */
   public void onGone(long node) {
     gone.add(node);

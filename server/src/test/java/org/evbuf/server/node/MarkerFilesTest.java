@@ -3,9 +3,11 @@ package org.evbuf.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,22 @@ class MarkerFilesTest {
 
     assertThat(markersFor("moved").of(7).getLong(8)).isEqualTo(42);
     assertThat(markersFor("moved").of(8).getLong(8)).isZero();
+  }
+
+  @Test
+  void aRunningNodeMakesItsMarkerAgainAfterALogout() throws IOException {
+    MarkerFiles markers = markersFor("a");
+    ByteBuffer before = markers.of(7).putLong(8, 42);
+    assertThat(markers.renewed(before)).isSameAs(before);
+    Path folder = usersFolder();
+    Files.delete(folder.resolve("%016x".formatted(7)));
+    Files.delete(folder);
+
+    markers.renewed(before).putLong(16, 43);
+    markers.release();
+
+    ByteBuffer found = markersFor("a").of(7);
+    assertThat(List.of(found.getLong(8), found.getLong(16))).containsExactly(42L, 43L);
   }
 
   @Test
