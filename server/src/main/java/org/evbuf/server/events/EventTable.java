@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class EventTable {
   private static final int PAGE_BITS = 6;
 
+  /** Estimates, which matter where numbers are so far apart that each event has its own page. */
+  private static final int PAGE_HEAP_BYTES = 88;
+
+  private static final int HOLDING_HEAP_BYTES = 40;
+
   private static final class Page {
     /** A bit for each number that has a place in {@link #events}, which are in order. */
     long places;
@@ -113,6 +118,16 @@ final class EventTable {
   /** How many have not gone. */
   int heldCount() {
     return held;
+  }
+
+  /** The heap of the pages that have a held event, but for the first. */
+  long heldPageBytes() {
+    return (long) (PAGE_HEAP_BYTES + HOLDING_HEAP_BYTES) * Math.max(0, holding.size() - 1);
+  }
+
+  /** Likewise, of those whose events have all gone. */
+  long gonePageBytes() {
+    return (long) PAGE_HEAP_BYTES * Math.max(0, pages.size() - holding.size() - 1);
   }
 
   /** Its number must be new. */

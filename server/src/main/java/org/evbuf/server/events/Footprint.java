@@ -63,8 +63,12 @@ public record Footprint(
             + run.configBytes()
             + ofPasses(run.stages()) * run.events.heldCount();
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.events.heldCount() + otherBytes,
-        ofGoneEvent(run.subdetectors()) * run.gone.size + run.gonePassBytes,
+        ofEvent(run.subdetectors()) * run.events.heldCount()
+            + run.events.heldPageBytes()
+            + otherBytes,
+        ofGoneEvent(run.subdetectors()) * run.gone.size
+            + run.events.gonePageBytes()
+            + run.gonePassBytes,
         ofSavedEvent(run.subdetectors()) * run.events.heldCount() + goneSaved + otherBytes,
         goneSaved);
   }

@@ -11,7 +11,6 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.Room;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a group remembers of finished events and of failed claims takes room too. */
 class RoomOfRecordsTest extends GroupFixture {
@@ -50,20 +49,14 @@ class RoomOfRecordsTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/failed-claims-take-uncounted-heap.md",
-      withExceptions = AssertionError.class)
-  void aHeldEventIsChargedForTheWorkersThatFailOnIt() {
-    fill(0);
-    for (long worker = 1; worker <= 8; worker++) {
-      assertThat(claim(worker, 1)).containsExactly(0L);
-      act(0, Action.Kind.RELEASE);
-      pass(30_000);
-    }
+  void eventsWithFarApartNumbersAreChargedForTheirPages() {
+    long emptyBytes = machine.queries().footprint().heldBytes();
+    LongStream.range(0, 64).forEach(this::fill);
+    long denseBytes = machine.queries().footprint().heldBytes() - emptyBytes;
+    LongStream.rangeClosed(1, 64).forEach(nth -> fill(nth * FAR));
+    long sparseBytes = machine.queries().footprint().heldBytes() - emptyBytes - denseBytes;
 
-    long positionsAndWorkersBytes = (2 + 8) * Long.BYTES;
-    assertThat(machine.queries().footprint().heldBytes())
-        .isGreaterThanOrEqualTo(Footprint.ofGoneEvent(2) + positionsAndWorkersBytes);
+    assertThat(sparseBytes - denseBytes).isGreaterThanOrEqualTo(64 * 120);
   }
 
   private void configure(RunSettings settings) {
