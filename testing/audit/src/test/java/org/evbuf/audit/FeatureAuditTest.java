@@ -36,6 +36,8 @@ class FeatureAuditTest {
             "farm Raced",
             "farm Filed",
             "farm Manifest",
+            "farm ManifestArrived",
+            "farm Replayed",
             "farm Ended",
             "farm Counted");
   }

@@ -14,6 +14,7 @@ import org.evbuf.audit.history.FeatureEntry.BlockCounted;
 import org.evbuf.audit.history.FeatureEntry.Counted;
 import org.evbuf.audit.history.FeatureEntry.Filed;
 import org.evbuf.audit.history.FeatureEntry.Manifest;
+import org.evbuf.audit.history.FeatureEntry.ManifestArrived;
 import org.evbuf.audit.history.FeatureEntry.Sent;
 import org.evbuf.audit.history.Interval;
 import org.evbuf.protocol.Action.Kind;
@@ -35,6 +36,14 @@ record BlockRules(StagedHistory run) {
                     Promise.BLOCK,
                     "a file mixes blocks",
                     file));
+    run.all(ManifestArrived.class)
+        .forEach(
+            manifest ->
+                run.forbid(
+                    !manifest.absent().isEmpty(),
+                    Promise.BLOCK,
+                    "a manifest arrived before its files",
+                    manifest));
     if (run.whole()) {
       run.all(BlockCounted.class).forEach(this::checkLedger);
       run.all(Counted.class).forEach(this::checkTotals);

@@ -11,6 +11,7 @@ import org.evbuf.audit.history.FeatureEntry.Acted;
 import org.evbuf.audit.history.FeatureEntry.Claimed;
 import org.evbuf.audit.history.FeatureEntry.Filed;
 import org.evbuf.audit.history.FeatureEntry.Raced;
+import org.evbuf.audit.history.FeatureEntry.Replayed;
 import org.evbuf.audit.history.FeatureEntry.Sent;
 import org.evbuf.audit.history.FeatureEntry.ShareUsed;
 
@@ -37,6 +38,14 @@ public final class FeatureChecker {
       }
       new BlockRules(run).check();
       run.all(ShareUsed.class).forEach(share -> checkShare(run, share));
+      run.all(Replayed.class)
+          .forEach(
+              replay ->
+                  run.forbid(
+                      replay.succeeded() && !replay.lacking().isEmpty(),
+                      Promise.KEPT,
+                      "a replay succeeded without all its fragments",
+                      replay));
     }
     checker.racesByGroup.values().forEach(checker::checkOrder);
     return checker.violations;

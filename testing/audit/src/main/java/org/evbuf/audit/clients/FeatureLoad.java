@@ -1,7 +1,10 @@
 package org.evbuf.audit.clients;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -22,9 +25,13 @@ public final class FeatureLoad implements AutoCloseable {
   /** The audit's own archivers take the runs below, and {@code evbuf archive} takes these. */
   public static final long FIRST_SHIPPED_RUN = 2_000_000;
 
+  /** From here on, it moves the files instead of shipping them. */
+  public static final long FIRST_MOVED_RUN = 2_500_000;
+
   public static final long LAST_SHIPPED_RUN = 2_999_999;
 
   private static final long FIRST_RUN_WITH_SHARE = 1_500_000;
+  private static final int WATCH_MS = 20;
   private static final int WORKERS_PER_STAGE = 4;
   private static final int SHORT_HEAD_START_MS = 200;
   private static final int LONG_HEAD_START_MS = 600_000;
@@ -47,7 +54,8 @@ public final class FeatureLoad implements AutoCloseable {
   }
 
   /** Starts all clients. {@code roomBytes} is as in {@link ShareTrial}. */
-  public void start(RemoteStorage storage, long roomBytes) {
+  public void start(
+      RemoteStorage storage, MovedSpool spool, ReplayTrial.Command replay, long roomBytes) {
     SplittableRandom recorded = random.split();
     SplittableRandom shipped = random.split();
     repeat(
@@ -64,8 +72,23 @@ public final class FeatureLoad implements AutoCloseable {
         1,
         run -> {
           new StagedRun(calls, run, shipped).take(() -> takingData);
-          calls.await(() -> !storage.awaitsManifests(run));
-          storage.read(run, history).forEach(calls::add);
+          calls.await(() -> !RemoteStorage.awaitsManifests(storage.spool(), run));
+          List<FeatureEntry> read = storage.read(run, history, true);
+          read.forEach(calls::add);
+          calls.count(run);
+          new ReplayTrial(calls, replay).take(run, storage.folderOf(run), read);
+        });
+    SplittableRandom moved = random.split();
+    repeat(
+        "moved run",
+        FIRST_MOVED_RUN,
+        1,
+        run -> {
+          spool.addRun(run);
+          new StagedRun(calls, run, moved).take(() -> takingData);
+          calls.await(() -> !RemoteStorage.awaitsManifests(spool.folder(), run));
+          calls.await(() -> !spool.holds(run));
+          storage.read(run, history, false).forEach(calls::add);
           calls.count(run);
         });
     repeat("share", FIRST_RUN_WITH_SHARE, 2, new ShareTrial(calls, roomBytes)::take);
@@ -74,6 +97,7 @@ public final class FeatureLoad implements AutoCloseable {
         LAST_SHIPPED_RUN + 3,
         2,
         run -> new HeadStartTrial(calls).take(run, LONG_HEAD_START_MS));
+    workers.add(spawn("manifests", () -> watchManifests(storage)));
     for (int i = 0; i < WORKERS_PER_STAGE * FeatureEntry.STAGES.size(); i++) {
       startWorker(i / WORKERS_PER_STAGE, i % 2 == 0, random.split());
     }
@@ -113,6 +137,14 @@ public final class FeatureLoad implements AutoCloseable {
       Thread.currentThread().interrupt();
     } finally {
       calls.client.close();
+    }
+  }
+
+  private void watchManifests(RemoteStorage storage) {
+    Set<Path> seen = new HashSet<>();
+    while (runs.stream().anyMatch(Thread::isAlive)) {
+      storage.arrivals(seen).forEach(calls::add);
+      calls.pause(WATCH_MS);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,11 +23,14 @@ import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.FeatureEntry;
 import org.evbuf.audit.history.FeatureEntry.Filed;
 import org.evbuf.audit.history.FeatureEntry.Manifest;
+import org.evbuf.audit.history.FeatureEntry.ManifestArrived;
 import org.evbuf.audit.history.History;
 import org.evbuf.audit.history.Interval;
 import org.evbuf.audit.history.Value;
 
-/** Reads the files and manifests that archivers have shipped, as the manual describes them. */
+/**
+ * Reads the files and manifests that archivers have shipped or moved, as the manual describes them.
+ */
 public record RemoteStorage(Path spool, Path folder) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -41,20 +45,60 @@ public record RemoteStorage(Path spool, Path folder) {
         .formatted(folder);
   }
 
-  boolean awaitsManifests(long run) {
+  static boolean awaitsManifests(Path spool, long run) {
     String[] notes = spool.resolve(".blocks").toFile().list();
     return notes != null && Stream.of(notes).anyMatch(name -> name.startsWith(run + "-"));
   }
 
-  List<FeatureEntry> read(long run, History clock) {
-    Path root = folder.resolve("run-" + run);
+  Path folderOf(long run) {
+    return folder.resolve("run-" + run);
+  }
+
+  /** Looks for the files of each manifest that is not yet among those seen, and adds it to them. */
+  List<FeatureEntry> arrivals(Set<Path> seen) {
+    List<FeatureEntry> found = new ArrayList<>();
+    for (Path run : entriesOf(folder, "run-\\d+")) {
+      for (Path file : entriesOf(run.resolve("_manifests"), ".*\\.json")) {
+        if (seen.add(file)) {
+          found.add(arrival(Long.parseLong(run.toFile().getName().substring(4)), file));
+        }
+      }
+    }
+    return found;
+  }
+
+  private ManifestArrived arrival(long run, Path file) {
+    try {
+      Manifest manifest = readManifest(run, file);
+      return new ManifestArrived(
+          run,
+          manifest.block(),
+          manifest.sha256ByPath().keySet().stream()
+              .filter(path -> Files.notExists(folder.resolve(path)))
+              .toList());
+    } catch (IOException e) {
+      throw new IllegalStateException("can't read " + file, e);
+    }
+  }
+
+  private static List<Path> entriesOf(Path parent, String pattern) {
+    return Stream.ofNullable(parent.toFile().list())
+        .flatMap(Stream::of)
+        .filter(name -> name.matches(pattern))
+        .map(parent::resolve)
+        .toList();
+  }
+
+  /** A file that was {@code shipped} arrived before its events were deleted, unlike a moved one. */
+  List<FeatureEntry> read(long run, History clock, boolean shipped) {
+    Path root = folderOf(run);
     List<FeatureEntry> found = new ArrayList<>();
     try (Stream<Path> files = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
       for (Path file : files.toList()) {
         if (file.toString().endsWith(".h5")) {
           long nowUs = clock.nowUs();
           long ageMs = System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis();
-          found.add(readFile(clock.since(nowUs - 1000 * ageMs), run, file));
+          found.add(readFile(clock.since(shipped ? nowUs - 1000 * ageMs : 0), run, file));
         } else if (file.toString().endsWith(".json")) {
           found.add(readManifest(run, file));
         }

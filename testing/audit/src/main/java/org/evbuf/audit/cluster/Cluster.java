@@ -173,13 +173,18 @@ public final class Cluster implements AutoCloseable {
 
   /** Adds a command that runs beside the nodes, from the next {@link #startAll} on. */
   Server addClient(String name, List<String> command) {
+    Server client = client(name, command);
+    servers.add(client);
+    return client;
+  }
+
+  /** One that the caller starts and ends. */
+  Server client(String name, List<String> command) {
     List<String> arguments = new ArrayList<>(command);
     arguments.addAll(asOperator("--connect " + seeds()));
     List<String> flags = new ArrayList<>(SMALL_JVM);
     flags.add("-Xmx512m");
-    Server client = new Server(flags, arguments, dir.resolve(name + ".log"));
-    servers.add(client);
-    return client;
+    return new Server(flags, arguments, dir.resolve(name + ".log"));
   }
 
   public void startAll() throws IOException {

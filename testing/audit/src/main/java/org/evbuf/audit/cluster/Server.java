@@ -50,8 +50,12 @@ final class Server {
   /** Does nothing if it runs. */
   void start() throws IOException {
     if (pid().isEmpty()) {
-      process = builder(command).redirectOutput(Redirect.appendTo(log.toFile())).start();
+      process = spawn();
     }
+  }
+
+  Process spawn() throws IOException {
+    return builder(command).redirectOutput(Redirect.appendTo(log.toFile())).start();
   }
 
   /** SIGKILL. */

@@ -121,6 +121,12 @@ public sealed interface FeatureEntry {
     }
   }
 
+  /** Just as a manifest appeared, these of its files had yet to. */
+  record ManifestArrived(long run, long block, List<String> absent) implements FeatureEntry {}
+
+  /** After a replay of the run's files, the new run lacked these of their fragments. */
+  record Replayed(long run, boolean succeeded, List<Value> lacking) implements FeatureEntry {}
+
   record Manifest(long run, long block, boolean complete, Map<String, String> sha256ByPath)
       implements FeatureEntry {}
 }

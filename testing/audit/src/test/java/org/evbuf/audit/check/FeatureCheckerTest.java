@@ -19,8 +19,10 @@ import org.evbuf.audit.history.FeatureEntry.Ended;
 import org.evbuf.audit.history.FeatureEntry.Filed;
 import org.evbuf.audit.history.FeatureEntry.Hold;
 import org.evbuf.audit.history.FeatureEntry.Manifest;
+import org.evbuf.audit.history.FeatureEntry.ManifestArrived;
 import org.evbuf.audit.history.FeatureEntry.Opened;
 import org.evbuf.audit.history.FeatureEntry.Raced;
+import org.evbuf.audit.history.FeatureEntry.Replayed;
 import org.evbuf.audit.history.FeatureEntry.Sent;
 import org.evbuf.audit.history.FeatureEntry.ShareUsed;
 import org.evbuf.audit.history.FeatureEntry.SpanKept;
@@ -152,6 +154,17 @@ class FeatureCheckerTest {
         .contains("a manifest's file is absent or differs");
     assertThat(with(new Manifest(RUN, 0, true, Map.of())))
         .contains("a manifest is wrong about being complete");
+    assertThat(with(new ManifestArrived(RUN, 0, List.of()))).isEmpty();
+    assertThat(with(new ManifestArrived(RUN, 0, List.of("calib.h5"))))
+        .containsExactly("a manifest arrived before its files");
+  }
+
+  @Test
+  void replays() {
+    assertThat(with(new Replayed(RUN, true, List.of()), new Replayed(RUN, false, List.of(NEEDED))))
+        .isEmpty();
+    assertThat(with(new Replayed(RUN, true, List.of(NEEDED))))
+        .containsExactly("a replay succeeded without all its fragments");
   }
 
   @Test
