@@ -1,18 +1,19 @@
-# Damage to a checkpoint's manifest hides all of a disk's events
+# Damage to a checkpoint's manifest hid all of a disk's events
 
-Status: open
-
-Harm: loss
-
-Meanwhile: If another of the node's peers was lost or rolled back too, keep the node stopped, and try `evbuf dump` again in case the read error passes.
+Status: fixed
 
 **Found by** a fixer, a model, while making [dumps read past damage](dump-stops-at-damage.md).
 
-**How it shows.** The manifest is a few blocks that list the index's chunks. If one is damaged, a dump has no event, and exits with 1.
-A started node [can't see either](untrusted-disk-is-emptied-unread.md) whether it has what its groups have lost, and rejoins empty on their word. Both lose saved data only if another disk has failed too.
+**How it showed.** The manifest is a few blocks that list the index's chunks. If one was damaged, a dump had no event.
+A started node [couldn't see either](untrusted-disk-is-emptied-unread.md) whether it had what its groups had lost, and rejoined empty on their word. Both lost saved data only if another disk had failed too.
 
-**Cause.** Nothing else says where the chunks are. They have no headers, and the disk holds one copy of the manifest.
+**Cause.** The disk held one copy of the manifest, and a disk that could list nothing was taken to hold nothing.
 
-**Not tried.** A second copy in another segment, or chunks that name their group and checkpoint. Keeping every such disk would make a power cut with one rotten block need an operator.
+**Fix.** Each checkpoint writes a second copy into the log, which is in another segment. A start or a dump reads that for any piece that is damaged. A start's own checkpoint comes before the log is open, so its copies only lie in separate blocks.
+If both are unreadable, every group is asked, and the disk is kept if any has gone on without something.
 
-**Test.** `RescueScenarioTest.aDamagedManifestCostsNoEvent` is expected to fail.
+A segment of its own for the copies would have changed the reserves of full disks. The segment of copied payloads would have been reopened for each checkpoint of an idle node.
+
+**Cost.** A checkpoint writes at least one more block. A disk that has lost both copies needs an operator if any group has ever given a witness up.
+
+**Tests.** `RescueScenarioTest.aDamagedManifestCostsNoEvent`, and `RestartScenarioTest.aWitnessThatIsDamagedBeforeItHasComparedKeepsItsHistory`, which has its read errors back.

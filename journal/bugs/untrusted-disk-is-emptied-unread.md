@@ -12,6 +12,6 @@ And a witness whose disk was damaged before it had compared logs was emptied wit
 **Fix.** The controller also asks each group that the disk holds. Its owner lists the fragments that it has lost, and where its log went on without a witness (`GroupLosses`).
 The node reads its disk as a dump would, and keeps it if it finds any of that.
 
-**Cost.** A group that has lost over 1,024 fragments keeps every untrusted disk of its own until some of their events are gone. A disk whose [manifest is unreadable](damaged-manifest-hides-a-disk.md) is another bug.
+**Cost.** A group that has lost over 1,024 fragments keeps every untrusted disk of its own until some of their events are gone. A disk whose [manifest is unreadable](damaged-manifest-hides-a-disk.md) was another bug.
 
 **Tests.** `LostPayloadScenarioTest.aDiskThatWasKnownToLackItIsKeptIfItsCopyNowReadsRight` and `RestartScenarioTest.aWitnessThatIsDamagedBeforeItHasComparedKeepsItsHistory`.

@@ -10,6 +10,9 @@ import org.evbuf.protocol.ClusterMap;
  * term. While any does, the disk's node keeps what it has, since that may be all there is.
  */
 public final class NeededDisks {
+  /** Stands for the groups of a disk that can't list them. */
+  public static final List<Integer> ANY_GROUP = List.of(-1);
+
   private record Copy(int group, long node) {}
 
   private record Finding(GroupLosses losses, long atMs) {}
@@ -40,7 +43,11 @@ public final class NeededDisks {
       ClusterMap map, long node, List<Integer> groupsOnDisk) {
     notNeeded.values().removeIf(found -> liveness.nowMs() - found.atMs > NodeLiveness.QUIET_MS);
     return map.groups().stream()
-        .filter(group -> group.mayInclude(node) || groupsOnDisk.contains(group.id()))
+        .filter(
+            group ->
+                group.mayInclude(node)
+                    || groupsOnDisk.equals(ANY_GROUP)
+                    || groupsOnDisk.contains(group.id()))
         .filter(group -> !notNeeded.containsKey(new Copy(group.id(), node)))
         .toList();
   }

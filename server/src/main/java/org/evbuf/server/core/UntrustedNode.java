@@ -17,6 +17,7 @@ import org.evbuf.protocol.Response;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.controller.GroupLosses;
+import org.evbuf.server.controller.NeededDisks;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Marker;
@@ -204,7 +205,11 @@ final class UntrustedNode implements NodeState {
     if (ticks % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
       send(
           addresses.get(environment.random().nextInt(addresses.size())),
-          new PeerMessage.AskToRejoin(self.id(), self.address(), List.copyOf(stored.groups()), 0));
+          new PeerMessage.AskToRejoin(
+              self.id(),
+              self.address(),
+              stored.isListed() ? List.copyOf(stored.groups()) : NeededDisks.ANY_GROUP,
+              0));
     } else if (ticks % REMINDER_TICKS == 0 && !shutOutBy.isEmpty()) {
       // The salvaged map may lack this node, and the status can name it only once it is there.
       send(shutOutBy, new PeerMessage.ShutOut(self.id(), self.address()));

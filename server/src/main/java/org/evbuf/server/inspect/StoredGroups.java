@@ -116,12 +116,14 @@ public final class StoredGroups {
 
   /**
    * Whether the disk, as it reads now, has a fragment or a committed entry that its group lacks.
+   * One that can't say what it has may, since a read error can pass.
    */
   public boolean makesUpFor(GroupLosses losses) {
     Group own = read(losses.group());
     StoredEvents events = own.events.orElse(null);
-    return events != null
-        && (losses.forks().stream().anyMatch(fork -> fork.leftOut(own.committed))
+    return events == null
+        ? !isListed() || groups.contains(losses.group())
+        : (losses.forks().stream().anyMatch(fork -> fork.leftOut(own.committed))
             || losses.fragments().stream()
                 .anyMatch(lost -> events.hasIntact(lost.run(), lost.event(), lost.subdetector())));
   }
@@ -133,7 +135,6 @@ public final class StoredGroups {
    * @param generations by group: the one whose owner has let this node go
    */
   public boolean mayHoldMoreThan(List<Long> generations) {
-    boolean listed = common.hasCheckpoint || !groups.isEmpty();
     if (groups.tailSet(generations.size()).stream().anyMatch(this::mayHoldEvents)) {
       // A salvaged controller has forgotten that group, so no owner has spoken for it.
       return true;
@@ -144,7 +145,13 @@ public final class StoredGroups {
                 group != ClusterMap.CONTROLLER && Generation.isOfSalvage(generations.get(group)))
         .anyMatch(
             group ->
-                !listed || (groups.contains(group) && mayHoldMore(group, generations.get(group))));
+                !isListed()
+                    || (groups.contains(group) && mayHoldMore(group, generations.get(group))));
+  }
+
+  /** Whether its {@link #groups} are known. */
+  public boolean isListed() {
+    return common.hasCheckpoint || !groups.isEmpty();
   }
 
   private boolean mayHoldEvents(int group) {

@@ -9,6 +9,10 @@ import org.evbuf.server.support.Invariant;
 
 /** Appends records to the node's one log, in batches that are sealed as the disk becomes free. */
 public final class LogWriter {
+  private record NoHead() {}
+
+  private static final Codec<NoHead> NO_HEAD = Codec.of(NoHead.class);
+
   private final Segments segments;
   private final WriteQueue queue;
   private final SuperblockWriter superblocks;
@@ -60,6 +64,14 @@ public final class LogWriter {
     makeRoom(length);
     segment.hasOwnValues |= values.isReadable();
     return added(Frame.write(bytes.setIndex(0, offset), codec, head, values));
+  }
+
+  /** Appends bytes in a record without a head, which a replay passes over. */
+  Extent appendAside(ByteBuf values) {
+    int length = values.readableBytes();
+    makeRoom(Frame.HEADER_BYTES + length);
+    long position = added(Frame.write(bytes.setIndex(0, offset), NO_HEAD, new NoHead(), values));
+    return new Extent(position + Frame.HEADER_BYTES, length, Checksums.of(values, 0, length));
   }
 
   /** The record appended last, until the next is. */
@@ -153,6 +165,10 @@ public final class LogWriter {
     superblocks.onSealed(position);
     segment.usedBytes = end;
     startBatch(end);
+  }
+
+  boolean replayable() {
+    return replayable;
   }
 
   void onCheckpointDurable() {

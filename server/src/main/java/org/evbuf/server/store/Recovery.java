@@ -10,12 +10,16 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a disk at start-up, writing nothing. The caller loads the {@link #manifest} and what it
  * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
  */
 public final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
   /** Before it, less room was set aside for results. Before 5, checkpoints could use up any. */
   private static final int FIRST_ACCOUNTED_FORMAT = 11;
 
@@ -30,6 +34,7 @@ public final class Recovery {
   private Superblock.@Nullable Tail end;
   private long shortBytes;
   private boolean rescuing;
+  private boolean usedSpare;
   private String damage = "";
 
   public Recovery(Disk disk, StoreSizes sizes) {
@@ -102,11 +107,23 @@ public final class Recovery {
 
   public ByteBuf manifest() {
     ByteBuf manifest = Unpooled.buffer();
-    for (Extent extent : Objects.requireNonNull(root()).manifest()) {
-      manifest.writeBytes(reader.readChecked(extent));
+    Superblock root = Objects.requireNonNull(root());
+    for (int piece = 0; piece < root.manifest().size(); piece++) {
+      Extent extent = root.manifest().get(piece);
+      try {
+        manifest.writeBytes(reader.readChecked(extent));
+      } catch (DamagedDiskException e) {
+        if (root.spare().isEmpty()) {
+          throw e;
+        }
+        manifest.writeBytes(reader.readChecked(root.spare().get(piece)));
+        usedSpare = true;
+      }
       segments.recovered(segments.get(Segments.slotOf(extent.position())));
       chunkBytesBySlot.addTo(Segments.slotOf(extent.position()), 0);
     }
+    root.spare()
+        .forEach(extent -> segments.recovered(segments.get(Segments.slotOf(extent.position()))));
     return manifest;
   }
 
@@ -155,7 +172,14 @@ public final class Recovery {
   public void replay(ObjLongConsumer<Frame> each) {
     segments.closeLive();
     LogReader log = logReader();
-    end = log.replay(each, this::onDamage);
+    end =
+        log.replay(
+            (frame, position) -> {
+              if (frame.valuesOffset() > Frame.HEADER_BYTES) {
+                each.accept(frame, position);
+              }
+            },
+            this::onDamage);
     chunkBytesBySlot.forEach(
         (slot, bytes) -> segments.get(slot).holdsIndex = segments.get(slot).liveBytes == bytes);
     // A failed sync may have left them in the page cache alone. But a write may tear, so only what
@@ -187,6 +211,9 @@ public final class Recovery {
     Invariant.check(!rescuing, "a node starts from a rescue");
     if (shortBytes > 0) {
       throw new OverfilledDiskException(shortBytes);
+    }
+    if (usedSpare) {
+      LOG.warn("the checkpoint's manifest is damaged, so its second copy was read. Check the disk");
     }
     segments.start(sizes.ringSegments());
     Invariant.check(segments.end() < disk.sizeBytes(), "no block is left for the last superblock");

@@ -54,7 +54,10 @@ public final class Store {
   private final Reader reader;
   private final SuperblockWriter superblocks;
   private final long salt;
-  private List<Extent> manifest = List.of();
+
+  /** The last manifest's pieces in the segments of checkpoints. */
+  private final List<Extent> retained = new ArrayList<>();
+
   private long checkpointLsn;
   private boolean checkpointing;
 
@@ -202,7 +205,7 @@ public final class Store {
     checkpointing = true;
     Superblock.Tail tail = log.tail();
     checkpointLsn = tail.lsn();
-    manifest.forEach(extent -> segments.release(extent.position(), extent.length()));
+    retained.forEach(extent -> segments.release(extent.position(), extent.length()));
     copies.closeIfDead();
     return new Cut(
         nodeId,
@@ -236,13 +239,14 @@ public final class Store {
    * order is: sync all it points to, write every superblock, free.
    */
   public void checkpoint(Cut cut, byte[] state, Runnable onDurable) {
-    manifest = new ArrayList<>();
+    List<ByteBuf> pieces = new ArrayList<>();
     int pieceBytes = sizes.segmentBytes() / 4;
     for (int at = 0; at < state.length; at += pieceBytes) {
-      manifest.add(
-          keepChecked(Unpooled.wrappedBuffer(state), at, Math.min(pieceBytes, state.length - at)));
+      pieces.add(Unpooled.wrappedBuffer(state, at, Math.min(pieceBytes, state.length - at)));
     }
-    checkpoints.flush();
+    retained.clear();
+    List<Extent> spare = log.replayable() ? logAside(pieces) : keepManifest(pieces);
+    List<Extent> manifest = keepManifest(pieces);
     copies.flush();
     Superblock root =
         new Superblock(
@@ -253,7 +257,8 @@ public final class Store {
             segments.count(),
             salt,
             cut.tail,
-            manifest);
+            manifest,
+            spare);
     Runnable finish =
         () -> {
           segments.free(cut.dead);
@@ -262,5 +267,28 @@ public final class Store {
           onDurable.run();
         };
     queue.afterAll(() -> superblocks.publish(root, log.sealed(), finish));
+  }
+
+  /** What follows starts a new block. */
+  private List<Extent> keepManifest(List<ByteBuf> pieces) {
+    List<Extent> kept =
+        pieces.stream().map(piece -> keepChecked(piece, 0, piece.readableBytes())).toList();
+    retained.addAll(kept);
+    checkpoints.flush();
+    return kept;
+  }
+
+  /**
+   * Only the manifest says where the index is, so a copy goes to another segment. The log is always
+   * open, and stays from the cut on until the next checkpoint is durable.
+   */
+  private List<Extent> logAside(List<ByteBuf> pieces) {
+    log.seal();
+    long before = log.sealed().lsn();
+    List<Extent> logged = pieces.stream().map(log::appendAside).toList();
+    log.seal();
+    // Otherwise each checkpoint would make another due.
+    checkpointLsn += log.sealed().lsn() - before;
+    return logged;
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     contents nor a payload can pass for a batch
  * @param tail where replay starts
  * @param manifest the checkpoint
+ * @param spare a second copy of each piece of the manifest, or none before format 12
  */
 public record Superblock(
     long revision,
@@ -30,7 +32,8 @@ public record Superblock(
     int slots,
     long salt,
     Tail tail,
-    List<Extent> manifest) {
+    List<Extent> manifest,
+    List<Extent> spare) {
   /** What is written. Every earlier format is still read. */
   public static final int FORMAT_VERSION = 12;
 
@@ -40,6 +43,19 @@ public record Superblock(
   private static final int FIRST_FORMAT_WITH_THIRD_COPY = 4;
   private static final Codec<Superblock> CODEC = Codec.of(Superblock.class);
   private static final Codec<LogPosition> POSITION = Codec.of(LogPosition.class);
+
+  @FormerComponents(before = 12)
+  public Superblock(
+      long revision,
+      long nodeId,
+      long clusterId,
+      int segmentBytes,
+      int slots,
+      long salt,
+      Tail tail,
+      List<Extent> manifest) {
+    this(revision, nodeId, clusterId, segmentBytes, slots, salt, tail, manifest, List.of());
+  }
 
   /**
    * The end of the log.
@@ -116,6 +132,7 @@ public record Superblock(
   }
 
   Superblock withRevision(long next) {
-    return new Superblock(next, nodeId, clusterId, segmentBytes, slots, salt, tail, manifest);
+    return new Superblock(
+        next, nodeId, clusterId, segmentBytes, slots, salt, tail, manifest, spare);
   }
 }

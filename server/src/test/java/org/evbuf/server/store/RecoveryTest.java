@@ -330,7 +330,9 @@ class RecoveryTest {
   }
 
   @Test
-  void aDamagedCheckpointIsCorruption() {
+  void aCheckpointIsCorruptOnceBothCopiesOfItsManifestAre() {
+    damage("the manifest");
+    restartWithoutCheckpoint();
     damage("the manifest");
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
   }

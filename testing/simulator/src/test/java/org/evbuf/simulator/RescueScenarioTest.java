@@ -13,6 +13,7 @@ import org.evbuf.protocol.StoredEvent;
 import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a dump and an inspection find on an owner's disk that is damaged in one place. */
 class RescueScenarioTest {
@@ -91,17 +91,38 @@ class RescueScenarioTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/damaged-manifest-hides-a-disk.md",
-      withExceptions = AssertionError.class)
-  void aDamagedManifestCostsNoEvent() {
+  /** A start's own checkpoint has both copies in one segment, since it can't use the log yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedManifestCostsNoEvent(boolean justStarted) {
     LongStream.range(0, EVENTS).forEach(scenario::save);
+    scenario.pass(500);
     awaitCheckpoint();
+    if (justStarted) {
+      owner.kill();
+      owner.start();
+      scenario.pass(500);
+    }
+    long identity = owner.report().id();
     owner.kill();
-    owner.disk().rot(ByteBufUtil.getBytes(new Recovery(owner.disk(), sizes).manifest(), 0, 64));
+    Recovery recovery = new Recovery(owner.disk(), sizes);
+    long manifest = recovery.root().manifest().get(0).position();
+    long spare = recovery.root().spare().get(0).position();
+    assertThat(Segments.slotOf(spare) != Segments.slotOf(manifest) || justStarted).isTrue();
+    byte[] itsStart = ByteBufUtil.getBytes(recovery.manifest(), 0, 64);
+    SimDisk.Backup intact = owner.disk().backUp();
+    int copies = owner.disk().rot(itsStart);
+    assertThat(copies).isGreaterThan(1);
 
-    assertThat(rescued()).hasSize(EVENTS);
+    for (int copy = 0; copy < copies; copy++) {
+      owner.disk().restore(intact);
+      owner.disk().rotOne(itsStart, copy);
+      StoredGroups stored = new StoredGroups(owner.disk(), sizes);
+      assertThat(intactIn(stored.read(scenario.groupOf(0)))).hasSize(EVENTS);
+    }
+    owner.start();
+    scenario.pass(10_000);
+    assertThat(owner.report().id()).as("its identity").isEqualTo(identity);
   }
 
   @Test
@@ -149,6 +170,10 @@ class RescueScenarioTest {
     StoredGroups.Group group = new StoredGroups(owner.disk(), sizes).read(scenario.groupOf(0));
     assertThat(group.damage()).isNotEmpty();
     assertThat(group.receipt().replicas()).isEmpty();
+    return intactIn(group);
+  }
+
+  private static List<Long> intactIn(StoredGroups.Group group) {
     return group.events().stream()
         .flatMap(events -> events.held().stream())
         .filter(event -> event.read(0).condition() == StoredEvent.Condition.INTACT)

@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.bytes;
 
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.store.Recovery;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -275,13 +277,19 @@ class RestartScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWitnessThatIsDamagedBeforeItHasComparedKeepsItsHistory(boolean replacedMeanwhile) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aWitnessThatIsDamagedBeforeItHasComparedKeepsItsHistory(
+      boolean replacedMeanwhile, boolean bothManifests) {
     RolledBack fault = new RolledBack(replacedMeanwhile ? 5 : 3, EVENTS, 500);
     long identity = fault.witness.report().id();
     fault.goOnWithoutTheWitness();
     fault.scenario.pass(replacedMeanwhile ? 30_000 : 0);
-    assertThat(fault.witness.disk().rot(bytes(fault.older.host().address()))).isPositive();
+    if (bothManifests) {
+      Recovery disk = new Recovery(fault.witness.disk(), fault.scenario.cluster.layout().sizes());
+      assertThat(fault.witness.disk().rot(ByteBufUtil.getBytes(disk.manifest(), 0, 64)))
+          .isGreaterThan(1);
+    }
+    fault.witness.disk().failReadsOf(bytes(fault.older.host().address()));
 
     fault.witness.start();
     assertThat(fault.witness.report().replicas()).as("it distrusts its disk").isEmpty();

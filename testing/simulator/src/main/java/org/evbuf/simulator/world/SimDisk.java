@@ -275,12 +275,19 @@ public final class SimDisk implements Disk {
   /** Flips a bit in each stored copy of these bytes, and says how many there were. */
   public int rot(byte[] sought) {
     List<Integer> copies = placesOf(sought);
-    for (int place : copies) {
-      byte[] damaged = durable[place / BLOCK_BYTES].clone();
-      damaged[place % BLOCK_BYTES] ^= 1;
-      damage(place / BLOCK_BYTES, damaged);
-    }
+    copies.forEach(this::flipAt);
     return copies.size();
+  }
+
+  /** Likewise, in only one of them. */
+  public void rotOne(byte[] sought, int copy) {
+    flipAt(placesOf(sought).get(copy));
+  }
+
+  private void flipAt(int place) {
+    byte[] damaged = durable[place / BLOCK_BYTES].clone();
+    damaged[place % BLOCK_BYTES] ^= 1;
+    damage(place / BLOCK_BYTES, damaged);
   }
 
   /** Makes a run of blocks unreadable, from the first that holds these bytes on. */
