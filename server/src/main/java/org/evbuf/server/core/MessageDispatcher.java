@@ -138,7 +138,7 @@ final class MessageDispatcher {
     }
     if (message instanceof PeerMessage.Raft raft) {
       replica.step(from, raft.message());
-      if (raft.message() instanceof RaftMessage.Summary) {
+      if (raft.message() instanceof RaftMessage.Summary summary && summary.ownersLastIndex() > 0) {
         replicas.discardIfLeftOut(replica);
       }
     } else if (message instanceof PeerMessage.Entries entries) {

@@ -292,10 +292,7 @@ public final class Replicas {
       }
     }
     relist();
-    for (Replica replica : held) {
-      compareIfLeftOut(replica);
-      discardIfLeftOut(replica);
-    }
+    held.forEach(this::compareIfLeftOut);
   }
 
   /** A later generation that starts with one voter is a salvage, which has a state to keep. */
@@ -313,7 +310,8 @@ public final class Replicas {
 
   /**
    * Only a committed membership without this node, no older than its own and in a log that lacks
-   * nothing that it has committed, lets it free the data.
+   * nothing that it has committed, lets it free the data. Call it on an owner's summary: a group
+   * that has lost its majority since may need this copy for a salvage.
    */
   public void discardIfLeftOut(Replica replica) {
     ClusterMap.Group group = cachedMap.group(replica.group);
