@@ -69,7 +69,7 @@ final class SalvageFindings {
           Finding.acute(
                   "survivor",
                   heirs.size(),
-                  "salvaged %s %s for payloads that %s may have"
+                  "salvaged %s %s for payloads that %s may have, and may refuse puts meanwhile"
                       .formatted(
                           groupsOf(heirs),
                           verb(heirs.size(), "waits", "wait"),

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.peer.Distances;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 
 /**
@@ -79,7 +80,8 @@ final class StoppedGroups {
       ClusterMap newest, Collection<Replica> replicas, int maxHops, int heartbeatMs, long nowMs) {
     followMap(newest, nowMs);
     for (Replica replica : replicas) {
-      if (replica.leads() ? replica.serving() : replica.leader() != 0) {
+      if ((replica.leads() ? replica.serving() : replica.leader() != 0)
+          && (!(replica instanceof EventReplica events) || events.takesPuts())) {
         outdated |= ownedMs.put(replica.group, nowMs) == null;
       }
     }

@@ -230,7 +230,8 @@ public final class PayloadHolders {
                 each -> each.node == node && each.keepsUp() && each.stoppedBy == Long.MAX_VALUE);
   }
 
-  private boolean holdsThrough(long node, long index) {
+  /** Whether the member durably holds every live payload of the entries up to there. */
+  public boolean holdsThrough(long node, long index) {
     return node == self
         ? selfComplete() && durableIndex >= index
         : followers.stream().anyMatch(each -> each.node == node && each.completeThrough >= index);

@@ -1,7 +1,9 @@
 package org.evbuf.server.replica;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.controller.MapMachine;
@@ -12,6 +14,8 @@ import org.evbuf.server.events.Remains;
 import org.evbuf.server.raft.CopyDemand;
 import org.evbuf.server.raft.DamagedShare;
 import org.evbuf.server.raft.Generation;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
@@ -143,6 +147,47 @@ public final class EventReplica extends Replica {
   /** Whether its group has had only one voter since a salvage. */
   public boolean hasLoneHeir() {
     return events().lastSalvage().open() && members().voters().size() == 1;
+  }
+
+  /** Whether a salvage has left it so few voters that a commit is on fewer disks than usual. */
+  public boolean lacksVoters() {
+    return events().lastSalvage().open() && members().majority() < usualCopies();
+  }
+
+  /** A majority of the replicas, or of the zones if the cluster has fewer left. */
+  private long usualCopies() {
+    ClusterMap map = cachedMap.map();
+    long zones =
+        map.nodes().stream()
+            .filter(ClusterMap.Node::inService)
+            .map(ClusterMap.Node::zone)
+            .distinct()
+            .limit(map.shape().replicas())
+            .count();
+    return zones / 2 + 1;
+  }
+
+  /** If it {@link #lacksVoters}, only an owner that has enough filled members can say yes. */
+  public boolean takesPuts() {
+    return !lacksVoters() || hasUsualCopies(PayloadHolders::filled);
+  }
+
+  /** For an owner: whether what it has committed up to there is on the usual number of disks. */
+  public boolean hasUsualCopiesThrough(long index) {
+    return hasUsualCopies((holders, member) -> holders.holdsThrough(member, index));
+  }
+
+  private boolean hasUsualCopies(BiPredicate<PayloadHolders, Long> test) {
+    Leadership<StoredEntry> leadership = leadership();
+    return leadership != null
+        && members().all().stream()
+                .filter(
+                    member ->
+                        member == self
+                            || (leadership.answers(member)
+                                && test.test(leadership.holders(), member)))
+                .count()
+            >= usualCopies();
   }
 
   /** Whether, as that voter, it lacks payloads that another survivor may have. */

@@ -67,6 +67,7 @@ public final class RequestDispatcher {
   private final Forwarder forwarder;
   private final Tickets tickets;
   private final OrderTurns turns;
+  private final HeirsPuts heirsPuts;
 
   public RequestDispatcher(
       ByteLimits limits,
@@ -107,6 +108,7 @@ public final class RequestDispatcher {
     this.forwarder = forwarder;
     this.tickets = tickets;
     turns = new OrderTurns(tickets, clockMs);
+    heirsPuts = new HeirsPuts(clockMs);
     this.admission = admission;
     this.actions = actions;
     this.claims = claims;
@@ -253,7 +255,10 @@ public final class RequestDispatcher {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
     } else if (leadership != null && rollCall.underWay()) {
       caller.accept(Refusals.ROLL_CALL);
-    } else if (replica != null && replica.takingOver() && request instanceof Request.Put put) {
+    } else if (replica != null
+        && replica.takingOver()
+        && request instanceof Request.Put put
+        && !lacksVoters(replica)) {
       admission.hold(
           session, replica, put, readouts.track(put, ReadoutTable.Events.UNKNOWN, caller));
     } else if (replica == null || leadership == null || !leadership.serving()) {
@@ -277,9 +282,17 @@ public final class RequestDispatcher {
           mark,
           Objects.requireNonNull(permit),
           caller);
+    } else if ((request instanceof Request.Put || request instanceof Request.Compare)
+        && lacksVoters(replica)) {
+      OwnerState heir = Objects.requireNonNull(replicas.ownerState(replica));
+      heirsPuts.put(heir, caller, held -> change(session, heir, request, held));
     } else {
       change(session, Objects.requireNonNull(replicas.ownerState(replica)), request, caller);
     }
+  }
+
+  private static boolean lacksVoters(Replica replica) {
+    return replica instanceof EventReplica events && events.lacksVoters();
   }
 
   /**
@@ -435,6 +448,7 @@ public final class RequestDispatcher {
   }
 
   public void flush() {
+    heirsPuts.answerDue();
     claims.wakeWatchers();
     owners.answerDue();
     announcer.announceNewTerms();

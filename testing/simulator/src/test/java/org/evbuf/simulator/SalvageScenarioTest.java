@@ -387,8 +387,24 @@ class SalvageScenarioTest {
         scenario.simulation.operator().unchecked().admin().gaps(RUN, firstEvent, lastEvent));
   }
 
+  static void salvageAllStopped(Scenario scenario, List<SimNode> survivors) {
+    salvageIfStopped(scenario, ClusterMap.CONTROLLER, survivors);
+    for (int group = 1; group < survivors.get(0).map().groups().size(); group++) {
+      salvageIfStopped(scenario, group, survivors);
+    }
+  }
+
+  /** A paused node has none to give. */
+  private static GroupLogs logsOf(Scenario scenario) {
+    return new GroupLogs(
+        scenario.cluster.upNodes().stream()
+            .filter(node -> node.host().program().running())
+            .map(SimNode::report)
+            .toList());
+  }
+
   static void salvageIfStopped(Scenario scenario, int group, List<SimNode> survivors) {
-    GroupLogs logs = new GroupLogs(scenario.cluster.reports());
+    GroupLogs logs = logsOf(scenario);
     if (!logs.hasMajority(group)) {
       SimNode heir = newestOf(logs, group, survivors, survivors.get(0));
       assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
@@ -420,7 +436,7 @@ class SalvageScenarioTest {
 
   /** As the command does, it first salvages a controller that has no majority. */
   static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {
-    GroupLogs logs = new GroupLogs(scenario.cluster.reports());
+    GroupLogs logs = logsOf(scenario);
     if (group != ClusterMap.CONTROLLER && !logs.hasMajority(ClusterMap.CONTROLLER)) {
       SimNode heir =
           replicaAt(node, ClusterMap.CONTROLLER).anyMatch(replica -> replica.lastIndex() > 0)

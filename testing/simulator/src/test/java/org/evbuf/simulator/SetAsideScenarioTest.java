@@ -64,6 +64,7 @@ public class SetAsideScenarioTest {
     scenario.save(SAVED);
     scenario.pass(10_000);
     salvageAtAnOlderLog();
+    replaceTheLostDisk();
 
     scenario.save(KNOWN);
 
@@ -295,6 +296,8 @@ public class SetAsideScenarioTest {
     mend.run();
 
     salvageAllAt(second);
+    scenario.cluster.addNodes(1);
+    scenario.pass(10_000);
     // The checks would judge this put by the first heir's log, if that ranks higher.
     var put = scenario.readout.unchecked().put(Scenario.RUN, KNOWN, 0, new byte[1]);
     assertThat(scenario.await(put).answer()).isEqualTo(Answer.SAVED);
@@ -318,7 +321,7 @@ public class SetAsideScenarioTest {
     List.of(heir, late, lost).forEach(SimNode::kill);
     for (SimNode each : heirs) {
       restart(each);
-      salvageAllAt(each);
+      each.map().groups().forEach(group -> salvage(scenario, group.id(), each));
       // The checks would judge this put by the other heir's log, if that ranks higher.
       var put =
           scenario

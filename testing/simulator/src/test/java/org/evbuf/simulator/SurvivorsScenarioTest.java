@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage's heir lacks payloads that another running node holds. */
 @Tag("slow")
@@ -78,9 +77,6 @@ public class SurvivorsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/saved-means-one-disk-after-a-salvage.md",
-      withExceptions = AssertionError.class)
   void aPutThatIsSavedMeanwhileIsOnTwoDisks() {
     Runnable rejoin = leaveToALearner(false);
     cutHolderFromHeir();
@@ -97,6 +93,26 @@ public class SurvivorsScenarioTest {
       assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(EVENTS + 1, 0)))
           .hasSizeGreaterThan(1);
     }
+  }
+
+  @Test
+  void theTriggerIsHeldUntilThen() {
+    Runnable rejoin = leaveToALearner(false);
+    Runnable mend = cutHolderFromHeir();
+    rejoin.run();
+    salvageAndAwaitTheHolder();
+    salvageTheOtherGroups();
+    scenario.pass(10_000);
+    assertThat(scenario.put(EVENTS + 1, 0, new byte[8])).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(scenario.await(scenario.worker.unchecked().busy()).busy()).isTrue();
+
+    mend.run();
+    scenario.pass(20_000);
+
+    assertThat(scenario.await(scenario.worker.unchecked().busy()).busy()).isFalse();
+    assertThat(scenario.put(EVENTS + 1, 0, new byte[8])).isEqualTo(Answer.SAVED);
+    assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(EVENTS + 1, 0)))
+        .containsExactlyInAnyOrder(heir, holder);
   }
 
   @Test
