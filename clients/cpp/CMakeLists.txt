@@ -26,7 +26,7 @@ target_compile_options(evbuf_sending PUBLIC ${warnings})
 target_include_directories(evbuf_sending PUBLIC include)
 target_link_libraries(evbuf_sending PUBLIC PkgConfig::evbuf_hiredis OpenSSL::SSL Threads::Threads)
 
-add_executable(evbuf_rescuer src/rescuer.cpp)
+add_executable(evbuf_rescuer rescuer/main.cpp)
 target_link_libraries(evbuf_rescuer PRIVATE evbuf_sending)
 target_link_options(evbuf_rescuer PRIVATE -s)
 set(rescuer ${PROJECT_BINARY_DIR}/rescuer.bin)

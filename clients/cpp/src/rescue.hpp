@@ -37,7 +37,7 @@ auto texts_of(SomeOptions& options) {
                     &options.password_file.as_read};
 }
 
-// The executable of rescuer.cpp. The library carries it, so there is nothing to install or find.
+// The executable of ../rescuer. The library carries it, so there is nothing to install or find.
 std::string_view rescuer_program();
 
 // Has a process of its own send a closing writer's fragments, when the writer's thread is held up.

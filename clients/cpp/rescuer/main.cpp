@@ -1,8 +1,8 @@
 // The program that a Rescue starts. It takes a held-up writer's place, and closes it.
 #include <iostream>
 
-#include "sender.hpp"
-#include "threads.hpp"
+#include "../src/sender.hpp"
+#include "../src/threads.hpp"
 
 namespace evbuf {
 namespace {
