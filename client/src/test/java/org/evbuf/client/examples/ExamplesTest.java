@@ -8,9 +8,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.WorkerLoop;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,30 @@ class ExamplesTest {
               LongStream.range(0, EVENTS / 10).mapToObj(i -> "muons" + 10 * i + ":2").toList());
       assertThat(operator.admin().ledger(1).join())
           .isEqualTo(new Ledger(EVENTS, 0, 0, 0, 0, 0, 180, 20, 0, 0));
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void theReadoutResendsWhatIsRefused(@TempDir Path folder) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 1);
+        EvbufClient operator = EvbufClient.connect(cluster.address(0))) {
+      operator.admin().openRun(1, RunSettings.of(1)).join();
+      // Together they overfill the node, and nothing takes events out until a put is refused.
+      FutureTask<Void> readout =
+          new FutureTask<>(
+              () -> {
+                Readout.readOut(cluster.address(0), 1, 0, 600, event -> new byte[256 << 10]);
+                return null;
+              });
+      new Thread(readout).start();
+      while (operator.admin().summary(1).join().refused().full() == 0) {
+        Thread.sleep(100);
+      }
+      WorkerLoop worker = operator.work(WorkOptions.of(Queue.READY, 4), claim -> Verdict.DELETE);
+      readout.get();
+      worker.stop().join();
+      assertThat(operator.admin().ledger(1).join().begun()).isEqualTo(600);
     }
   }
 

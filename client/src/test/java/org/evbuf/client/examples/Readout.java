@@ -1,8 +1,13 @@
 package org.evbuf.client.examples;
 
-import java.util.concurrent.Semaphore;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
 
 /** Puts one subdetector's fragments. docs/client.md quotes it. */
 final class Readout {
@@ -12,21 +17,24 @@ final class Readout {
       throws InterruptedException {
     try (EvbufClient client = EvbufClient.connect(seeds)) {
       client.prepare(run).join();
-      Semaphore answered = new Semaphore(0);
+      Map<Long, byte[]> unsettled = new TreeMap<>();
       for (long event = 0; event < events; event++) {
-        client.put(
-            run,
-            event,
-            subdetector,
-            adc.apply(event),
-            result -> {
-              if (!result.saved()) {
-                System.err.println(result.answer() + ": " + result.answer().advice());
-              }
-              answered.release();
-            });
+        unsettled.put(event, adc.apply(event));
       }
-      answered.acquire(events);
+      while (!unsettled.isEmpty()) {
+        Map<Long, CompletableFuture<PutResult>> sent = new TreeMap<>();
+        unsettled.forEach(
+            (event, bytes) -> sent.put(event, client.put(run, event, subdetector, bytes)));
+        for (var put : sent.entrySet()) {
+          Answer answer = put.getValue().join().answer();
+          switch (answer) {
+            case FULL, NO_MAJORITY, UNKNOWN -> {} // The next round sends it again.
+            case SAVED -> unsettled.remove(put.getKey());
+            default -> throw new EvbufException(answer, "event " + put.getKey());
+          }
+        }
+        Thread.sleep(unsettled.isEmpty() ? 0 : 100);
+      }
     }
   }
 }
