@@ -13,6 +13,6 @@ Shedding doesn't go by the shortest, or one client with a deadline of 100 ms wou
 
 At first the signal restarted those 5 s, and didn't only pause them. A tester of the fix, a model, showed that a gone client's deadline then kept itself alive.
 
-**Cost.** A client with a very short deadline can now pause the trigger, while it puts and for 5 s of running afterwards.
+**Cost.** A client with a very short deadline could then pause the trigger, which was [a bug of its own](short-deadline-pauses-every-trigger.md).
 
 **Tests.** `OverloadDetectorTest.aPatientReadoutNeitherDelaysTheSignalNorEndsIt` and `aHastyClientThatHasGoneIsForgottenThoughItsDeadlineKeepsRaisingTheSignal`.

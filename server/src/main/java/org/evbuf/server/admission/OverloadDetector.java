@@ -32,6 +32,12 @@ public final class OverloadDetector {
    */
   private static final double CALM_AT = 0.05;
 
+  /**
+   * A shorter deadline counts as this one. It would pass before a trigger had stopped, so it would
+   * pause every run at ordinary waits, and save nothing.
+   */
+  private static final int LEAST_TIMEOUT_MS = 1000;
+
   /** A readout that has put nothing for this long, though it wasn't told to pause, has gone. */
   private static final int GONE_AFTER_MS = 5_000;
 
@@ -54,7 +60,7 @@ public final class OverloadDetector {
   private boolean overloaded;
 
   void onPut(long timeoutMs) {
-    this.timeoutMs = (double) timeoutMs;
+    this.timeoutMs = (double) Math.max(timeoutMs, LEAST_TIMEOUT_MS);
     if (this.timeoutMs <= shortestTimeoutMs) {
       shortestTimeoutMs = this.timeoutMs;
       shortestUnseenMs = 0;

@@ -68,6 +68,15 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void aVeryShortDeadlinePausesNobodyAtOrdinaryWaits() {
+    for (int puts = 0; puts < 100; puts++) {
+      detector.onPut(20);
+      putsWait(50, 100);
+      assertThat(detector.busy() || detector.overloaded()).isFalse();
+    }
+  }
+
+  @Test
   void noPutOfATriggerThatPausedInTimeIsShed() {
     putsWait(1_500, 200);
     long pausedMs = nowMs + SPREAD_MS;
