@@ -1,17 +1,15 @@
-# A client that starts while only a former cluster's seed is up reads and claims from that cluster
+# A client that started while only a former cluster's seed was up read and claimed from that cluster
 
-Status: open
-
-Harm: wrong answer
-
-Meanwhile: When you form a cluster anew, empty the folder of each machine that was off before it starts again.
+Status: fixed
 
 **Found by** the fixer of [the same bug in puts](former-cluster-confirms-puts.md), a model.
 
-**How it shows.** In a unit test: nodes that missed a forming anew answer a new client's reads, until most seeds are up. So a saved fragment can read as absent.
+**How it showed.** In a unit test: nodes that missed a forming anew answered a new client's reads, until most seeds were up. So a saved fragment could read as absent, and a run could be opened or closed in the wrong cluster.
 
-**Cause.** Only puts wait until most seeds or nodes have answered for the cluster.
+**Cause.** Only puts waited until most seeds or nodes had answered for the cluster.
 
-**What was weighed.** Holding every call would also stop the status and the salvage of a cluster that has lost most nodes, and the draining of its surviving groups. Reads and claims need a rule that spares those.
+**Fix.** Every call on a run or an event waits for that `Endorsement`. The map, the status, the busy signal, salvage and orders on nodes don't, since they show or mend a cluster that has lost most nodes.
 
-**Test.** `SeedCheckTest.norDoesItReadUntilThen` is expected to fail.
+**Cost.** A client that starts while most seeds and most nodes are down can't drain the groups that are left, as it can't tell them from a former cluster's. Its error says to give only the survivors as seeds.
+
+**Test.** `SeedCheckTest.norDoesItReadUntilThen`.

@@ -10,18 +10,24 @@ import org.evbuf.protocol.Role;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster behind a running gateway is emptied and formed anew. */
 class NewClusterTest {
-  @Test
-  void aLibraryThatConnectedWhileNoNodeRanGetsTheNewCluster(@TempDir Path folder)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLibraryThatConnectedWhileNoNodeRanGetsTheNewCluster(
+      boolean emptyNodeRuns, @TempDir Path folder) throws IOException {
     try (Site site = new Site(LocalCluster.start(folder, 1))) {
       Gateway gateway = site.gateway(Role.OPERATOR);
       try (Wire old = Wire.to(gateway)) {
         putAndClaim(old, "old");
       }
-      site.cluster.stop(0);
+      site.cluster.wipe(0);
+      if (emptyNodeRuns) {
+        site.cluster.restart(0);
+      }
       try (Wire early = Wire.to(gateway)) {
         assertThat(early.ask("EV.CLUSTER")).startsWith("-NO_MAJORITY ");
         site.cluster.formAnew();

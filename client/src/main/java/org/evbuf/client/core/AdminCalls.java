@@ -16,6 +16,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.NodeSurvey;
 import org.evbuf.client.Requester;
+import org.evbuf.client.core.routing.EndorsedMap;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunResolver;
@@ -83,12 +84,12 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<RunRecord> openRun(long run, RunSettings settings) {
-    return context.call(() -> askController(orderOnRun(run, new Request.OpenRun(run, settings))));
+    return context.call(() -> askAboutRun(orderOnRun(run, new Request.OpenRun(run, settings))));
   }
 
   @Override
   public CompletableFuture<RunRecord> closeRun(long run) {
-    return context.call(() -> askController(orderOnRun(run, new Request.CloseRun(run))));
+    return context.call(() -> askAboutRun(orderOnRun(run, new Request.CloseRun(run))));
   }
 
   @Override
@@ -118,7 +119,8 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          return maps.fetch(deadlineMs)
+          return EndorsedMap.await(context, maps, deadlineMs)
+              .thenCompose(endorsed -> maps.fetch(deadlineMs))
               .thenCompose(
                   known ->
                       known
@@ -152,7 +154,8 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          return mapThatShowsClosed(run, deadlineMs)
+          return EndorsedMap.await(context, maps, deadlineMs)
+              .thenCompose(endorsed -> mapThatShowsClosed(run, deadlineMs))
               .thenCompose(
                   map -> {
                     RunRecord.State state = map.run(run).map(RunRecord::state).orElse(null);
@@ -176,8 +179,7 @@ final class AdminCalls implements Admin {
                   new Request.Summarise(run),
                   deadlineMs,
                   reply -> RetryingCall.expect(Reply.Summary.class, reply).summary());
-          return maps.known(deadlineMs)
-              .thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
+          return askAboutRun(call);
         });
   }
 
@@ -463,7 +465,7 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           SingleCall<RunRecord> call = orderOnRun(run, request);
-          return askController(call)
+          return askAboutRun(call)
               .thenCompose(record -> bookkeeping.confirm(record, call.deadlineMs));
         });
   }
@@ -485,6 +487,11 @@ final class AdminCalls implements Admin {
   private CompletableFuture<ClusterMap> changeMap(Request.Order request, long deadlineMs) {
     return askController(
         orders.call(ClusterMap.CONTROLLER, request, deadlineMs, reply -> maps.install(reply).map));
+  }
+
+  private <T> CompletableFuture<T> askAboutRun(SingleCall<T> call) {
+    return EndorsedMap.await(context, maps, call.deadlineMs)
+        .thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
   }
 
   private <T> CompletableFuture<T> askController(SingleCall<T> call) {

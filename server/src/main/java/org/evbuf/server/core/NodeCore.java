@@ -143,6 +143,9 @@ public final class NodeCore implements Link.Listener {
     } else if (Addressing.isForAnotherNode(call, address, map())) {
       link.send(Response.CODEC, new Response(Response.UNASKED, Addressing.wrongNode(address)));
       link.flush();
+    } else if (Addressing.asksEmptyNodeAboutMap(call, map())) {
+      link.send(Response.CODEC, new Response(call.id(), Addressing.inNoCluster()));
+      link.flush();
     } else {
       state.onCall(link, call);
     }

@@ -22,6 +22,18 @@ public final class Addressing {
     return call.clusterId() != 0 && map.clusterId() != 0 && call.clusterId() != map.clusterId();
   }
 
+  /** An empty node must not tell a client that its map is current, as if the cluster lived on. */
+  public static boolean asksEmptyNodeAboutMap(Call call, ClusterMap map) {
+    return map.clusterId() == 0
+        && call.request() instanceof Request.FetchMap fetch
+        && fetch.knownVersion() > 0
+        && !fetch.equals(Request.FetchMap.GREETING);
+  }
+
+  public static Reply inNoCluster() {
+    return new Reply.Busy(Answer.NO_MAJORITY, "the node has no map");
+  }
+
   /**
    * Whether the client knows of a salvage that this node doesn't. It may still look at the node.
    */

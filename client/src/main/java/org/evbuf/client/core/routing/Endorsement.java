@@ -53,7 +53,8 @@ final class Endorsement {
             .toList();
     given = mostOf(nodes) || mostOfEveryGroup(mapIndex.map);
     if (!given) {
-      Stream.concat(connections.seeds().stream(), nodes.stream()).forEach(this::ask);
+      Stream.concat(connections.seeds().stream(), nodes.stream())
+          .forEach(node -> ask(node, mapIndex));
     }
     return given;
   }
@@ -77,12 +78,13 @@ final class Endorsement {
     return map.groups().stream().allMatch(group -> group.members().isQuorum(ids::contains));
   }
 
-  private void ask(NodeConnection node) {
+  private void ask(NodeConnection node, MapIndex mapIndex) {
     if (endorsers.contains(node) || !node.mayTry() || !asked.add(node)) {
       return;
     }
     node.send(
-        Request.Locate.PING,
+        // An emptied node would answer a ping.
+        new Request.FetchMap(mapIndex.map.version()),
         new QueryHandler(node) {
           @Override
           public void onAnswer(Reply reply) {

@@ -123,7 +123,11 @@ class SeedCheckTest {
         Call.CLAIM.start,
         EvbufClient::reachCluster,
         client -> client.get(FakeCluster.RUN + 1, 0, 0),
-        client -> client.admin().ledger(FakeCluster.RUN));
+        client -> client.admin().ledger(FakeCluster.RUN),
+        client -> client.admin().hasEnded(FakeCluster.RUN, Queue.READY),
+        client -> client.admin().summary(FakeCluster.RUN),
+        client -> client.admin().discardRun(FakeCluster.RUN),
+        client -> client.admin().closeRun(FakeCluster.RUN));
   }
 
   @ParameterizedTest
