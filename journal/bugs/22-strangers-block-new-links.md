@@ -14,7 +14,7 @@ The same node answers 200 of 200.
 
 **What was rejected.** Always closing the oldest caller. In a storm of real clients that would end each key exchange just before it finished. So among addresses that hold as many, the newcomer is still turned away.
 
-**What it can't do.** A caller that knows the id of the set of credentials, and stalls 1,024 key exchanges, still keeps out others on its own address. Nothing tells it from them before TLS has ended.
+**What it can't do.** A caller that knows the id of the set of credentials, and stalls 1,024 key exchanges, still keeps out others on its own address. Nothing tells it from them before TLS has ended, so that is [a limit](strangers-can-stop-some-clients.md).
 
 **Cost.** None while a place is free.
 

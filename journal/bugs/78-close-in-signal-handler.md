@@ -1,6 +1,8 @@
 # 78. `close` in a signal handler hangs for good
 
-Status: fixed
+Status: limit
+
+`Thrower` was taken out in 0.10.0. Python's `close` and C++'s `try_close` work in a handler, and C++'s `close` can hang there again: [the proof](cpp-close-in-a-signal-handler.md).
 
 **Found by** the connectors tester, a model.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Since 0.10.0 the main thread sets a handler, and in a pool whose writers are made on other threads each put waits. A pool's end still saves. Other children that are terminated are [a limit](odd-endings-of-python-lose-the-buffer.md).
+
 **Found by** the clients tester, a model.
 
 **How it showed.** With `with Pool() as pool:`, 4,000 puts returned, and 0 to 1,983 were saved. The exit code was 0.

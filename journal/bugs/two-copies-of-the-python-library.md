@@ -1,6 +1,8 @@
 # Two copies of the Python library lose a child's last fragments
 
-Status: fixed
+Status: limit
+
+That fix was taken out in 0.10.0. Children that return still save, and one that is terminated loses the second copy's buffer: [the proof](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** a tester of the fixes, a model. 0.9.0 has it too.
 

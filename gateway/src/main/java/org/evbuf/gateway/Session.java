@@ -266,7 +266,7 @@ final class Session {
   /** Hangs up after an overtaken order, since the commands behind it may be as old. */
   private Result refusalOf(Throwable failure) {
     Result refusal = Result.of(failure);
-    if (!EvbufException.of(failure).detail().equals(OrderOrigin.OVERTAKEN)) {
+    if (!EvbufException.of(failure).detail().contains(OrderOrigin.OVERTAKEN)) {
       return refusal;
     }
     return out -> {

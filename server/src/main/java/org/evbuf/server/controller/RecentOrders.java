@@ -9,11 +9,15 @@ import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Request;
 
 /**
- * Who last gave an order on each setting of a run in the controller's present term, and when. An
- * order of unknown age must not undo one that may be later. One that changed nothing counts too.
+ * Who last gave an order on each setting, span or claim of a run in a group's present term, and
+ * when. An order of unknown age must not undo or repeat one that may be later. One that changed
+ * nothing counts too.
  */
 public final class RecentOrders {
   static final int MAX_SETTINGS = 16_384;
+
+  /** A node owns many groups of events. */
+  private static final int MAX_MARKS_AND_TAKE_BACKS = 256;
 
   private enum Part {
     OPENING,
@@ -24,7 +28,11 @@ public final class RecentOrders {
     HOLDS
   }
 
-  /** {@code part} is a {@link Part}, or the number of a subdetector. */
+  private record Marked(long firstEvent, long lastEvent) {}
+
+  private record TakenBack(long event) {}
+
+  /** {@code part} is one of the above, or the number of a subdetector. */
   private record Setting(long run, Object part) {}
 
   private record Given(long connection, long atMs) {}
@@ -32,17 +40,38 @@ public final class RecentOrders {
   /** The oldest comes first. */
   private final Map<Setting, Given> latest = new LinkedHashMap<>();
 
-  /** Any order may have been given until then. */
-  private long forgottenMs;
+  private final int mostKept;
 
+  /** The latest of the orders that are no longer kept, which may have been on anything. */
+  private Given forgotten;
+
+  /** The same, of other connections than that one's. */
+  private long othersForgottenMs;
+
+  /** The controller's. */
   public RecentOrders(long termBeganMs) {
-    forgottenMs = termBeganMs;
+    this(termBeganMs, MAX_SETTINGS);
+  }
+
+  private RecentOrders(long termBeganMs, int mostKept) {
+    this.mostKept = mostKept;
+    forgotten = new Given(0, termBeganMs);
+    othersForgottenMs = termBeganMs;
+  }
+
+  public static RecentOrders ofEvents(long termBeganMs) {
+    return new RecentOrders(termBeganMs, MAX_MARKS_AND_TAKE_BACKS);
   }
 
   /** While this is remembered, so is every order on the run. */
   public void onOpened(long run, long atMs) {
     latest.putIfAbsent(new Setting(run, Part.OPENING), new Given(0, atMs));
     forgetOldest();
+  }
+
+  /** For a group that first hears of the run. */
+  public void onOpened(long run) {
+    onOpened(run, forgotten.atMs);
   }
 
   public void onCarriedOut(Request.Ticketed send) {
@@ -70,12 +99,17 @@ public final class RecentOrders {
     if (last != null) {
       return last.connection != exceptBy && last.atMs >= sinceMs;
     }
+    long forgottenMs = forgotten.connection == exceptBy ? othersForgottenMs : forgotten.atMs;
     return forgottenMs >= sinceMs && !latest.containsKey(new Setting(setting.run, Part.OPENING));
   }
 
   private void forgetOldest() {
-    for (Iterator<Given> oldest = latest.values().iterator(); latest.size() > MAX_SETTINGS; ) {
-      forgottenMs = Math.max(forgottenMs, oldest.next().atMs);
+    for (Iterator<Given> oldest = latest.values().iterator(); latest.size() > mostKept; ) {
+      Given next = oldest.next();
+      if (next.connection != forgotten.connection) {
+        othersForgottenMs = forgotten.atMs;
+      }
+      forgotten = new Given(next.connection, Math.max(forgotten.atMs, next.atMs));
       oldest.remove();
     }
   }
@@ -91,6 +125,10 @@ public final class RecentOrders {
       change.change().maxFillPercent().ifPresent(any -> parts.add(Part.MAX_FILL));
       change.change().hold().ifPresent(any -> parts.add(Part.HOLDS));
       return settings(change.run(), parts);
+    } else if (order instanceof Request.MarkIncomplete mark && !mark.replayed()) {
+      return List.of(new Setting(mark.run(), new Marked(mark.firstEvent(), mark.lastEvent())));
+    } else if (order instanceof Request.TakeBack takeBack) {
+      return List.of(new Setting(takeBack.run(), new TakenBack(takeBack.event())));
     }
     return List.of();
   }

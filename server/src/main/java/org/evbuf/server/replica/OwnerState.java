@@ -19,6 +19,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunTable;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.controller.RecentOrders;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
@@ -66,6 +67,7 @@ public final class OwnerState {
   final Reservations reservations;
   public final RunSurvey survey;
   public final RangeHolders holders;
+  public final RecentOrders recentOrders;
   public final IndexCredit indexCredit = new IndexCredit();
 
   private final Store store;
@@ -106,6 +108,7 @@ public final class OwnerState {
     this.stats = stats;
     this.replica = replica;
     term = replica.term();
+    recentOrders = RecentOrders.ofEvents(node.clockMs().getAsLong());
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
     timers.followShares(peers.shares::fullForMs);
@@ -398,6 +401,9 @@ public final class OwnerState {
       return null;
     }
     RunConfig known = knownConfig(config.run());
+    if (known == null) {
+      recentOrders.onOpened(config.run());
+    }
     RunConfig bare = config.withLeftOutInMap();
     if (known == null
         && !config.closed()

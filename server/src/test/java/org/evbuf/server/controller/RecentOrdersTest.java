@@ -56,6 +56,18 @@ class RecentOrdersTest {
     assertThat(recent.mayHaveOvertaken(bare(expect(1, 7), 501))).isFalse();
   }
 
+  @Test
+  void aConnectionsOwnMarksDoNotOvertakeItOnceForgotten() {
+    RecentOrders group = RecentOrders.ofEvents(TERM_BEGAN_MS);
+    for (int event = 0; event < 1000; event++) {
+      Request.Order mark = new Request.MarkIncomplete(1, 1, event, event, event, false);
+      assertThat(group.mayHaveOvertaken(bare(mark, 500))).isFalse();
+      group.onCarriedOut(bare(mark, 500));
+    }
+    Request.Order first = new Request.MarkIncomplete(1, 1, 0, 0, 0, false);
+    assertThat(group.mayHaveOvertaken(bare(first, 600))).isTrue();
+  }
+
   private static Request.Order expect(long run, int subdetector) {
     return new Request.Expect(run, List.of(subdetector), 0, false);
   }
