@@ -24,7 +24,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.NodeLiveness;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.controller.RecentOrders;
-import org.evbuf.server.events.BlockRetention.Progress;
+import org.evbuf.server.events.DoneBlocks;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Forks;
@@ -272,7 +272,7 @@ public final class ControllerService {
   /** Runs on any node, like {@link #onFinalBlocks}. */
   PeerMessage.BlockProgress ownBlockProgress() {
     List<Integer> groups = new ArrayList<>();
-    Map<Long, Progress> least = new TreeMap<>();
+    Map<Long, DoneBlocks> least = new TreeMap<>();
     for (EventReplica replica : replicas.ofEvents()) {
       if (replica.serving()) {
         groups.add(replica.group);
@@ -280,7 +280,7 @@ public final class ControllerService {
             .events()
             .blockRetention()
             .progress()
-            .forEach(each -> least.merge(each.run(), each, Progress::least));
+            .forEach(each -> least.merge(each.run(), each, DoneBlocks::least));
       }
     }
     return new PeerMessage.BlockProgress(groups, List.copyOf(least.values()));
@@ -289,7 +289,7 @@ public final class ControllerService {
   void onBlockProgress(
       PeerMessage.BlockProgress progress, Consumer<PeerMessage.FinalBlocks> answer) {
     if (liveness() != null) {
-      List<Progress> agreed =
+      List<DoneBlocks> agreed =
           blocks.hear(progress.groups(), progress.least(), records().map().groups().size());
       if (!agreed.isEmpty()) {
         answer.accept(new PeerMessage.FinalBlocks(agreed));

@@ -1,12 +1,16 @@
 package org.evbuf.server.events;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when an owner forgets the ledgers of blocks. Their time starts when the block is final in
@@ -27,15 +31,9 @@ public final class BlockRetention {
   private static final int LOOK_MS = 10_000;
   private static final long ALL_BLOCKS = -1;
 
-  /** The run's blocks below this one, unsigned, are closed and have no events left. */
-  public record Progress(long run, long belowBlock) {
-    public Progress least(Progress other) {
-      return Long.compareUnsigned(belowBlock, other.belowBlock) <= 0 ? this : other;
-    }
-  }
-
   private final EventIndex index;
-  private List<Progress> ofAllGroups = List.of();
+  private final Map<Long, Long> resumeBlocks = new HashMap<>();
+  private List<DoneBlocks> ofAllGroups = List.of();
   private long lookedMs;
   private boolean crowded;
 
@@ -46,30 +44,50 @@ public final class BlockRetention {
   /**
    * This group's, in each run with blocks that it holds events of, or awaits the others' word on.
    */
-  public List<Progress> progress() {
-    Set<Long> runs = new TreeSet<>(index.blocks.firstUnfinished().keySet());
+  public List<DoneBlocks> progress() {
+    Set<Long> runs = new TreeSet<>(index.blocks.unfinishedRuns());
     index.active.inUse().stream()
         .filter(run -> run.blocks().exist() && run.events.heldCount() > 0)
         .forEach(run -> runs.add(run.number));
     return runs.stream().map(this::progressIn).toList();
   }
 
-  private Progress progressIn(long number) {
+  /** Those before its first held event, and some from where the controller wants to hear more. */
+  private DoneBlocks progressIn(long number) {
     Run run = index.runs.active(number);
     if (run == null) {
-      return new Progress(number, ALL_BLOCKS);
+      return DoneBlocks.below(number, ALL_BLOCKS);
     }
-    Progress closed =
-        new Progress(number, run.config().closed() ? ALL_BLOCKS : run.blocks().closed());
-    Iterator<Event> held = run.events.held().iterator();
-    return held.hasNext()
-        ? closed.least(new Progress(number, run.blocks().of(held.next().number)))
-        : closed;
+    long closed = closedBelow(run);
+    long resumeBlock = resumeBlocks.getOrDefault(number, 0L);
+    List<DoneBlocks.Stretch> done = new ArrayList<>();
+    long first = 0;
+    for (int step = 0; Long.compareUnsigned(first, closed) < 0; step++) {
+      if (step == DoneBlocks.MOST_STRETCHES) {
+        return new DoneBlocks(number, done, first);
+      }
+      long below = DoneBlocks.lower(closed, firstHeldBlock(run, first));
+      if (below != first) {
+        done.add(new DoneBlocks.Stretch(first, below));
+      }
+      first = below == closed ? closed : DoneBlocks.higher(below + 1, resumeBlock);
+    }
+    return new DoneBlocks(number, done, 0);
   }
 
-  /** Takes the least {@link #progress} of all groups. */
-  public void hear(List<Progress> least) {
+  private static long firstHeldBlock(Run run, long fromBlock) {
+    if (Long.compareUnsigned(fromBlock, run.blocks().of(-1)) > 0) {
+      return ALL_BLOCKS;
+    }
+    Iterator<Event> held = run.events.held(run.blocks().firstEvent(fromBlock), -1).iterator();
+    return held.hasNext() ? run.blocks().of(held.next().number) : ALL_BLOCKS;
+  }
+
+  /** Takes the least {@link #progress} of all groups, and where they should look next. */
+  public void hear(List<DoneBlocks> least) {
     ofAllGroups = least;
+    resumeBlocks.clear();
+    least.forEach(each -> resumeBlocks.put(each.run(), each.resumeBlock()));
   }
 
   /** Takes whether ledgers have a quarter of any replica's node. */
@@ -95,14 +113,32 @@ public final class BlockRetention {
   }
 
   private void addFinishes(List<Command> commands) {
-    Map<Long, Long> waiting = index.blocks.firstUnfinished();
-    for (Progress heard : ofAllGroups) {
-      Long first = waiting.get(heard.run);
-      long below = heard.least(progressIn(heard.run)).belowBlock;
-      if (first != null && Long.compareUnsigned(first, below) < 0) {
-        commands.add(new Command.FinishBlocks(heard.run, below));
+    for (DoneBlocks heard : ofAllGroups) {
+      List<DoneBlocks.Stretch> news =
+          heard.done().stream()
+              .filter(done -> index.blocks.awaits(heard.run(), done))
+              .flatMap(done -> Stream.ofNullable(ownPartOf(heard.run(), done)))
+              .toList();
+      if (!news.isEmpty()) {
+        commands.add(new Command.FinishStretches(heard.run(), news));
       }
     }
+  }
+
+  /** The controller may have spoken before this group had a say. */
+  private DoneBlocks.@Nullable Stretch ownPartOf(long number, DoneBlocks.Stretch done) {
+    Run run = index.runs.active(number);
+    if (run == null) {
+      return done;
+    }
+    long below = DoneBlocks.lower(closedBelow(run), firstHeldBlock(run, done.first()));
+    DoneBlocks.Stretch own =
+        new DoneBlocks.Stretch(done.first(), DoneBlocks.lower(below, done.below()));
+    return own.isEmpty() || !index.blocks.awaits(number, own) ? null : own;
+  }
+
+  private static long closedBelow(Run run) {
+    return run.config().closed() ? ALL_BLOCKS : run.blocks().closed();
   }
 
   private void addForgets(long finalBeforeMs, long excessBytes, List<Command> commands) {
@@ -113,10 +149,12 @@ public final class BlockRetention {
             .filter(tally -> tally.isFinal() && tally.finalMs < finalBeforeMs)
             .sorted(Comparator.comparingLong(tally -> tally.finalMs))
             .iterator();
-    Map<Long, Command> byRun = new LinkedHashMap<>();
+    Map<Long, Command.ForgetLedgers> byRun = new LinkedHashMap<>();
     for (long left = excessBytes; left > 0 && oldest.hasNext(); ) {
       BlockTally tally = oldest.next();
-      byRun.put(tally.run, new Command.ForgetBlocks(tally.run, tally.block + 1));
+      Command.ForgetLedgers older = byRun.get(tally.run);
+      long below = DoneBlocks.higher(tally.block + 1, older == null ? 0 : older.belowBlock());
+      byRun.put(tally.run, new Command.ForgetLedgers(tally.run, below, tally.finalMs));
       left -= tally.heapBytes();
     }
     commands.addAll(byRun.values());

@@ -171,13 +171,21 @@ public sealed interface Command {
   @Tag(60)
   record KeepSpan(long run, long firstEvent, long lastEvent) implements Command {}
 
-  /** Every group has said that the run's blocks below this one are final. */
+  /** Formats up to 11 only: a {@link FinishStretches} of the blocks below this one. */
   @Tag(61)
   record FinishBlocks(long run, long belowBlock) implements Command {}
 
-  /** Drops the ledgers of the run's final blocks below this one. */
+  /** Likewise, a {@link ForgetLedgers} of any age. */
   @Tag(62)
   record ForgetBlocks(long run, long belowBlock) implements Command {}
+
+  /** Every group has said that these blocks of the run are final. */
+  @Tag(63)
+  record FinishStretches(long run, List<DoneBlocks.Stretch> stretches) implements Command {}
+
+  /** Drops the ledgers of the run's blocks below this one that were final by that log time. */
+  @Tag(64)
+  record ForgetLedgers(long run, long belowBlock, long finalByMs) implements Command {}
 
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)

@@ -245,9 +245,13 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.KeepSpan step) {
       KeptSpans.apply(index, step);
     } else if (command instanceof Command.FinishBlocks blocks) {
-      index.blocks.finish(blocks.run(), blocks.belowBlock());
+      index.blocks.finish(blocks.run(), List.of(new DoneBlocks.Stretch(0, blocks.belowBlock())));
     } else if (command instanceof Command.ForgetBlocks blocks) {
-      index.blocks.forget(blocks.run(), blocks.belowBlock());
+      index.blocks.forget(blocks.run(), blocks.belowBlock(), Long.MAX_VALUE);
+    } else if (command instanceof Command.FinishStretches blocks) {
+      index.blocks.finish(blocks.run(), blocks.stretches());
+    } else if (command instanceof Command.ForgetLedgers blocks) {
+      index.blocks.forget(blocks.run(), blocks.belowBlock(), blocks.finalByMs());
     } else if (command instanceof Command.MarkLost lost) {
       index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
     } else if (command instanceof Command.MarkOutOfReach away) {

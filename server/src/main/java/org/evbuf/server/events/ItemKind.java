@@ -25,7 +25,8 @@ enum ItemKind {
   BLOCK_TALLIES,
   BLOCK_TALLY,
   TALLIED_RUNS,
-  PACKED_TALLY;
+  PACKED_TALLY,
+  FORGOTTEN_BLOCKS;
 
   static final ItemKind[] ALL = values();
 
@@ -35,6 +36,7 @@ enum ItemKind {
 
   boolean isOfBlocks() {
     return this == PACKED_TALLY
+        || this == FORGOTTEN_BLOCKS
         || this == TALLIED_RUNS
         || this == BLOCK_TALLY
         || this == BLOCK_TALLIES;

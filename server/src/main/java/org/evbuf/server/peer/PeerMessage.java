@@ -9,7 +9,7 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.controller.GroupLosses;
-import org.evbuf.server.events.BlockRetention;
+import org.evbuf.server.events.DoneBlocks;
 import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
@@ -196,12 +196,11 @@ public sealed interface PeerMessage {
 
   /** For the controller: the least progress of the groups that the sender owns. */
   @Tag(61)
-  record BlockProgress(List<Integer> groups, List<BlockRetention.Progress> least)
-      implements PeerMessage {}
+  record BlockProgress(List<Integer> groups, List<DoneBlocks> least) implements PeerMessage {}
 
   /** Its answer: the same for all groups. */
   @Tag(62)
-  record FinalBlocks(List<BlockRetention.Progress> least) implements PeerMessage {}
+  record FinalBlocks(List<DoneBlocks> least) implements PeerMessage {}
 
   /** A report that goes round a failed link, and has crossed so many others on its arrival. */
   @Tag(110)

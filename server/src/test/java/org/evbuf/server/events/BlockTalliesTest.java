@@ -6,12 +6,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Queue;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +139,73 @@ class BlockTalliesTest extends GroupFixture {
     assertThat(machine.index.blocks.excessBytesOf(RUN)).isZero();
   }
 
+  @Test
+  void anEventThatStaysHoldsBackOnlyItsOwnBlock() {
+    agreeWithItself();
+    assertThat(machine.index.blocks.excessBytesOf(RUN)).isZero();
+
+    leap(BlockRetention.KEPT_MS + 1, 0);
+    agreeWithItself();
+    changeOwner(0);
+    assertThat(machine.queries().ledgerBytes()).isLessThan(1 << 10);
+    assertThat(countsOf(0).map(BlockCounts::kept)).contains(1L);
+    assertThat(countsOf(1)).isEmpty();
+    assertThat(remembered()).allMatch(counts -> counts.begun().count() == 1);
+  }
+
+  @Test
+  void thatBlocksLedgerThenHasItsOwnTwoHours() {
+    agreeWithItself();
+    leap(BlockRetention.KEPT_MS - 60_000, 0);
+    drainAndRetire();
+    agreeWithItself();
+    leap(120_000, 0);
+
+    assertThat(countsOf(1)).isEmpty();
+    assertThat(countsOf(0).map(BlockCounts::archived)).contains(1L);
+  }
+
+  @Test
+  void soDoMoreThanOneMessageCanList() {
+    long end = BLOCKS + 6L * DoneBlocks.MOST_STRETCHES;
+    for (long block = BLOCKS; block < end; block++) {
+      fill(2 * block);
+      act(grant(Queue.READY), block % 2 == 0 ? Action.Kind.KEEP : Action.Kind.DELETE);
+    }
+    configure(end, false);
+    for (int part = 0; part < 4; part++) {
+      agreeWithItself();
+    }
+
+    assertThat(machine.index.blocks.tallies()).allMatch(BlockTally::isFinal);
+  }
+
+  @Test
+  void aLoadedStateHasTheSameLedgersWhateverOldCopiesItsCheckpointHolds() {
+    Random random = new Random(1);
+    for (int round = 0; round < 60; round++) {
+      long first = round == 50 ? 0 : 1 + random.nextInt(BLOCKS);
+      long below = first + 1 + random.nextInt(BLOCKS / 4);
+      if (first == 0) {
+        act(grant(Queue.KEPT), Action.Kind.DELETE);
+      }
+      propose(new Command.FinishStretches(RUN, List.of(new DoneBlocks.Stretch(first, below))));
+      propose(new Command.ForgetLedgers(RUN, random.nextInt(BLOCKS), Long.MAX_VALUE));
+
+      IncrementalSnapshot.Save save = machine.snapshot().cut(store);
+      save.write(Long.MAX_VALUE);
+      EventMachine loaded = Machines.reload(store, disk, save.extents());
+      assertThat(loaded.digest()).isEqualTo(machine.digest());
+      assertThat(loaded.index.blocks.footprint()).isEqualTo(machine.index.blocks.footprint());
+    }
+    assertThat(remembered()).allMatch(counts -> counts.begun().count() == 1);
+  }
+
+  private void agreeWithItself() {
+    machine.blockRetention().hear(machine.blockRetention().progress());
+    leap(0, 0);
+  }
+
   private void drainAndRetire() {
     act(grant(Queue.KEPT), Action.Kind.DELETE);
     configure(BLOCKS, true);
@@ -144,7 +213,7 @@ class BlockTalliesTest extends GroupFixture {
   }
 
   private void allGroupsFinishBelow(long block) {
-    machine.blockRetention().hear(List.of(new BlockRetention.Progress(RUN, block)));
+    machine.blockRetention().hear(List.of(DoneBlocks.below(RUN, block)));
     leap(0, 0);
   }
 
