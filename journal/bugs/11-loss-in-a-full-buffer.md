@@ -1,15 +1,13 @@
-# 11. In a full buffer, one node's loss refuses all new events until its copies fit
+# 11. If a lost node's copies don't fit on the others, new events are refused until they do
 
-Status: open
-
-Harm: stall
+Status: limit
 
 **Found by** the audit, in [waits that the farm decides](../audit.md).
 
-**How it showed.** New events were refused until the farm had made room for the lost node's copies. On a starved machine the lone filter meanwhile fell to 2 to 5 events a second.
+**What it takes.** The remaining nodes can't hold all copies of what is saved. Four nodes that are 82% full would need 109% of three. The busy signal is up meanwhile.
 
-**Cause.** Repair gets freed room before new events do, which puts saved data first. The filter's slowness [is fixed](workers-yield-to-refused-puts.md).
+**Why no fix exists.** The room is not there. Whatever a new event takes is kept from the last copy of a saved one, which then dies with one more disk. If the farm only keeps pace with the trigger, that lasts for good, and `PROGRESS` promises that lost copies are rebuilt. So saved data gets freed room first.
 
-**What is left.** [A repair that waits for room](../repair-waits-for-room.md) was not enough by itself.
+**What failed.** [A repair that waits for room](../repair-waits-for-room.md) made that other choice, and still refused events unless the trigger obeyed the signal. The lone filter's slowness in the first find [is fixed](workers-yield-to-refused-puts.md).
 
-**Tests.** `OverfullMovesScenarioTest.aNodesLossInAFullBufferRefusesNoNewEvent` shows the refusals, and is expected to fail.
+**Test.** `OverfullMovesScenarioTest.aLostNodesCopiesGetRoomBeforeNewEventsDo`.

@@ -15,4 +15,9 @@ Meanwhile: obey the busy signal.
 **Tried.** A full group now gives results [a part of the room above its last reserve](../room-for-results.md). On three nodes of 128M, 1,810 events of 40 KB then passed three such stages in 37 s.
 The test still fails. Its buffer is full of another run, so the drain frees no room, and only a few results are under way at a time.
 
-**Test.** `LargeResultsScenarioTest`, which is expected to fail. Before that change, in simulated time, 100 events took 18.3 s in a full buffer, and 0.65 s in one with room.
+Giving every event its turn, and [setting aside only those that find no room](head-start-yields-without-room-for-results.md), left it at 9 s.
+
+**What is left.** No more results can be under way than there is room for, and each stays until the next stage has answered. So a full buffer can't match one with room, but by a rough estimate that explains under half of the 9 s.
+The rest may be the back-off of refused verdicts. An owner could hold them, and take each as soon as a result ends. That was not tried.
+
+**Test.** `LargeResultsScenarioTest`, which is expected to fail. At first, in simulated time, 100 events took 18.3 s in a full buffer, and 0.65 s in one with room.

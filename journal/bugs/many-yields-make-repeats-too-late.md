@@ -12,6 +12,6 @@ Meanwhile: the whole run's ledger stays exact. Give a retry window that outlasts
 
 **Cause.** A retired run keeps [at most 64 holes](guests-make-a-dense-run-uncertain.md) for each slot (`Share.MAX_HOLES`).
 
-**Not tried.** A higher cap only moves the limit, and a retired run's record stays for good. The holes would need items of their own, and an end to their life.
+**Not tried.** A higher cap only moves the limit, and a retired run's record stays for good. Which ranges a group held is an arbitrary set, so no record of a fixed size names them. But a slot's two groups could compare their totals as they retire. If together they have every number, each could answer `FINISHED` for all.
 
 **Test.** `GuestsTest.aRetiredRunKnowsItsEventsHoweverManyRangesWentToItsStandIn`, which is expected to fail.

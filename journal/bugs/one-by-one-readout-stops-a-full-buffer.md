@@ -16,7 +16,11 @@ The buffer may stop after a few events, until an operator runs the status's comm
 The status names the readout, where it blamed the next subdetector. It still advises a leave-out of the held-back subdetectors, which covers the event by the one offered fragment,
 and then waits for each next one. In five stalls on real processes that cost no fragment. A node can't do the same unasked: if the subdetector is dead after all, the reserve is spent on an event that never ends.
 
-**What is left to try.** Let `PUT` say which other fragments of the event its sender holds, with their lengths.
+**Tried.** In the test with a full index, the early readout begins the lowest event of every group. Five of those six are of no use yet, and take the room that the late readout needs.
+So a lone offer was kept from beginning an event in a group that has half-built ones. That test then passed, as did `SkewedReadoutsScenarioTest`. It was not kept: it does nothing for events that have begun, which fill the same room once a third readout lies between the two.
+And most cases of `RoomGrantScenarioTest` set themselves up by such a lone offer, so they could no longer show that grants work.
+
+**What is left to try.** Only the lowest event of a whole node could get that room. Or `PUT` could say which other fragments of the event its sender holds, which such a readout would have to tell its library.
 
 **Tests.** `FullIndexScenarioTest.alsoIfTheLateReadoutPutsItsSubdetectorsOneByOne` is expected to fail. `SkewedReadoutsScenarioTest.alsoIfOneOfThemPutsSeveralSubdetectorsOneByOne` passes.
 `RoomGrantScenarioTest.norDoesOneThatIsNotQuiteOverfull` is expected to fail too: one small node that is not quite overfull stops such a readout.

@@ -9,7 +9,9 @@ Harm: stall
 **How it shows.** Some puts end `UNKNOWN` where the test allows only `SAVED` and `FULL`. That answer is true, but less useful.
 With six copies of the test on four cores, seven runs of 12 fail. So do six of 12 with 0.12.0.
 
-**Cause.** Known in part. In each of those runs the starved nodes held elections, which leave the puts under way in doubt. No owner resigned. Why the comparison doesn't then settle them is not traced.
+**Cause.** In each of those runs the starved nodes held elections, which leave the puts under way in doubt. The new owner's `FULL` can't settle that: the first send may still lie unread at the old owner, which would store it if it won the group back and had room by then.
+
+**Not tried.** A put could name its owner's term, and be turned away in any later one. A later owner's refusal would then be final. A mistake there would turn a true `UNKNOWN` into a false `FULL`, and the caller repeats the put after either.
 
 **Meanwhile.** Repeat them.
 
