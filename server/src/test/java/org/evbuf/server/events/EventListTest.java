@@ -97,7 +97,7 @@ class EventListTest {
     List<Event> events = new ArrayList<>();
     for (int number = 0; number < count; number++) {
       Event event = new Event(run, number);
-      event.order = number + 1;
+      event.order = number + 1L;
       events.add(event);
     }
     return events;
