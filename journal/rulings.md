@@ -68,6 +68,22 @@ Not tried: a calendar at the controller, and letting a ruling wait for the judge
 All 578 seeds with judges among the first 2,000 passed at `212e7ecd`. In 170 a range left an unfit home, and in 101 a silent one.
 No seed reaches the cap or a salvage, so those have scenarios.
 
+## How far to rule
+
+Until 0.15.0 a span doubled whenever its group asked often, and the lead was fixed. The first [ended stand-ins](bugs/far-numbers-end-stand-ins.md) after any batch of far numbers, and the second [stalled slow nodes](bugs/kill-stalls-seven-starved-nodes.md).
+The two errors are not alike: too short a span costs a put one wait, and too long a one can't be taken back. So every doubt now goes the short way.
+
+| Option | Verdict |
+|---|---|
+| Double once for each batch | A trial still failed with 16 series |
+| The run's highest number gives the pace | It knows nothing of lower series |
+| **Sort a slot's rounds into rising series** | Chosen. Each round continues the nearest series below it |
+
+A series counts its steps a second. It takes each for one round, unless four windows of 250 ms all show longer ones, and it has made 32 since any new series began. Hashed numbers begin new ones all the time, so they never pass.
+The node's pace stays for runs whose rounds take seconds.
+
+The lead is three times the node's longest ruling of the last few seconds. A fixed one of 2 s did as well on slow nodes, but strands three times as much on all others.
+
 ## The policy, as of 0.12.0
 
 No safety rests on this. Each message gives its group's `Condition`: fit, degraded, over 80% full, slow or stopped.

@@ -1,17 +1,16 @@
-# One batch of far-apart event numbers switches a run's stand-ins off
+# One batch of far-apart event numbers switched a run's stand-ins off
 
-Status: open
-
-Harm: stall
-
-Meanwhile: Put such events into a run of their own.
+Status: fixed
 
 **Found by** the tester of placement, a model.
 
-**How it shows.** A run had 300 scattered numbers once, or 16 series of numbers, or hashed numbers. Later two of seven nodes died. The stopped homes' puts were refused for as long as they were away.
+**How it showed.** A run had 300 scattered numbers once, or 16 series of numbers, or hashed numbers. Later two of seven nodes died. The stopped homes' puts were refused for as long as they were away.
 
 **Cause.** `SpanWidth` doubles for each far-apart row, and without a limit at a home. HOME is then ruled for billions of rounds ahead, and the first ruling stays.
 
-**Left to try.** Doubling once for each batch mended two of the three cases in a trial, but not the 16 series.
+**Fix.** `SpanWidth` is gone. A slot's rounds are sorted into rising series, and a span reaches only as far as its series goes within the lead ([the design](../rulings.md#how-far-to-rule)).
+Long runs of hashed numbers are [a bug of their own](hashed-numbers-wear-out-stand-ins.md).
 
-**Test.** `StoppedPartnerScenarioTest.aStandInTakesOverAfterABatchOfFarApartNumbers`.
+**Cost.** A put with a hashed number now waits for a ruling, until the judges' spans merge. So do a sparse series' first 32 ranges in each slot.
+
+**Tests.** In `StoppedPartnerScenarioTest`: `aStandInTakesOverAfterABatchOfFarApartNumbers`, `aStandInTakesOverEachOfManySeries` and `aStandInTakesOverAfterAHundredHashedNumbers`.

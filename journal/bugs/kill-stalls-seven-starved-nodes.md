@@ -1,8 +1,6 @@
 # A kill stalled the puts of seven starved nodes for 14 s
 
-Status: open
-
-Harm: stall
+Status: fixed
 
 **Found by** an independent tester, a model, at `777df04b`:
 
@@ -29,10 +27,16 @@ These are the puts that were made from 2 to 24 s after a kill, and not acknowled
 | 40 ms | 100 ms | Yes | 0 | 44 | 33 | 33 | 5 |
 | 80 ms | 120 ms | Yes | 10 | 323 | 272 | 287 | 282 |
 
-**Left to try.** A lead that follows the time that rulings take would end the first case. A fixed longer one would strand more ranges on every cluster, so none was kept.
-For the second, a home that lacks only a member could keep the ranges for which a put already waits.
+**Fix.** The lead is three times the longest recent ruling, and 0.6 s at least (`RulingLead`). Each slot asks as far ahead as its own series goes in that time. A home that only lacks a member keeps the ranges for which a put already waits.
 
-**Meanwhile,** give puts a deadline of many commits, as the default of 5 s is, or open the run with `--stand-ins false`.
+| Longest stall after the kill, s | No stand-ins | Before | With the lead | And waiting ranges stay |
+|---|--:|--:|--:|--:|
+| Steady | 1.1 to 2.5 | 20 | 1.1 to 2.5 | 2.5 |
+| Bursts | 1.0 to 2.0 | 20 | 2.9 | 2.5 |
+| Bursts that jump | Not run | Not run | 18 | 1.9 |
 
-**Tests.** Two cases of `LateRulingsScenarioTest` are expected to fail the audit's bound, with stalls of 10 and 20 s. Their control, without stand-ins, passes.
-A first draft allowed 1% of puts to go unsaved instead. That is not what the audit demands, and its control lost 1.07%.
+**A wrong guess** was that no pace foretells the probe's bursts. They repeat, and it was the cap of two rounds ahead that missed them.
+
+**Cost.** On slow nodes a home that stops strands up to 6 s of its ranges. A range that no pace foretells still costs a ruling before its put, kill or no kill.
+
+**Tests.** `LateRulingsScenarioTest`. The audit's own run was not repeated, as it had failed only once.

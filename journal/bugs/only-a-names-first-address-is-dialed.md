@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A node listens on its name's first address beyond loopback, and `Transport` dialed the very first.
 
-**Fix.** It tries each in turn, as the C++ and Python libraries do. They share one handshake's deadline, so an address that drops packets silently still hides those after it.
+**Fix.** It tries each in turn, as the C++ and Python libraries do. At first a silent address still hid those after it. It now goes to the back after 250 ms, and each further try gets that much longer.
 
 **Not taken.** Dialing the address that a listener would choose misses a node that was told to listen on loopback.
 
-**Test.** `TransportTest.aDiallerTriesEachAddressOfAName`.
+**Test.** `TransportTest.aDiallerTriesEachAddressOfAName` and `aSilentFirstAddressHidesNoOther`.

@@ -1,18 +1,23 @@
-# A starved machine's readouts don't recover in a large cluster
+# A starved machine's readouts didn't recover in a large cluster
 
-Status: open
-
-Harm: stall
-
-Meanwhile: Give readouts cores of their own.
+Status: fixed
 
 **Found by** [the full load on 400 nodes](../full-size.md#on-400-nodes).
 
-**How it shows.** The host of one machine of the load took three of its eight cores. Its puts then ended `NO_MAJORITY` or `UNKNOWN` for the run's last 100 s, between bursts too.
+**How it showed.** The host of one machine of the load took three of its eight cores. Its puts then ended `NO_MAJORITY` or `UNKNOWN` for the run's last 100 s, between bursts too.
 Its process took over three cores where the others took 0.8, and it resent 5,000 segments a second. Nothing that was saved was lost.
 
 The tester of long runs, a model, then showed it on one machine. A process with 4,000 TLS links was stopped for 2.2 s of every 2.5 s, for 12 s. For the next 40 s it left over three quarters of its puts unsaved.
 
 **Cause,** from the code. `NodeConnection.sweep` takes the client's own pause for its nodes' silence, and hangs up. `DialPacer` paces only first dials, so the new handshakes outlast their 5 s and begin again.
 
-**Test.** `DialPacerTest.aClientThatHasLostAllItsLinksBeginsOnlyAFewHandshakes` shows the second half.
+`DialPacer` also counts for one client, and that process had 1,000. `SeedCheck` and a node's `PeerTable.resetIfSilent` made the same mistake about pauses.
+
+**Fix.** Silence is timed by a clock that leaves the process's own pauses out (`DeadlineTimer.listenedMs`). A process has 64 key exchanges under way, or one for each address, and the newest goes first (`KeyExchangeTurns`).
+Redials wait their turn as first dials do. With 4,000 links, 94% of the puts of the first 10 s were saved and then all, where 22% had been.
+
+The gateway's own checks count their runs and not time, so by reading they don't have the mistake. Its links to the nodes are a client's.
+
+**Cost.** A client that is starved notices a dead node later. Beside 16 silent nodes, a redial may wait for half a deadline.
+
+**Tests.** `SlowLinkTest.aClientsOwnPauseIsNoSilence`, `DialPacerTest.aClientThatHasLostAllItsLinksBeginsOnlyAFewHandshakes`, `KeyExchangeTurnsTest` and `PausedNodeScenarioTest`.

@@ -462,11 +462,16 @@ public sealed interface Request {
   record FindClaim(int group, long run, long event) implements Bookkeeping {}
 
   /**
-   * Whether the group knows the event's range to be its own, as it does once the event has begun
-   * there: {@link Reply.Count}, 1 if so and otherwise 0.
+   * Whether the group knows the event's range to be its own, as it does once an event of it has
+   * begun there, and likewise the slot's later ranges up to {@code lastEvent}: {@link Reply.Count},
+   * 1 if so and otherwise 0.
    */
   @Tag(46)
-  record FindHolder(int group, long run, long event) implements ToOwner {}
+  record FindHolder(int group, long run, long event, long lastEvent) implements ToOwner {
+    public FindHolder(int group, long run, long event) {
+      this(group, run, event, event);
+    }
+  }
 
   /** Claims one event if it is waiting in the queue: {@link Reply.Claimed}, with it or without. */
   @Tag(43)

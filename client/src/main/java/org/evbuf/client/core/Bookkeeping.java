@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -20,6 +19,7 @@ import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunPlacement;
 import org.evbuf.client.core.routing.RunResolver;
+import org.evbuf.client.core.routing.SpanHolders;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
@@ -390,7 +390,8 @@ final class Bookkeeping {
       IntFunction<CompletableFuture<T>> start) {
     Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, deadlineMs)
-        .thenCompose(placement -> groupsOf(placement, firstEvent, lastEvent, deadlineMs))
+        .thenCompose(
+            placement -> SpanHolders.find(router, placement, firstEvent, lastEvent, deadlineMs))
         .thenApply(
             groups -> {
               meter.take((long) groups.size() * CALL_BYTES);
@@ -398,15 +399,5 @@ final class Bookkeeping {
               groups.forEach(group -> calls.put(group, start.apply(group)));
               return calls;
             });
-  }
-
-  /** A span within one range needs only that range's holder. */
-  private CompletableFuture<Set<Integer>> groupsOf(
-      RunPlacement placement, long firstEvent, long lastEvent, long deadlineMs) {
-    Set<Integer> all = placement.sharesOf(firstEvent, lastEvent).keySet();
-    return placement.placement().inOneRange(firstEvent, lastEvent)
-        ? HolderSearch.find(router, placement, firstEvent, deadlineMs)
-            .thenApply(found -> found.isPresent() ? Set.of(found.getAsInt()) : all)
-        : CompletableFuture.completedFuture(all);
   }
 }

@@ -78,14 +78,13 @@ final class RowHolders {
     return codes[row];
   }
 
-  /** Seeks the rulings that the fragments lack, and says whether they lack any. */
+  /** Seeks the rulings that the fragments lack, and says whether any is worth waiting for. */
   static boolean seek(OwnerState owner, long run, FragmentTable rows) {
     byte[] codes = of(owner, run, rows).codes;
     boolean any = false;
     for (int row = 0; row < codes.length; row++) {
       if (codes[row] == Reply.Answers.UNRULED) {
-        any = true;
-        owner.holders.seek(run, rows.event(row));
+        any |= owner.holders.seek(run, rows.event(row));
       }
     }
     return any;

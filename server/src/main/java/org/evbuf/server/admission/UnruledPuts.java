@@ -21,7 +21,7 @@ final class UnruledPuts {
   }
 
   /**
-   * Seeks the rulings that the put lacks, and says whether it lacks any. What it waited in its
+   * Seeks the rulings that the put lacks, and says whether to wait for them. What it waited in its
    * client because of another group is no load.
    */
   boolean seek(ArrivedPut put) {

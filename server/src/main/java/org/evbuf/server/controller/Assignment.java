@@ -214,11 +214,15 @@ final class Assignment {
     return new Group(id, members, first, List.of());
   }
 
-  /** The new member comes last, since it has nothing yet. */
   private static List<Long> targetAfterMove(Group group, long leaving, Load to) {
-    List<Long> target = new ArrayList<>(group.target());
+    return afterMove(group.target(), leaving, to.node.id());
+  }
+
+  /** The new member comes last, since it has nothing yet. */
+  static List<Long> afterMove(List<Long> before, long leaving, long coming) {
+    List<Long> target = new ArrayList<>(before);
     target.remove(Long.valueOf(leaving));
-    target.add(to.node.id());
+    target.add(coming);
     return target;
   }
 
@@ -233,7 +237,7 @@ final class Assignment {
     retarget(group, target);
   }
 
-  private void retarget(Group group, List<Long> target) {
+  void retarget(Group group, List<Long> target) {
     put(group, group.withTarget(target));
   }
 

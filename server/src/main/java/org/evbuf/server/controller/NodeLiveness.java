@@ -35,6 +35,9 @@ public final class NodeLiveness {
   public final SalvageNews salvageNews = new SalvageNews();
   final CutLinks cutLinks = new CutLinks();
 
+  /** The last map that {@link Parting} has searched. */
+  long partedVersion;
+
   private final LongSupplier clockMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
   private final Map<String, Long> lastIdAt = new HashMap<>();

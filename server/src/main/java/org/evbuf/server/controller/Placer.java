@@ -61,7 +61,18 @@ final class Placer {
         new PlacementBalancer(assignment, slotOrder, tier).balance(map.shape().replicas());
       }
     }
+    if (allKnown && assignment.changed().isEmpty() && mayPartPartners()) {
+      liveness.partedVersion = map.version();
+      new Parting(map, assignment).plan();
+    }
     return assignment.changed();
+  }
+
+  /** Fewer nodes can't keep a slot's three groups apart. A search of one map is not repeated. */
+  private boolean mayPartPartners() {
+    return assignment.usable.size() > 2 * map.shape().replicas()
+        && liveness.partedVersion != map.version()
+        && map.groups().stream().allMatch(Group::settled);
   }
 
   private void repair(List<Tier> tiers) {

@@ -2,6 +2,7 @@ package org.evbuf.server.request;
 
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Tokens;
@@ -9,6 +10,7 @@ import org.evbuf.server.admission.WorkerQueue;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.rulings.Holder;
@@ -18,6 +20,11 @@ import org.evbuf.server.support.Refusals;
 
 /** Answers reads of a group's applied state. The caller has confirmed that the state is current. */
 public final class ReadHandler {
+  /** Bounds the time that one question about a long span takes. */
+  private static final int MAX_LOOKS = 4096;
+
+  private static final int LOOKS_PER_LEDGER = 256;
+
   private static final Reply UNREADABLE =
       new Reply.Busy(Answer.DAMAGED, "no replica that answers has an intact copy of a fragment");
 
@@ -39,7 +46,37 @@ public final class ReadHandler {
   }
 
   static Reply findHolder(OwnerState owner, Request.FindHolder find) {
-    return new Reply.Count(holds(owner, find.run(), find.event()) ? 1 : 0);
+    return new Reply.Count(holdsAll(owner, find) ? 1 : 0);
+  }
+
+  /** A new owner of a home has heard no rulings, and a closed run has none, but its events show. */
+  private static boolean holdsAll(OwnerState owner, Request.FindHolder find) {
+    long run = find.run();
+    RunConfig config = owner.loggedOrMappedConfig(run);
+    if (config == null || !config.judged() || find.event() == find.lastEvent()) {
+      return holds(owner, run, find.event());
+    }
+    Placement placement = config.placement();
+    int slot = placement.slotOf(find.event());
+    long lastRange = placement.rangeOf(find.lastEvent());
+    long lastRound = placement.roundOf(find.lastEvent());
+    lastRound -=
+        Long.compareUnsigned(placement.rangeOfSlot(slot, lastRound), lastRange) > 0 ? 1 : 0;
+    long round = placement.roundOf(find.event());
+    for (int looks = 0; round <= lastRound && looks < MAX_LOOKS; looks++) {
+      long first = placement.rangeOfSlot(slot, round) * placement.rangeWidth();
+      long held = owner.holders.roundsHeldFrom(run, first);
+      long last = first + placement.rangeWidth() - 1;
+      last = Long.compareUnsigned(last, first) < 0 ? -1L : last;
+      if (held == 0 && !owner.queries().begun(run, first)) {
+        looks += LOOKS_PER_LEDGER;
+        if (owner.queries().ledger(run, first, last).begun() == 0) {
+          return false;
+        }
+      }
+      round += Math.max(1, held);
+    }
+    return round > lastRound;
   }
 
   private static boolean holds(OwnerState owner, long run, long event) {

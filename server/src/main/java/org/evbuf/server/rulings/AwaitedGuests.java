@@ -15,7 +15,7 @@ public final class AwaitedGuests {
   }
 
   public int count(long nowMs) {
-    while (!agreedMs.isEmpty() && nowMs - agreedMs.element() > RunPaces.LEAD_MS) {
+    while (!agreedMs.isEmpty() && nowMs - agreedMs.element() > RulingLead.MIN_MS) {
       agreedMs.remove();
     }
     return agreedMs.size();

@@ -6,21 +6,39 @@ import java.util.stream.LongStream;
 
 /** One of the two groups that may hold a slot's ranges. It decides which rulings to seek. */
 abstract class Candidate extends Party {
+  /** A span lasts for so long beyond the lead, so a group asks a few times a second at most. */
+  private static final int SPAN_MS = 2 * RunPaces.ASK_MS;
+
   /** Other groups' rulings. */
   final RuledSpans heard = new RuledSpans();
 
   /** When puts were last held up by a silent or slow group other than this one. */
   long lastStallMs = Long.MIN_VALUE / 2;
 
-  private final SpanWidth width;
+  private final RulingLead lead;
+  private final SlotSeries series = new SlotSeries();
   private long lastSavedRound = -1;
 
-  Candidate(RulingHost host, Contacts contacts, Rulings.Slot slot, Part part, long maxWidth) {
+  Candidate(RulingHost host, Contacts contacts, Rulings.Slot slot, Part part, RulingLead lead) {
     super(host, contacts, slot, part);
-    width = new SpanWidth(maxWidth);
+    this.lead = lead;
   }
 
   abstract Holder holderOf(long round);
+
+  abstract long roundsHeldFrom(long round);
+
+  /** Whether both the slot's other groups have long been silent, so that no ruling will come. */
+  abstract boolean isAlone();
+
+  @Override
+  final void onRuled(Want want) {
+    lead.onRuled(host.nowMs() - want.sinceMs, host.nowMs());
+  }
+
+  private int reachMs() {
+    return lead.ms(host.nowMs()) + SPAN_MS;
+  }
 
   /** What was heard can be asked for again, so all is forgotten when there is too much. */
   final void remember(List<RuledSpan> spans) {
@@ -32,21 +50,29 @@ abstract class Candidate extends Party {
 
   /** A put waits to learn the holder of this round's range. */
   final void seek(long round) {
-    wantOf(round)
-        .ifPresentOrElse(
-            Want::hurry, () -> want(Rounds.around(round, width.onAsk(host.nowMs()) - 1), true));
+    Optional<Want> sought = wantOf(round);
+    if (sought.isPresent()) {
+      sought.get().hurry();
+    } else {
+      want(Rounds.around(round, series.add(round, host.nowMs()).roundsIn(reachMs())), true);
+    }
   }
 
-  /** Asks ahead once half of the last span is used, and says whether it has. */
+  /** Asks ahead if the round's series is within the lead of a gap, and says whether it has. */
   final boolean onSaved(long round) {
     if (round == lastSavedRound) {
       return false;
     }
     lastSavedRound = round;
-    long halfway = Rounds.after(round, (width.rounds() + 1) / 2).last();
-    boolean asks = isUnsought(round + 1) || isUnsought(halfway);
+    if (series.hasJustPassed(round, reachMs())) {
+      return false;
+    }
+    boolean foretold = series.foretells(round, reachMs());
+    Series own = series.add(round, host.nowMs());
+    Rounds near = Rounds.after(round, Math.max(1, own.roundsIn(lead.ms(host.nowMs()))));
+    boolean asks = foretold && (isUnsought(near.first()) || isUnsought(near.last()));
     if (asks) {
-      want(Rounds.after(round, width.onAsk(host.nowMs())), false);
+      want(Rounds.after(round, Math.max(1, own.roundsIn(reachMs()))), false);
     }
     return asks;
   }

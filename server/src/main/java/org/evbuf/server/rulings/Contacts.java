@@ -12,6 +12,9 @@ final class Contacts {
   /** A group that leaves three sends unanswered is silent. */
   static final int SILENT_MS = 400;
 
+  /** A slow group has answered by then, and a failover is over. */
+  private static final int LONG_SILENT_MS = 1000;
+
   private static final int REDIAL_MS = 2000;
 
   private static final class Contact {
@@ -73,6 +76,10 @@ final class Contacts {
 
   boolean isSilent(int group) {
     return isUnansweredFor(group, SILENT_MS);
+  }
+
+  boolean isLongSilent(int group) {
+    return isUnansweredFor(group, LONG_SILENT_MS);
   }
 
   boolean heardSince(int group, long timeMs) {

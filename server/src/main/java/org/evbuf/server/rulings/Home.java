@@ -6,8 +6,8 @@ import java.util.List;
 final class Home extends Candidate {
   private final Seat.Panel panel;
 
-  Home(RulingHost host, Contacts contacts, Rulings.Slot slot, Seat.Panel panel) {
-    super(host, contacts, slot, Part.HOME, Long.MAX_VALUE / 2);
+  Home(RulingHost host, Contacts contacts, Rulings.Slot slot, Seat.Panel panel, RulingLead lead) {
+    super(host, contacts, slot, Part.HOME, lead);
     this.panel = panel;
   }
 
@@ -15,6 +15,16 @@ final class Home extends Candidate {
   Holder holderOf(long round) {
     Ruling ruling = heard.at(round);
     return ruling == null ? Holder.UNKNOWN : ruling == Ruling.HOME ? Holder.HERE : Holder.ELSEWHERE;
+  }
+
+  @Override
+  long roundsHeldFrom(long round) {
+    return heard.roundsFrom(round, Ruling.HOME);
+  }
+
+  @Override
+  boolean isAlone() {
+    return contacts.isLongSilent(panel.standIn()) && contacts.isLongSilent(panel.referee());
   }
 
   @Override
@@ -37,7 +47,7 @@ final class Home extends Candidate {
    * the stand-in no choice.
    */
   private int patienceMs(Want want) {
-    if (host.prospect().condition() != Condition.FIT) {
+    if (want.weigh(host.prospect()).condition() != Condition.FIT) {
       return Contacts.SILENT_MS;
     }
     return want.urgent() ? 0 : Contacts.RESEND_MS;

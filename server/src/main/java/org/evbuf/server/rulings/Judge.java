@@ -6,6 +6,8 @@ import org.evbuf.server.support.CoverageMark;
 
 /** An owner's only way to its group's own rulings in one run. */
 final class Judge {
+  private static final int FEW_SPANS = 16;
+
   private record Proposal(Rulings.Slot slot, RuledSpan span) {}
 
   private final RulingHost host;
@@ -32,18 +34,35 @@ final class Judge {
     return isSilenced() ? new RuledSpans() : host.rulings().of(slot);
   }
 
+  /**
+   * Scattered numbers take a span each. Once those are many, a ruling reaches back to the one
+   * before it, so that the two merge.
+   */
+  Rounds spanFor(Rulings.Slot slot, Rounds wanted) {
+    return isCrowded(slot, host.maxSpans() / 4) ? stored(slot).reachingBack(wanted) : wanted;
+  }
+
   /** Call until {@link #stored} has a ruling on the span, which may be another. */
   void rule(Rulings.Slot slot, RuledSpan span, boolean urgent) {
-    if (isSilenced() || underWay.contains(new Proposal(slot, span))) {
+    if (isSilenced()) {
       return;
     }
-    if (host.rulings().spanCount() >= host.maxSpans()) {
-      // HOME on all the rest merges a slot's spans but for its AWAYs, and it never gets more.
+    Rounds rounds = span.rounds();
+    if (span.ruling() == Ruling.AWAY
+        && isCrowded(slot, host.maxSpans())
+        && stored(slot).at(rounds.first() - 1) != Ruling.AWAY
+        && stored(slot).at(rounds.first()) != Ruling.AWAY) {
+      // Only a change of holder adds a span now. Each AWAY may still be followed by one HOME.
       CoverageMark.RULINGS_CAPPED.reached();
-      Rulings.Slot largest = host.rulings().largestUnfinished().orElse(slot);
-      propose(new Proposal(largest, new RuledSpan(Rounds.ALL, Ruling.HOME)), urgent);
+      propose(new Proposal(slot, new RuledSpan(rounds, Ruling.HOME)), urgent);
+    } else {
+      propose(new Proposal(slot, span), urgent);
     }
-    propose(new Proposal(slot, span), urgent);
+  }
+
+  /** A slot with few spans doesn't pay for another's. */
+  private boolean isCrowded(Rulings.Slot slot, int spansOfAll) {
+    return host.rulings().spanCount() >= spansOfAll && stored(slot).size() >= FEW_SPANS;
   }
 
   private void propose(Proposal proposal, boolean urgent) {

@@ -14,13 +14,13 @@ final class JudgedRun {
   private final Referee refereeToHome;
   private final Referee refereeToStandIn;
 
-  JudgedRun(RulingHost host, Contacts contacts, Seat seat, Runnable onRuled) {
+  JudgedRun(RulingHost host, Contacts contacts, Seat seat, RulingLead lead, Runnable onRuled) {
     this.seat = seat;
     this.contacts = contacts;
     long run = seat.placement().run();
     judge = new Judge(host, seat.generation(), onRuled);
-    home = new Home(host, contacts, new Rulings.Slot(run, seat.own().slot()), seat.own());
-    standIn = new StandIn(host, contacts, seat.placement(), seat.guest(), judge);
+    home = new Home(host, contacts, new Rulings.Slot(run, seat.own().slot()), seat.own(), lead);
+    standIn = new StandIn(host, contacts, seat.placement(), seat.guest(), judge, lead);
     Rulings.Slot refereed = new Rulings.Slot(run, seat.refereedSlot());
     refereeToHome = new Referee(host, contacts, refereed, judge, Part.HOME);
     refereeToStandIn = new Referee(host, contacts, refereed, judge, Part.STAND_IN);
@@ -67,7 +67,9 @@ final class JudgedRun {
         .ifPresent(standIn::expect);
   }
 
-  /** Two at most, since a jump in the numbers makes all seem near. */
+  /**
+   * Two at most. Where rounds are quicker, the {@link Series} of the slot itself shows the pace.
+   */
   private Optional<Rounds> nearRounds(Candidate candidate, RunPaces.Pace pace, long nowMs) {
     Placement placement = seat.placement();
     int slot = candidate.slot.slot();
@@ -78,7 +80,7 @@ final class JudgedRun {
     if (!pace.isNear(placement.rangeOfSlot(slot, round), nowMs)) {
       return Optional.empty();
     }
-    boolean both = pace.isNear(placement.rangeOfSlot(slot, round + 1), nowMs) && pace.isKnown();
+    boolean both = pace.isNear(placement.rangeOfSlot(slot, round + 1), nowMs);
     return Optional.of(new Rounds(round, both ? round + 1 : round));
   }
 

@@ -40,11 +40,27 @@ abstract class Party {
     }
   }
 
-  final void step() {
-    wants.removeIf(want -> pursue(want) || want.lapsed(host.nowMs()));
+  void onRuled(Want want) {}
+
+  /** What it seeks a ruling on when these rounds are wanted. */
+  Rounds spanFor(Rounds wanted) {
+    return wanted;
   }
 
-  final void want(Rounds rounds, boolean urgent) {
+  final void step() {
+    wants.removeIf(want -> advance(want) || want.lapsed(host.nowMs()));
+  }
+
+  private boolean advance(Want want) {
+    boolean ruled = pursue(want);
+    if (ruled) {
+      onRuled(want);
+    }
+    return ruled;
+  }
+
+  final void want(Rounds wanted, boolean urgent) {
+    Rounds rounds = spanFor(wanted);
     Want want = wants.stream().filter(each -> each.rounds.equals(rounds)).findAny().orElse(null);
     if (want == null && wants.size() < MAX_WANTS) {
       want = new Want(rounds, host.nowMs());

@@ -11,6 +11,14 @@ public record Prospect(Condition condition, int putMs) {
   /** About what one range takes a small machine, so a smaller difference is chance. */
   private static final int MARGIN_MS = 180;
 
+  /**
+   * For a range whose puts already wait. To move it costs them a commit, which a mere risk, such as
+   * a dead member, is not worth.
+   */
+  Prospect inAHurry() {
+    return condition == Condition.DEGRADED ? new Prospect(Condition.FIT, putMs) : this;
+  }
+
   /** Beside a group that can take ranges, it must be better in one way and worse in none. */
   boolean betterThan(Prospect other) {
     if (!other.condition.betterThan(Condition.NEARLY_FULL)) {

@@ -44,14 +44,24 @@ public final class RangeHolders {
     return candidate == null ? Holder.ELSEWHERE : candidate.holderOf(judged.roundOf(event));
   }
 
-  /** Seeks a ruling for a put that waits. */
-  public void seek(long run, long event) {
+  /** How many of its slot's ranges in a row, from the event's on, are the group's by rulings. */
+  public long roundsHeldFrom(long run, long event) {
+    JudgedRun judged = judged(run);
+    Candidate candidate = judged == null ? null : judged.candidateFor(event);
+    return judged == null || candidate == null
+        ? 0
+        : candidate.roundsHeldFrom(judged.roundOf(event));
+  }
+
+  /** Seeks a ruling for a put, and says whether it is worth waiting for. */
+  public boolean seek(long run, long event) {
     JudgedRun judged = judged(run);
     Candidate candidate = judged == null ? null : judged.candidateFor(event);
     if (judged != null && candidate != null) {
       candidate.seek(judged.roundOf(event));
       due = true;
     }
+    return candidate == null || !candidate.isAlone();
   }
 
   /** The group has committed a fragment of the event, so its slot's next ranges are coming. */
@@ -59,7 +69,7 @@ public final class RangeHolders {
     JudgedRun judged = runs.get(run);
     if (judged != null) {
       long nowMs = host.nowMs();
-      RunPaces.Pace pace = paces.onSaved(run, judged.seat.placement().rangeOf(event), nowMs);
+      RunPaces.Pace pace = paces.onPut(run, judged.seat.placement().rangeOf(event), nowMs);
       due |= judged.onSaved(event, pace, nowMs);
     }
   }
@@ -74,6 +84,14 @@ public final class RangeHolders {
     JudgedRun judged = judged(message.slot().run());
     if (judged != null) {
       judged.onMessage(message, passedOn);
+      // A put that waits elsewhere shows the pace too, which matters while this node knows none.
+      if (message.body() instanceof RulingMessage.Ask ask
+          && ask.urgent()
+          && ask.rounds().first() == ask.rounds().last()) {
+        long range =
+            judged.seat.placement().rangeOfSlot(message.slot().slot(), ask.rounds().first());
+        paces.onPut(message.slot().run(), range, host.nowMs());
+      }
       due = true;
     }
   }
@@ -125,7 +143,7 @@ public final class RangeHolders {
     JudgedRun judged = runs.get(run);
     Seat seat = judged != null || host.rulings().isClosed(run) ? null : host.seatIn(run);
     if (seat != null) {
-      judged = new JudgedRun(host, contacts, seat, () -> due = true);
+      judged = new JudgedRun(host, contacts, seat, paces.lead, () -> due = true);
       runs.put(run, judged);
     }
     return judged;

@@ -15,6 +15,11 @@ final class Referee extends Party {
   }
 
   @Override
+  Rounds spanFor(Rounds wanted) {
+    return judge.spanFor(slot, wanted);
+  }
+
+  @Override
   boolean pursue(Want want) {
     RuledSpans stored = judge.stored(slot);
     boolean ruled = stored.gaps(want.rounds).isEmpty();

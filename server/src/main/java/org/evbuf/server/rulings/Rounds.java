@@ -26,10 +26,6 @@ public record Rounds(long first, long last) {
     return first <= round && round <= last;
   }
 
-  long count() {
-    return last - first + 1;
-  }
-
   /** The two must overlap. */
   Rounds within(Rounds other) {
     return new Rounds(Math.max(first, other.first), Math.min(last, other.last));

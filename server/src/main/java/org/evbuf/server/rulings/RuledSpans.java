@@ -17,6 +17,12 @@ public final class RuledSpans {
     return span == null ? null : span.ruling();
   }
 
+  /** How many rounds in a row have that ruling, from this one on. */
+  long roundsFrom(long round, Ruling ruling) {
+    RuledSpan span = spanAt(round);
+    return span == null || span.ruling() != ruling ? 0 : span.rounds().last() - round + 1;
+  }
+
   private @Nullable RuledSpan spanAt(long round) {
     Map.Entry<Long, RuledSpan> below = byFirst.floorEntry(round);
     return below != null && below.getValue().rounds().contains(round) ? below.getValue() : null;
@@ -43,6 +49,13 @@ public final class RuledSpans {
       gaps.add(new Rounds(next, rounds.last()));
     }
     return gaps;
+  }
+
+  /** These rounds, and those without a ruling that come straight before them. */
+  Rounds reachingBack(Rounds rounds) {
+    Map.Entry<Long, RuledSpan> below = byFirst.floorEntry(rounds.first());
+    long first = below == null ? 0 : below.getValue().rounds().last() + 1;
+    return new Rounds(Math.min(first, rounds.first()), rounds.last());
   }
 
   /** Gives the ruling to those of its ranges that have none. */

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -102,14 +101,6 @@ public final class Rulings {
 
   public int spanCount() {
     return spanCount;
-  }
-
-  /** Of the slots that have ranges left to rule on, the one with the most spans. */
-  Optional<Slot> largestUnfinished() {
-    return bySlot.values().stream()
-        .filter(item -> !item.spans.gaps(Rounds.ALL).isEmpty())
-        .max(Comparator.comparingInt(item -> item.spans.size()))
-        .map(item -> item.slot);
   }
 
   public long heapBytes() {

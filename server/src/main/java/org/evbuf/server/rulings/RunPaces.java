@@ -9,9 +9,6 @@ import java.util.function.BiConsumer;
  * They are spread over a round, so together they show when each one's next range is near.
  */
 public final class RunPaces {
-  /** Time for two judges' commits, even if the rate doubles. An earlier ruling would be stale. */
-  static final int LEAD_MS = 600;
-
   /**
    * Groups ask at multiples of this. So a node syncs the rulings of all its groups together, and
    * one ruling may cover two ranges.
@@ -21,12 +18,16 @@ public final class RunPaces {
   private static final int WINDOW_MS = 1000;
   private static final int LAPSE_MS = 5000;
 
+  /** A greater rise from one window to the next is taken for a jump in the numbers. */
+  private static final int MAX_RISE = 4;
+
   private record Sample(long range, long atMs) {}
 
-  static final class Pace {
+  final class Pace {
     private Sample latest;
     private Sample recent;
     private Sample earlier;
+    private double formerRangesPerMs = Double.POSITIVE_INFINITY;
 
     private Pace(Sample first) {
       latest = first;
@@ -38,31 +39,32 @@ public final class RunPaces {
       return latest.range;
     }
 
-    boolean isKnown() {
-      return latest.atMs != earlier.atMs;
-    }
-
     boolean isNear(long range, long nowMs) {
-      return isDueBy(range, nowMs + LEAD_MS);
+      return isDueBy(range, nowMs + lead.ms(nowMs));
     }
 
     /** Whether it should have been asked for last time. */
     boolean cannotWait(long range, long nowMs) {
-      return isNear(range, nowMs - ASK_MS);
+      return isDueBy(range, nowMs + lead.ms(nowMs) - ASK_MS);
     }
 
-    /** True if in doubt. */
+    /** False if in doubt: a put can wait for a ruling, while an early one may strand its range. */
     private boolean isDueBy(long range, long timeMs) {
-      if (!isKnown()) {
-        return true;
+      if (latest.atMs - earlier.atMs < WINDOW_MS / 4) {
+        return range - latest.range <= 0;
       }
-      double rangesPerMs = (double) (latest.range - earlier.range) / (latest.atMs - earlier.atMs);
+      double rangesPerMs = Math.min(rateSince(earlier, latest), MAX_RISE * formerRangesPerMs);
       return range - latest.range <= rangesPerMs * (timeMs - latest.atMs);
+    }
+
+    private static double rateSince(Sample start, Sample end) {
+      return (double) (end.range - start.range) / (end.atMs - start.atMs);
     }
 
     private void add(Sample sample) {
       latest = sample;
       if (sample.atMs - recent.atMs >= WINDOW_MS) {
+        formerRangesPerMs = recent.equals(earlier) ? formerRangesPerMs : rateSince(earlier, recent);
         earlier = recent;
         recent = sample;
       }
@@ -73,9 +75,11 @@ public final class RunPaces {
     }
   }
 
+  final RulingLead lead = new RulingLead();
+
   private final Map<Long, Pace> byRun = new TreeMap<>();
 
-  Pace onSaved(long run, long range, long nowMs) {
+  Pace onPut(long run, long range, long nowMs) {
     Pace pace = byRun.get(run);
     if (pace == null) {
       pace = new Pace(new Sample(range, nowMs));

@@ -7,12 +7,6 @@ import org.evbuf.server.support.CoverageMark;
 
 /** A slot's stand-in. It takes the next ranges while it is in better condition than their home. */
 final class StandIn extends Candidate {
-  /**
-   * A wider span is for scattered numbers, and stays at home: one bad moment must not send a slot
-   * away for the rest of its run.
-   */
-  private static final int MAX_AWAY_ROUNDS = 256;
-
   private final Judge judge;
   private final Placement placement;
   private final int home;
@@ -20,13 +14,14 @@ final class StandIn extends Candidate {
   private final int referee;
   private long pingAtMs = Long.MIN_VALUE;
 
-  StandIn(RulingHost host, Contacts contacts, Placement placement, Seat.Panel panel, Judge judge) {
-    super(
-        host,
-        contacts,
-        new Rulings.Slot(placement.run(), panel.slot()),
-        Part.STAND_IN,
-        MAX_AWAY_ROUNDS / 2);
+  StandIn(
+      RulingHost host,
+      Contacts contacts,
+      Placement placement,
+      Seat.Panel panel,
+      Judge judge,
+      RulingLead lead) {
+    super(host, contacts, new Rulings.Slot(placement.run(), panel.slot()), Part.STAND_IN, lead);
     this.judge = judge;
     this.placement = placement;
     home = panel.home();
@@ -43,6 +38,21 @@ final class StandIn extends Candidate {
     return stored == Ruling.HOME || heard.at(round) == Ruling.HOME
         ? Holder.ELSEWHERE
         : Holder.UNKNOWN;
+  }
+
+  @Override
+  long roundsHeldFrom(long round) {
+    return judge.stored(slot).roundsFrom(round, Ruling.AWAY);
+  }
+
+  @Override
+  boolean isAlone() {
+    return contacts.isLongSilent(home) && contacts.isLongSilent(referee);
+  }
+
+  @Override
+  Rounds spanFor(Rounds wanted) {
+    return judge.spanFor(slot, wanted);
   }
 
   @Override
@@ -98,9 +108,7 @@ final class StandIn extends Candidate {
 
   /** It stays with a yes, which itself makes its prospect worse. */
   private boolean agrees(Want want) {
-    if (!want.agreed
-        && want.rounds.count() <= MAX_AWAY_ROUNDS
-        && host.prospect().betterThan(contacts.prospectOf(home))) {
+    if (!want.agreed && host.prospect().betterThan(want.weigh(contacts.prospectOf(home)))) {
       want.agreed = true;
       host.awaitGuest();
     }

@@ -31,6 +31,11 @@ final class Want {
     return urgent;
   }
 
+  /** The home's prospect, as it counts for this span. */
+  Prospect weigh(Prospect ofHome) {
+    return urgent ? ofHome.inAHurry() : ofHome;
+  }
+
   void hurry() {
     sendAtMs = urgent ? sendAtMs : sinceMs;
     urgent = true;

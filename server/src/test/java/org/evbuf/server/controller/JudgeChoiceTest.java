@@ -59,6 +59,20 @@ class JudgeChoiceTest {
     assertThat(slotsAtRisk(cluster, run)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 9})
+  void fewNodesPartASlotsGroupsAgainAfterEachRepair(int nodes) {
+    ModelCluster cluster = ModelCluster.formed(nodes);
+    RunRecord run = open(cluster, 1);
+    for (long node = 1; node <= 3L * nodes; node++) {
+      cluster.kill(node);
+      cluster.settle();
+      cluster.start();
+      cluster.settle();
+      assertThat(slotsAtRisk(cluster, run)).as("after node %d", node).isZero();
+    }
+  }
+
   private static RunRecord open(ModelCluster cluster, long run) {
     return ((Reply.Run)
             cluster.order(new Request.OpenRun(run, RunSettings.of(4).withStandIns(true))))

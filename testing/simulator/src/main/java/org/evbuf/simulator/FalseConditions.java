@@ -1,6 +1,7 @@
 package org.evbuf.simulator;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -13,7 +14,12 @@ import org.evbuf.simulator.world.SeededRandom;
  * Has groups hear each other's conditions at random, so that ranges go to stand-ins and back far
  * more often than faults would send them. No promise may rest on a condition.
  */
-record FalseConditions(SeededRandom random) implements UnaryOperator<Packet> {
+record FalseConditions(Function<RulingMessage.Sender, Condition> lie)
+    implements UnaryOperator<Packet> {
+  FalseConditions(SeededRandom random) {
+    this(any -> random.pick(List.of(Condition.FIT, Condition.STOPPED)));
+  }
+
   @Override
   public Packet apply(Packet packet) {
     return packet.messages().stream().anyMatch(PeerMessage.OfRulings.class::isInstance)
@@ -27,7 +33,7 @@ record FalseConditions(SeededRandom random) implements UnaryOperator<Packet> {
     }
     RulingMessage truth = sent.message();
     RulingMessage.Sender from = truth.from();
-    Condition condition = random.pick(List.of(Condition.FIT, Condition.STOPPED));
+    Condition condition = lie.apply(from);
     RulingMessage.Sender liar =
         new RulingMessage.Sender(
             from.part(),

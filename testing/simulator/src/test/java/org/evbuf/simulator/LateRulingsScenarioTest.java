@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Role;
@@ -14,12 +15,10 @@ import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of seven nodes is killed. All are so slow that a put takes about half its deadline. */
 @Tag("slow")
 class LateRulingsScenarioTest {
-  private static final String BUG = "journal/bugs/kill-stalls-seven-starved-nodes.md";
   private static final int WIDTH = 4;
   private static final int GAP_MS = 40;
 
@@ -28,10 +27,13 @@ class LateRulingsScenarioTest {
   private static final int GAP_IN_STALL_MS = 500;
 
   /** Beside a steady trigger, bursts follow each other that put to so many new ranges at once. */
-  private record Load(int lagMs, int slowestSyncMs, int burstRanges) {}
+  private record Load(int lagMs, int slowestSyncMs, int burstRanges, int jumpRanges) {}
 
-  private static final Load STEADY = new Load(30, 100, 0);
-  private static final Load BURSTS = new Load(20, 120, 28);
+  private static final Load STEADY = new Load(30, 100, 0, 0);
+  private static final Load BURSTS = new Load(20, 120, 28, 0);
+
+  /** No pace foretells where each burst begins, so its puts wait for their rulings. */
+  private static final Load JUMPS = new Load(20, 80, 28, 1 << 20);
 
   @Test
   void withoutStandInsPutsAreSoonSavedAgain() {
@@ -40,15 +42,18 @@ class LateRulingsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
   void soAreSteadyPutsWithStandIns() {
     assertThat(longestStallMs(STEADY, true)).isLessThan(MAX_STALL_MS);
   }
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
   void soAreBurstsWithStandIns() {
     assertThat(longestStallMs(BURSTS, true)).isLessThan(MAX_STALL_MS);
+  }
+
+  @Test
+  void soAreBurstsWhoseNumbersJump() {
+    assertThat(longestStallMs(JUMPS, true)).isLessThan(MAX_STALL_MS);
   }
 
   /** A stall is a row of unsaved puts, from when the first is made until the last ends. */
@@ -60,7 +65,7 @@ class LateRulingsScenarioTest {
       simulation.network().lag(node.host(), load.lagMs);
       node.disk().setSlowestUs(1_000 * load.slowestSyncMs);
     }
-    Trigger trigger = new Trigger(scenario, load.burstRanges);
+    Trigger trigger = new Trigger(scenario, load);
     trigger.run(15_000);
     scenario.cluster.nodes().get(3).kill();
     trigger.stallEndMs = 0;
@@ -72,16 +77,17 @@ class LateRulingsScenarioTest {
   private static final class Trigger {
     private final Scenario scenario;
     private final CheckedClient readout;
-    private final int burstRanges;
+    private final Load load;
+    private final Random random = new Random(1);
     private final List<Pending<PutResult>> burst = new ArrayList<>();
     private long nextEvent;
     private long stallStartMs;
     private long stallEndMs;
     private long longestStallMs;
 
-    Trigger(Scenario scenario, int burstRanges) {
+    Trigger(Scenario scenario, Load load) {
       this.scenario = scenario;
-      this.burstRanges = burstRanges;
+      this.load = load;
       readout = scenario.simulation.newClient(Role.READOUT, 1_000);
     }
 
@@ -90,7 +96,8 @@ class LateRulingsScenarioTest {
         putAndAdvance(1);
         if (burst.stream().allMatch(Pending::ended)) {
           burst.clear();
-          while (burst.size() < burstRanges) {
+          nextEvent += (long) WIDTH * random.nextInt(1 + load.jumpRanges);
+          while (burst.size() < load.burstRanges) {
             burst.add(putAndAdvance(WIDTH));
           }
         }

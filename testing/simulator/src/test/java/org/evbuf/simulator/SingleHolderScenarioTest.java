@@ -8,6 +8,7 @@ import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.rulings.Condition;
 import org.evbuf.server.rulings.Part;
 import org.evbuf.server.rulings.RulingMessage;
 import org.evbuf.simulator.cluster.SimNode;
@@ -43,13 +44,14 @@ public class SingleHolderScenarioTest {
 
   @Test
   public void aRefereesLateAwayGivesTheStandInNothing() {
-    slot.followersOf(slot.home).get(0).kill();
-    scenario.pass(1_500);
+    network.distort(
+        new FalseConditions(from -> from.group() == slot.home ? Condition.SLOW : Condition.FIT));
     Runnable heal = stopCommitsOf(slot.referee);
     saveIn(slot.home, event);
     heal.run();
     scenario.pass(1_500);
 
+    slot.followersOf(slot.home).get(0).kill();
     slot.ownerOf(slot.home).kill();
     assertThat(slot.put(event + 1)).isNotEqualTo(Answer.SAVED);
   }

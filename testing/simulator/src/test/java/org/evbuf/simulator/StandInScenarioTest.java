@@ -90,6 +90,26 @@ class StandInScenarioTest {
     assertThat(late).allMatch(put -> wide.simulation.await(put).answer() == Answer.SAVED);
   }
 
+  /** A round takes 22 s, and a node often has no range for 5 s. */
+  @Test
+  void aSlowTriggersFirstRoundIsNotRuledAtItsStart() {
+    Scenario wide = new Scenario(new Simulation(1, Layout.of(7, 8), null), JudgedSlot.SETTINGS);
+    wide.pass(12_000);
+    int gapMs = 200;
+    List<Pending<PutResult>> late = new ArrayList<>();
+    for (int event = 0; event * gapMs < 30_000; event++) {
+      if (event * gapMs == 4_000) {
+        wide.followersOf(0).forEach(SimNode::kill);
+      }
+      Pending<PutResult> put = wide.readout.put(Scenario.key(event, 0), new byte[0]);
+      if (event * gapMs > 6_200) {
+        late.add(put);
+      }
+      wide.pass(gapMs);
+    }
+    assertThat(late).allMatch(put -> wide.simulation.await(put).answer() == Answer.SAVED);
+  }
+
   @Test
   void rangesMoveWithoutTheController() {
     scenario.save(slot.event(0));
@@ -209,31 +229,33 @@ class StandInScenarioTest {
   }
 
   @Test
-  void hashedNumbersAreSoonAllRuled() {
+  void numbersThatRiseInLongStepsAreSoonRuledAhead() {
     Random random = new Random(1);
-    assertThat(trigger(6_000, 2, random::nextLong)).allMatch(put -> put.answer == Answer.SAVED);
+    LongSupplier nanoseconds = () -> nextEvent += 1 + random.nextInt(4_000_000);
+    assertThat(trigger(6_000, 2, nanoseconds)).allMatch(put -> put.answer == Answer.SAVED);
     long waited = count(CoverageMark.PUT_AWAITED_RULING);
-    assertThat(trigger(1_000, 2, random::nextLong)).allMatch(put -> put.answer == Answer.SAVED);
+    assertThat(trigger(1_000, 2, nanoseconds)).allMatch(put -> put.answer == Answer.SAVED);
     assertThat(count(CoverageMark.PUT_AWAITED_RULING)).isEqualTo(waited);
+
+    slot.killMajorityOf(slot.home);
+    assertThat(trigger(4_000, 2, nanoseconds))
+        .filteredOn(put -> put.dueMs > 1_500)
+        .allMatch(put -> put.answer == Answer.SAVED);
   }
 
   @Test
-  void scatteredRulingsStopGrowingAtTheCapAndKeepTheirAways() {
+  void scatteredRulingsStopGrowingAndKeepTheirAways() {
     Runnable restart = slot.stop(slot.home);
     scenario.save(slot.event(0));
     restart.run();
     scenario.pass(12_000);
 
     int mostSpans = 0;
-    for (long round = 10; round < 7_000; round += 10) {
+    for (long round : new Random(1).longs(700, 10, 1L << 50).toArray()) {
       mostSpans = Math.max(mostSpans, slot.mostSpans());
       scenario.save(slot.event(round));
-      scenario.pass(450);
     }
-    assertThat(mostSpans).as("the cap of segments this small").isBetween(630, 650);
-    long waited = count(CoverageMark.PUT_AWAITED_RULING);
-    scenario.save(slot.event(1_000_000));
-    assertThat(count(CoverageMark.PUT_AWAITED_RULING)).isEqualTo(waited);
+    assertThat(mostSpans).as("a quarter of the cap of segments this small").isBetween(155, 165);
 
     scenario.cluster.nodes().forEach(SimNode::kill);
     scenario.cluster.nodes().forEach(SimNode::start);

@@ -6,6 +6,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.evbuf.client.PutResult;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Where a slot can't do without one of its three groups, though it should. Each has a control. */
+/** A slot must do without any one of its three groups. Each case has a control. */
 @Tag("slow")
 class StoppedPartnerScenarioTest {
   @Test
@@ -28,9 +29,6 @@ class StoppedPartnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/far-numbers-end-stand-ins.md",
-      withExceptions = AssertionFailedError.class)
   void aStandInTakesOverAfterABatchOfFarApartNumbers() {
     assertThat(answerOfStoppedHomeAfterBatch(1L << 40)).isEqualTo(Answer.SAVED);
   }
@@ -48,14 +46,71 @@ class StoppedPartnerScenarioTest {
   }
 
   @Test
+  void aStandInTakesOverEachOfManySeries() {
+    JudgedSlot slot = new JudgedSlot();
+    List<Answer> answers = List.of();
+    for (long round = 0; round < 40; round++) {
+      if (round == 20) {
+        slot.stop(slot.home);
+      }
+      long each = round;
+      answers = putAll(slot, LongStream.range(0, 16).map(series -> (series << 40) + each));
+      slot.scenario.pass(round < 20 ? 200 : 0);
+      round += round == 20 ? 15 : 0;
+    }
+    assertThat(answers).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  void aStandInTakesOverAfterAHundredHashedNumbers() {
+    assertThat(answersOfStoppedHomeAfterHashed(100)).containsOnly(Answer.SAVED);
+  }
+
+  /** A judge on these small nodes begins to merge its rulings at 160 spans. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hashed-numbers-wear-out-stand-ins.md",
+      withExceptions = AssertionError.class)
+  void aStandInTakesOverAfterAnyNumberOfHashedNumbers() {
+    assertThat(answersOfStoppedHomeAfterHashed(1_500)).containsOnly(Answer.SAVED);
+  }
+
+  private static List<Answer> answersOfStoppedHomeAfterHashed(int events) {
+    JudgedSlot slot = new JudgedSlot();
+    Random random = new Random(1);
+    for (int put = 0; put < events; put += 20) {
+      putAll(slot, random.longs(20, 0, 1L << 56));
+    }
+    slot.stop(slot.home);
+    return putAll(slot, random.longs(20, 0, 1L << 56));
+  }
+
+  private static List<Answer> putAll(JudgedSlot slot, LongStream rounds) {
+    Scenario scenario = slot.scenario;
+    return rounds
+        .mapToObj(round -> scenario.readout.put(Scenario.key(slot.event(round), 0), new byte[8]))
+        .toList()
+        .stream()
+        .map(put -> scenario.simulation.await(put).answer())
+        .toList();
+  }
+
+  @Test
+  void aStandInTakesAnyNumberOfHashedRanges() {
+    JudgedSlot slot = new JudgedSlot();
+    slot.stop(slot.home);
+    Random random = new Random(1);
+    for (int batch = 0; batch < 50; batch++) {
+      assertThat(putAll(slot, random.longs(20, 0, 1L << 56))).containsOnly(Answer.SAVED);
+    }
+  }
+
+  @Test
   void aStandInTakesAnyNumberOfConsecutiveRanges() {
     assertThat(firstRefusalOfStoppedHome(1)).isEqualTo(Answer.SAVED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stand-in-gives-up-at-its-cap.md",
-      withExceptions = AssertionFailedError.class)
   void aStandInTakesAnyNumberOfFarApartRanges() {
     assertThat(firstRefusalOfStoppedHome(1_000_000)).isEqualTo(Answer.SAVED);
   }
@@ -76,11 +131,21 @@ class StoppedPartnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stopped-stand-in-hides-a-home.md",
-      withExceptions = AssertionFailedError.class)
   void homesCountTwoRangesWithoutAStandIn() {
     assertThat(ledgerWithoutStandIn(2)).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stopped-stand-in-hides-unbegun-ranges.md",
+      withExceptions = AssertionFailedError.class)
+  void aHomeCountsARangeThatHasNotBegunWithoutItsStandIn() {
+    JudgedSlot slot = new JudgedSlot();
+    slot.stop(slot.standIn);
+    Simulation simulation = slot.scenario.simulation;
+    long first = slot.event(10);
+    assertThat(simulation.await(simulation.operator().ledger(RUN, first, first + 1)).answer())
+        .isEqualTo(Answer.OK);
   }
 
   private static Answer ledgerWithoutStandIn(int ranges) {
@@ -111,9 +176,6 @@ class StoppedPartnerScenarioTest {
 
   /** A gateway answers in order, so its writer's other fragments wait as long. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stopped-judges-delay-healthy-groups.md",
-      withExceptions = AssertionError.class)
   void anOfferToAHomeWhoseJudgesAreStoppedEndsSoon() {
     JudgedSlot slot = new JudgedSlot();
     assertThat(offerMsWithout(slot, slot.referee, slot.standIn)).isLessThan(400);
@@ -145,9 +207,6 @@ class StoppedPartnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/repair-puts-stand-ins-beside-their-homes.md",
-      withExceptions = AssertionFailedError.class)
   void norDoTheyOnceEachNodeHasBeenAwayInTurn() {
     Scenario scenario = sevenNodes();
     long exposed = 0;

@@ -122,7 +122,7 @@ public final class OwnerLocator {
       term = hint.term();
       NodeConnection named = connections.at(hint.address());
       named.allowRedial();
-      if (pacer.holds(named) || pacer.holdsRedial(named)) {
+      if (pacer.holds(named) || (pacer.holdsRedial(named) && !named.equals(owner))) {
         // Renewals may be following their group, and can't wait for a turn to dial.
         named.probe();
       }

@@ -40,20 +40,30 @@ public record RunPlacement(
 
   /** The groups that may have a share of the span, each with the first event that it may have. */
   public Map<Integer, Long> sharesOf(long firstEvent, long lastEvent) {
+    Map<Integer, Long> shares = new LinkedHashMap<>();
+    slotsOf(firstEvent, lastEvent)
+        .forEach(
+            (slot, event) -> {
+              shares.putIfAbsent(groups[slot], event);
+              shares.putIfAbsent(standIns[slot], event);
+            });
+    return shares;
+  }
+
+  /** The slots that have ranges in the span, each with its first event there, in that order. */
+  Map<Integer, Long> slotsOf(long firstEvent, long lastEvent) {
     long firstRange = placement.rangeOf(firstEvent);
     long furtherRanges = placement.rangeOf(lastEvent) - firstRange;
     // Two rounds' worth of ranges contain a whole round, which visits every group.
     long twoRounds = 2L * groups.length;
     long steps = Long.compareUnsigned(furtherRanges, twoRounds) < 0 ? furtherRanges : twoRounds;
-    Map<Integer, Long> shares = new LinkedHashMap<>();
+    Map<Integer, Long> slots = new LinkedHashMap<>();
     for (long step = 0; step <= steps; step++) {
       long range = firstRange + step;
-      int slot = placement.slotOfRange(range);
-      long event = step == 0 ? firstEvent : range * placement.rangeWidth();
-      shares.putIfAbsent(groups[slot], event);
-      shares.putIfAbsent(standIns[slot], event);
+      slots.putIfAbsent(
+          placement.slotOfRange(range), step == 0 ? firstEvent : range * placement.rangeWidth());
     }
-    return shares;
+    return slots;
   }
 
   /**

@@ -70,6 +70,10 @@ final class SeedCheck implements DeadlineTimer.Task {
   private boolean asking;
   private boolean askingHalf;
   private long askedMs;
+
+  /** The same time by {@link DeadlineTimer#listenedMs}. */
+  private long askedAtListenedMs;
+
   private long validMs;
   private long validUntilMs = Long.MAX_VALUE;
 
@@ -126,7 +130,7 @@ final class SeedCheck implements DeadlineTimer.Task {
   public boolean sweep(long nowMs) {
     if (nowMs >= validUntilMs) {
       for (NodeConnection seed : List.copyOf(awaited.keySet())) {
-        boolean stale = absent(seed) || Math.min(nowMs - askedMs, seed.quietMs()) >= REDIAL_MS;
+        boolean stale = absent(seed) || Math.min(awaitedMs(), seed.quietMs()) >= REDIAL_MS;
         if (stale && seed.dialledBefore(askedMs) && !seed.connecting()) {
           seed.hangUp();
         }
@@ -190,6 +194,7 @@ final class SeedCheck implements DeadlineTimer.Task {
     asking = true;
     askingHalf = seeds.size() < connections.seeds().size();
     askedMs = context.nowMs();
+    askedAtListenedMs = context.deadlines.listenedMs();
     seeds.forEach(this::ask);
   }
 
@@ -225,7 +230,11 @@ final class SeedCheck implements DeadlineTimer.Task {
 
   private boolean late(NodeConnection node) {
     boolean brief = absent(node) || connections.seeds().size() == 1;
-    return context.nowMs() - askedMs >= (brief ? SHORT_WAIT_MS : WAIT_MS);
+    return awaitedMs() >= (brief ? SHORT_WAIT_MS : WAIT_MS);
+  }
+
+  private long awaitedMs() {
+    return context.deadlines.listenedMs() - askedAtListenedMs;
   }
 
   private boolean mayYetAnswer(NodeConnection node) {

@@ -15,7 +15,6 @@ import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Action;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readouts that put without {@code prepare}, on 200 nodes that each own one group. */
 @Tag("slow")
@@ -62,9 +61,6 @@ class DialPacerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/starved-readout-does-not-recover.md",
-      withExceptions = AssertionError.class)
   void aClientThatHasLostAllItsLinksBeginsOnlyAFewHandshakes() {
     List<EvbufClient> readout = List.of(cluster.client());
     putRanges(readout, 0);
@@ -80,6 +76,9 @@ class DialPacerTest {
     assertThat(slow)
         .filteredOn(FakeNode::linked)
         .hasSizeLessThanOrEqualTo(DialPacer.MAX_HANDSHAKES);
+
+    cluster.loop.pass(5_000);
+    assertThat(results).hasSize(2 * NODES).allMatch(PutResult::saved);
   }
 
   @Test
