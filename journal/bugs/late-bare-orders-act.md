@@ -1,17 +1,15 @@
-# A stock Redis client's order can still act after the client has given it up
+# A stock Redis client's late mark or take-back acted again after it had been repeated
 
-Status: open
-
-Harm: wrong answer
-
-Meanwhile: Give orders through `EV.ORDER`, a library or the `evbuf` command.
+Status: fixed
 
 **Found by** the tester of suspected bugs, a model.
 
-**How it shows.** A proxy held redis-py's order past its timeout. A take-back then ended a newer claim, a mark closed newer events, and a close acted 6 s late. With the connection delayed too, a leave-out undid a put-back, and a resume undid a hold.
+**How it showed.** A proxy held redis-py's order past its timeout, and the operator repeated it by another way. The late take-back then ended a newer claim, and the late mark closed newer events.
 
-**Cause.** [The check of a bare order](../age-of-a-bare-order.md) goes by its connection's age, and covers only settings.
+**Cause.** [The check of a bare order](../age-of-a-bare-order.md) was the controller's, and so covered only settings.
 
-**What was weighed.** Nothing was built. Marks and take-backs could be checked likewise, which would refuse sound ones on every long-lived connection. If the connection is delayed too, the gateway sees just what it sees of a fresh order. Only refusing all bare orders covers that, and would break `redis-cli`.
+**Fix.** Each group's owner makes the same check of marks and take-backs. The tester's other three cases are [a limit](bare-order-has-no-age.md).
 
-**Test.** `LateOrdersTest.aBareMarkThatWasGivenUpAndRepeatedSparesNewerEvents` is expected to fail.
+**Cost.** A sound bare mark or take-back is refused once, with a hang-up, if its group has changed its owner since the connection opened. To avoid that, the orders' times would have to be replicated.
+
+**Tests.** `LateOrdersTest.aBareMarkThatWasGivenUpAndRepeatedSparesNewerEvents` and `soDoesABareTakeBackTheNextClaim`.

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order is held between its client and the gateway, and arrives after a later one. */
 @Timeout(300)
@@ -105,17 +104,31 @@ class LateOrdersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-bare-orders-act.md",
-      withExceptions = AssertionError.class)
   void aBareMarkThatWasGivenUpAndRepeatedSparesNewerEvents() throws Exception {
     try (Wire delayed = Wire.to(gateway);
         Wire repeated = Wire.to(gateway)) {
+      assertThat(delayed.ask("PING")).as("the gateway has the connection").isEqualTo("+PONG");
       assertThat(repeated.call("EV.INCOMPLETE", run, 0, 9)).isEqualTo(0L);
       put(5, 0);
       delayed.call("EV.INCOMPLETE", run, 0, 9);
+      assertThat(delayed.isAtEnd()).isTrue();
     }
     assertThat(later.ledger(run).join().filling()).isEqualTo(1);
+  }
+
+  @Test
+  void soDoesABareTakeBackTheNextClaim() throws Exception {
+    put(5, 0);
+    put(5, 1);
+    try (Wire delayed = Wire.to(gateway);
+        Wire worker = Wire.to(gateway)) {
+      assertThat(delayed.ask("PING")).as("the gateway has the connection").isEqualTo("+PONG");
+      assertThat((List<?>) worker.call("EV.CLAIM", "WAIT", 30_000, "RUN", run)).hasSize(1);
+      assertThat(later.takeBack(run, 5).join()).isPresent();
+      assertThat((List<?>) worker.call("EV.CLAIM", "WAIT", 30_000, "RUN", run)).hasSize(1);
+      assertThat(delayed.ask("EV.TAKEBACK " + run + " 5")).startsWith("-NO_MAJORITY Nothing");
+      assertThat(later.ledger(run).join().claimed()).isEqualTo(1);
+    }
   }
 
   @Test

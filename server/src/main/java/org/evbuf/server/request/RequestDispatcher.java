@@ -11,6 +11,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
@@ -22,6 +23,7 @@ import org.evbuf.server.cluster.Reporter;
 import org.evbuf.server.cluster.RollCall;
 import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.controller.RecentOrders;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Leadership;
@@ -276,6 +278,8 @@ public final class RequestDispatcher {
               caller.accept(owners.ownerOf(request.group()));
             }
           });
+    } else if (permit != null && !takesTurn(replica, permit.send)) {
+      caller.accept(new Reply.Refused(Answer.NO_MAJORITY, OrderOrigin.OVERTAKEN));
     } else if (request instanceof Request.MarkIncomplete mark) {
       mark(
           Objects.requireNonNull(replicas.ownerState(replica)),
@@ -293,6 +297,16 @@ public final class RequestDispatcher {
 
   private static boolean lacksVoters(Replica replica) {
     return replica instanceof EventReplica events && events.lacksVoters();
+  }
+
+  /** Notes a mark or a take-back, unless it may be a late send of one that has been repeated. */
+  private boolean takesTurn(Replica replica, Request.Ticketed send) {
+    RecentOrders recent = Objects.requireNonNull(replicas.ownerState(replica)).recentOrders;
+    boolean overtaken = recent.mayHaveOvertaken(send);
+    if (!overtaken) {
+      recent.onCarriedOut(send);
+    }
+    return !overtaken;
   }
 
   /**
