@@ -50,7 +50,7 @@ A writer introduces itself with a random number and the count of its connections
 |---|---|
 | The gateway waits some seconds for a writer to return, and then reports it | A gateway that is terminated just after its readouts would report none, and it can't see a return through another gateway |
 | The gateway reports at once, and the controller shows the record after 5 s | Chosen. The count of connections orders the news from different gateways |
-| The controller keeps a roster of open writers, with heartbeats | It alone would see a writer die together with its gateway. But it can't tell that from a gateway that is slow to restart |
+| The controller keeps a roster of open writers, with heartbeats | It alone would see a writer die together with its gateway. But it can't tell that from a gateway that is slow to restart. [Added in 0.15.0](bugs/writer-that-dies-with-its-gateway.md) all the same |
 
 A writer used to dial only for a fragment. An idle one would then stay on record after a broken connection, and one that died just after its first put was never known.
 So `writer` waits up to a second for its first dial, and an idle writer repeats its greeting each second.

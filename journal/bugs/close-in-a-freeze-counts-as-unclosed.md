@@ -13,6 +13,6 @@ Python writers that closed 0, 3 and 8 s into a real gateway's freeze were not li
 
 **Not taken.** Sending `CLOSED` on a new connection without waiting fails under TLS, whose handshake needs the gateway.
 
-**What no gateway can tell** from a death is a close that never reaches it: over a cut link, or after a batch's timeout has ended the connection.
+**What no gateway can tell** from a death is a close that never reaches it: over a cut link, or after a batch's timeout has ended the connection. That is [a limit](record-of-writers-has-bounds.md).
 
 **Tests.** `a_close_reaches_a_gateway_that_owes_an_answer`, in `test_sign_off.py` and `writer_test.cpp`.

@@ -1,5 +1,6 @@
 package org.evbuf.client;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.evbuf.protocol.WriterNews;
 
@@ -53,8 +54,11 @@ public interface Relay {
   /** Adds to the run's summary the offered fragments that their writer has given up. */
   void countGivenUp(long run, long refused, long inDoubt);
 
-  /** Tells the run's summary that a writer has gone without a close, or is back. */
+  /** Tells the run's summary of a writer, within a second or so. */
   void report(WriterNews news);
+
+  /** The same at once. It completes when the controller has it, which may be never. */
+  CompletableFuture<Void> reportNow(WriterNews news);
 
   /** Ends the puts that wait for stopped groups, because the caller's memory is short. */
   void giveUpStopped();

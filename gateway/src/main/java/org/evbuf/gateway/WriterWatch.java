@@ -1,20 +1,32 @@
 package org.evbuf.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.evbuf.client.Relay;
 import org.evbuf.protocol.RunSummary.UnclosedWriter;
 import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the run's summary of a writer whose connection ends before it has closed, and takes that
- * back when it connects again. Only the connection's thread calls it, but for {@link #onAnswered}.
+ * Tells the run's summary of a connection's writer: that it is there, again and again, and then
+ * that it has closed or has gone. Only the connection's thread calls it, but for {@link
+ * #onAnswered}.
  */
 final class WriterWatch {
+  /**
+   * The answer waits so long for the controller to hear of a start or a close, as this gateway may
+   * die the next moment. A library waits twice that.
+   */
+  private static final int RECORD_MS = 500;
+
   /** As it introduced itself. */
   private @Nullable WriterNews writer;
 
+  private Future<?> repeats = completedFuture(null);
   private boolean closed;
 
   // Guarded by this.
@@ -25,11 +37,10 @@ final class WriterWatch {
 
   static CompletableFuture<Result> introduce(Session session, Arguments arguments) {
     WriterNews writer =
-        new WriterNews(
+        WriterNews.closed(
             arguments.run(),
             arguments.number("writer", 1, Long.MAX_VALUE),
-            (int) arguments.number("connection", 1, Integer.MAX_VALUE),
-            Optional.empty());
+            (int) arguments.number("connection", 1, Integer.MAX_VALUE));
     Optional<Long> saved = Optional.empty();
     boolean closed = false;
     while (arguments.remaining() > 0) {
@@ -44,13 +55,31 @@ final class WriterWatch {
     if (watch.writer != null && !watch.writer.equals(writer)) {
       throw arguments.invalid("this connection has been introduced with other numbers");
     }
-    if (watch.writer == null && writer.connection() > 1) {
-      session.client.relay().report(writer);
+    saved.ifPresent(watch::onSaved);
+    if (watch.writer != null && (watch.closed || !closed)) {
+      return completedFuture(Result.OK);
     }
     watch.writer = writer;
     watch.closed = closed;
-    saved.ifPresent(watch::onSaved);
-    return CompletableFuture.completedFuture(Result.OK);
+    watch.repeats.cancel(false);
+    if (!closed) {
+      watch.repeats =
+          session.thread.scheduleWithFixedDelay(
+              () -> session.client.relay().report(watch.connected(writer, session)),
+              WriterNews.REPEAT_MS,
+              WriterNews.REPEAT_MS,
+              MILLISECONDS);
+    }
+    return session
+        .client
+        .relay()
+        .reportNow(closed ? writer : watch.connected(writer, session))
+        .thenApply(recorded -> Result.OK)
+        .completeOnTimeout(Result.OK, RECORD_MS, MILLISECONDS);
+  }
+
+  private synchronized WriterNews connected(WriterNews known, Session session) {
+    return known.connectedAs(new UnclosedWriter(session.name(), highestSaved));
   }
 
   synchronized void onOffered() {
@@ -67,6 +96,7 @@ final class WriterWatch {
   /** The report waits for the batches under way, which may yet be saved. */
   @SuppressWarnings("FutureReturnValueIgnored") // A report can't fail.
   synchronized void onDisconnected(Relay relay, String name) {
+    repeats.cancel(false);
     WriterNews known = writer;
     if (known != null && !closed) {
       lastAnswer.thenAccept(saved -> relay.report(known.endedAs(new UnclosedWriter(name, saved))));

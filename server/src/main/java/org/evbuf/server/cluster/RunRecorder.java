@@ -44,6 +44,7 @@ public final class RunRecorder {
   private final Space space;
   private final BusyGossip gossip;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final WriterSilences silences = new WriterSilences();
   private long updatedMs;
   private long surveyedMs;
   private long begunAtUpdate;
@@ -55,6 +56,7 @@ public final class RunRecorder {
   }
 
   void add(Request.ReportRefusals request, Consumer<Reply> caller) {
+    request.writers().forEach(silences::onNews);
     waiting.add(new Waiting(request, caller));
   }
 
@@ -62,7 +64,9 @@ public final class RunRecorder {
   void tick(ControllerReplica replica, Supplier<List<Reply.Heard>> reports) {
     followSaved(replica);
     long sinceMs = Math.abs(clockMs.getAsLong() - updatedMs);
-    if (!replica.serving() || !space.fitsControl()) {
+    boolean listening = replica.serving() && space.fitsControl();
+    silences.tick(listening);
+    if (!listening) {
       while (!waiting.isEmpty()) {
         waiting.remove().caller.accept(Refusals.CHANGING_OWNER);
       }
@@ -88,8 +92,13 @@ public final class RunRecorder {
     surveyedMs = clockMs.getAsLong();
     List<Reply.Heard> heard = reports.get();
     return (sinceMs >= IDLE_SAVE_MS && RunSummaries.needsUpdates(records.map()))
+        || !silentWriters(records).isEmpty()
         || begun(heard) != begunAtUpdate
         || !spacings(records, heard).isEmpty();
+  }
+
+  private List<Long> silentWriters(MapMachine records) {
+    return silences.silentAmong(records.summaries().connectedWriters());
   }
 
   private static long begun(List<Reply.Heard> reports) {
@@ -141,7 +150,8 @@ public final class RunRecorder {
             taken.stream().map(each -> each.request.report()).toList(),
             spacings(replica.records(), reports),
             gossip.uptime(),
-            writers),
+            writers,
+            silentWriters(replica.records())),
         Unpooled.EMPTY_BUFFER,
         outcome -> taken.forEach(each -> each.caller.accept(outcome)));
   }

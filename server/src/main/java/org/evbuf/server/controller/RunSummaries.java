@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
@@ -65,7 +66,8 @@ public final class RunSummaries {
       List<RefusalReport> reports,
       List<Spacing> spacings,
       Uptime uptime,
-      List<WriterNews> writers) {
+      List<WriterNews> writers,
+      List<Long> silentWriters) {
     public static final Codec<Update> CODEC = Codec.of(Update.class);
 
     @FormerComponents(before = 4)
@@ -76,6 +78,17 @@ public final class RunSummaries {
     @FormerComponents(before = 8)
     Update(long nowMs, BusyTime busyTime, List<RefusalReport> reports, List<Spacing> spacings) {
       this(nowMs, busyTime, reports, spacings, Uptime.UNKNOWN, List.of());
+    }
+
+    @FormerComponents(before = 12)
+    Update(
+        long nowMs,
+        BusyTime busyTime,
+        List<RefusalReport> reports,
+        List<Spacing> spacings,
+        Uptime uptime,
+        List<WriterNews> writers) {
+      this(nowMs, busyTime, reports, spacings, uptime, writers, List.of());
     }
   }
 
@@ -101,6 +114,10 @@ public final class RunSummaries {
   /** The {@link UnclosedWriters}. */
   @Tag(3)
   public record Writers(List<UnclosedWriters.Ended> ended) implements Saved {}
+
+  /** Those of them that are still connected. */
+  @Tag(5)
+  public record ConnectedWriters(List<UnclosedWriters.Ended> writers) implements Saved {}
 
   /**
    * A run, with what the cluster's busy time was at its start and at its stop. Disk formats before
@@ -253,6 +270,14 @@ public final class RunSummaries {
         }
       };
 
+  private final Item connectedItem =
+      new Item() {
+        @Override
+        public void write(ByteBuf out) {
+          writeItem(out, new ConnectedWriters(unclosed.allConnected()));
+        }
+      };
+
   RunSummaries(IncrementalSnapshot snapshot) {
     this.snapshot = snapshot;
   }
@@ -287,6 +312,10 @@ public final class RunSummaries {
   /** The sum over all runs. */
   public RefusalCounts refused() {
     return refused;
+  }
+
+  public List<Long> connectedWriters() {
+    return unclosed.allConnected().stream().map(UnclosedWriters.Ended::writer).toList();
   }
 
   public RunSummary of(RunRecord record, long askedMs) {
@@ -355,12 +384,24 @@ public final class RunSummaries {
       }
     }
     update.spacings.forEach(later -> save(itemOf(later.run).run.followedBy(later.seen)));
+    applyToWriters(update, map);
+  }
+
+  private void applyToWriters(Update update, ClusterMap map) {
+    LongConsumer onUnlisted = run -> save(itemOf(run).run.plusUnlisted());
+    update.silentWriters.forEach(writer -> unclosed.onSilent(writer, onUnlisted));
     for (WriterNews news : update.writers) {
-      if (map.run(news.run()).isPresent() && isNew(news.writer(), news.sequence())) {
+      // Only the news that a writer is connected is repeated.
+      if (map.run(news.run()).isPresent()
+          && noteReport(news.writer(), news.sequence())
+              < news.sequence() + (news.connected() ? 1 : 0)) {
         itemOf(news.run());
-        unclosed.apply(news, nowMs, run -> save(itemOf(run).run.plusUnlisted()));
-        snapshot.touch(writersItem);
+        unclosed.apply(news, nowMs, onUnlisted);
       }
+    }
+    if (!update.writers.isEmpty() || !update.silentWriters.isEmpty()) {
+      snapshot.touch(writersItem);
+      snapshot.touch(connectedItem);
     }
   }
 
@@ -397,12 +438,17 @@ public final class RunSummaries {
   }
 
   private boolean isNew(long source, long sequence) {
+    return sequence > noteReport(source, sequence);
+  }
+
+  /** Returns the source's highest sequence number before this one. */
+  private long noteReport(long source, long sequence) {
     long last = Objects.requireNonNullElse(lastReports.remove(source), Long.MIN_VALUE);
     lastReports.put(source, Math.max(last, sequence));
     if (lastReports.size() > MAX_CLIENTS) {
       lastReports.remove(lastReports.keySet().iterator().next());
     }
-    return sequence > last;
+    return last;
   }
 
   private RunItem itemOf(long run) {
@@ -445,6 +491,9 @@ public final class RunSummaries {
     } else if (saved instanceof Writers writers) {
       unclosed.replaceAll(writers.ended);
       return writersItem;
+    } else if (saved instanceof ConnectedWriters connected) {
+      unclosed.replaceConnected(connected.writers);
+      return connectedItem;
     }
     Clocks clocks = (Clocks) saved;
     nowMs = clocks.nowMs;
@@ -460,7 +509,7 @@ public final class RunSummaries {
   Stream<Item> items() {
     return nowMs == 0
         ? Stream.of()
-        : Stream.concat(Stream.of(clocksItem, writersItem), runs.values().stream());
+        : Stream.concat(Stream.of(clocksItem, writersItem, connectedItem), runs.values().stream());
   }
 
   long snapshotBytes() {
@@ -472,6 +521,8 @@ public final class RunSummaries {
   long digest() {
     return runs.values().stream()
         .mapToLong(item -> item.run.hashCode())
-        .reduce(Objects.hash(clocks(), unclosed.all()), (digest, run) -> 31 * digest + run);
+        .reduce(
+            Objects.hash(clocks(), unclosed.all(), unclosed.allConnected()),
+            (digest, run) -> 31 * digest + run);
   }
 }

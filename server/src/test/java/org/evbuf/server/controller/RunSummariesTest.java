@@ -49,6 +49,34 @@ class RunSummariesTest {
   }
 
   @Test
+  void aSilentWriterIsListedUntilItsGatewaySpeaksAgainAlsoAfterACheckpoint() {
+    hear(back(7, 1), back(8, 1), WriterNews.closed(RUN, 8, 1), back(8, 1));
+    ByteBuf saved = Unpooled.buffer();
+    machine.items().forEach(item -> item.write(saved));
+    assertThat((long) saved.readableBytes()).isLessThanOrEqualTo(machine.snapshotBytes());
+    MapMachine loaded = MapMachineTest.holding(ClusterMap.NONE);
+    while (saved.isReadable()) {
+      loaded.readItem(saved);
+    }
+    assertThat(loaded.summaries().connectedWriters()).containsExactly(7L);
+    assertThat(summary(machine, LATER_MS).unclosed()).isZero();
+
+    Update silence =
+        new Update(
+            LATER_MS,
+            BusyTime.NONE,
+            List.of(),
+            List.of(),
+            Uptime.UNKNOWN,
+            List.of(),
+            List.of(7L, 8L));
+    machine.apply(Update.CODEC.encode(silence), 0);
+    assertThat(summary(machine, LATER_MS).unclosed()).isOne();
+    hear(back(7, 1));
+    assertThat(summary(machine, LATER_MS).unclosed()).isZero();
+  }
+
+  @Test
   void theOldestWritersAreOnlyCountedAndACheckpointHoldsAll() {
     for (int writer = 1; writer <= MAX_LISTED + 10; writer++) {
       hear(ended(writer, 1));
@@ -113,7 +141,8 @@ class RunSummariesTest {
   }
 
   private static WriterNews back(long writer, int connection) {
-    return new WriterNews(RUN, writer, connection, Optional.empty());
+    return WriterNews.closed(RUN, writer, connection)
+        .connectedAs(new UnclosedWriter("connected", Optional.empty()));
   }
 
   /** With the longest name. */

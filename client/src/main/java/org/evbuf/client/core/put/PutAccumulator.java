@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -138,6 +139,11 @@ public final class PutAccumulator implements Relay {
   @Override
   public void report(WriterNews news) {
     refusals.report(news);
+  }
+
+  @Override
+  public CompletableFuture<Void> reportNow(WriterNews news) {
+    return refusals.reportNow(news);
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.evbuf.client.core.put;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +54,7 @@ public final class RefusalReporter {
   private CompletableFuture<Void> allReported = CompletableFuture.completedFuture(null);
 
   private volatile boolean flushing;
+  private volatile boolean urgent;
   private long sequence;
 
   /** What was gathered last. The first is sent as it is until the controller has answered. */
@@ -106,7 +106,15 @@ public final class RefusalReporter {
             unsentWriters,
             news.writer(),
             news,
-            BinaryOperator.maxBy(Comparator.comparingLong(WriterNews::sequence))));
+            (first, next) -> next.sequence() >= first.sequence() ? next : first));
+  }
+
+  /** Any thread may call it. */
+  synchronized CompletableFuture<Void> reportNow(WriterNews news) {
+    report(news);
+    urgent = true;
+    context.post(this::send, () -> {});
+    return allReported.copy();
   }
 
   private void sendSoonIf(boolean first) {
@@ -138,6 +146,7 @@ public final class RefusalReporter {
   }
 
   private synchronized void gather() {
+    urgent = false;
     while (!unsent.isEmpty() || !unsentWriters.isEmpty()) {
       List<RefusalReport.OfRun> runs = new ArrayList<>();
       while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
@@ -192,7 +201,7 @@ public final class RefusalReporter {
       unanswered.remove();
     }
     if (!finishIfAllReported()) {
-      boolean atOnce = settled && (flushing || !unanswered.isEmpty());
+      boolean atOnce = settled && (flushing || urgent || !unanswered.isEmpty());
       timer.fireBy(context.nowMs() + (atOnce ? 0 : GATHER_MS));
     }
   }
