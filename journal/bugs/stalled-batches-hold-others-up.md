@@ -1,15 +1,17 @@
-# Many senders that stop inside large batches hold other batches up
+# Many senders that stopped inside large batches held other batches up
 
-Status: open
-
-Harm: stall
+Status: fixed
 
 **Found by** the fixer of [the case of headers alone](headers-hold-batches-up.md), a model.
 
-**How it shows.** 400 connections each sent the first 10 KB of a batch of 4,096 fragments, and no more. Another batch at that gateway waited for 24 s. Nothing is lost.
+**How it showed.** 400 connections each sent the first 10 KB of a batch of 4,096 fragments, and no more. Another batch at that gateway waited for 24 s. Nothing was lost.
 
-**Cause.** Each books 3 MB, so some 44 fill the gateway. Only at its turn is a batch read further and found silent, and 2 to 4 s later it is closed.
+**Cause.** Each booked 3 MB, so some 44 filled the gateway. Only at its turn was a batch found silent, and only its closing, 2 to 4 s later, freed the room.
 
-**Considered.** Holding more than 8 KiB of each waiting batch would let 4,096 connections fill the memory. A shorter patience would close healthy senders on a busy machine.
+**Fix.** Once memory is half used, a batch that is silent for 50 ms keeps only what it has sent. If it goes on, it asks for the rest again, ahead of new batches. A pause costs a healthy sender only that turn, so the patience can be far shorter than for a closing.
 
-**Test.** `OwnTroubleTest.norForBatchesThatStopAfterTheirStart`, which is expected to fail.
+**Not taken.** Holding more of each waiting batch would let 4,096 connections fill the memory. Taking room word by word lets healthy batches wait for each other.
+
+**Cost.** A batch that has paused, and then finds no room for its rest for 2 to 4 s, is closed. Such batches could otherwise hold all memory. Bytes that stalled senders have really sent are [a limit](stalled-senders-hold-what-they-sent.md).
+
+**Tests.** `OwnTroubleTest.norForBatchesThatStopAfterTheirStart`, and the three on pauses beside it.

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,9 +72,16 @@ final class CommandReader implements RespParser.Listener {
   /** What is left of that room, once it has. */
   private int roomBytes;
 
+  /** The part of the room that its fragments so far have used for what the client will hold. */
+  private int prepaidBytes;
+
   private @Nullable Result refusal;
   private byte[] word = EMPTY;
   private int filled;
+
+  /** What has yet to come of a word that is kept. */
+  private int unfilled;
+
   private Map<Integer, Command.Digest> digests = Map.of();
 
   /** Stands in for {@link #word} while a value that can't be kept streams past. */
@@ -105,8 +113,26 @@ final class CommandReader implements RespParser.Listener {
   }
 
   void onRoomTaken() {
-    roomBytes = wantedBytes;
+    roomBytes = wantedBytes - prepaidBytes - unfilled;
+    bytes += prepaidBytes + unfilled;
+    word = unfilled == 0 ? word : Arrays.copyOf(word, filled + unfilled);
     wantedBytes = 0;
+  }
+
+  /** Whether the command being read has room for more than has arrived. */
+  boolean hasBookedRoom() {
+    return wantedBytes == 0 && roomBytes + prepaidBytes + unfilled > MemoryBudget.SMALL_BYTES;
+  }
+
+  /**
+   * Keeps only what has arrived. The command wants the rest of its room again before it goes on.
+   */
+  void giveBackRoom() {
+    wantedBytes = roomBytes + prepaidBytes + unfilled;
+    roomBytes = 0;
+    bytes -= prepaidBytes + unfilled;
+    word = unfilled == 0 ? word : Arrays.copyOf(word, filled);
+    memory.release(wantedBytes);
   }
 
   /** Whether the command being read holds memory that others could be waiting for. */
@@ -125,6 +151,8 @@ final class CommandReader implements RespParser.Listener {
     bytes = 0;
     roomBytes = 0;
     wantedBytes = 0;
+    prepaidBytes = 0;
+    unfilled = 0;
     sizeBytes = 0;
     verb = null;
     words = List.of();
@@ -162,6 +190,7 @@ final class CommandReader implements RespParser.Listener {
     int paid = payFromRoom(length);
     if (tryTake(costOfWord(length) - paid)) {
       word = new byte[length];
+      unfilled = length;
     } else if (!session.isAuthenticated()) {
       refuse(Session.NOT_AUTHENTICATED);
     } else if (isAtFragmentsValue()) {
@@ -182,6 +211,7 @@ final class CommandReader implements RespParser.Listener {
     int paid = Math.min(roomBytes, costOfWord(Math.min(length, KEY_BYTES)));
     roomBytes -= paid;
     bytes += paid;
+    prepaidBytes += isAtFragmentsValue() ? Math.min(paid, PUT_OVERHEAD_BYTES) : 0;
     return paid;
   }
 
@@ -240,6 +270,7 @@ final class CommandReader implements RespParser.Listener {
       hasher.putBytes(ByteBufUtil.getBytes(in.readSlice(length)));
     } else if (refusal == null) {
       in.readBytes(word, filled, length);
+      unfilled -= length;
     } else {
       in.skipBytes(length);
     }

@@ -134,6 +134,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void closeIfInTheWay() {
     if (owedBytes > 0 && reader.holdsRoom() && memory.isAwaited()) {
       close("it sends its command too slowly, while others wait for memory");
+    } else if (inlet.holdsAndWaits()) {
+      // Batches that have paused could otherwise hold all memory, and wait for each other.
+      close("it paused inside a batch, for whose rest there is now no memory");
     }
     owedBytes = reader.holdsRoom() && channel.config().isAutoRead() ? LEAST_BYTES_PER_CHECK : 0;
   }

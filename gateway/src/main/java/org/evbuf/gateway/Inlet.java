@@ -1,5 +1,7 @@
 package org.evbuf.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -24,12 +26,18 @@ final class Inlet extends ChannelInboundHandlerAdapter {
   /** A start and one of these for each of 4,096 waiting connections leave room for a batch. */
   private static final int MAX_HELD_READ_BYTES = 24 << 10;
 
+  /** A sender that is silent so long gives its booked room back, which costs it only a new turn. */
+  private static final int SILENT_MS = 50;
+
   private final MemoryBudget memory;
   private final CommandReader reader;
   private final IntConsumer onReceived;
   private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>();
   private MemoryBudget.@Nullable Turn turn;
+  private MemoryBudget.@Nullable Turn checkedTurn;
   private long countedBytes;
+  private long reads;
+  private boolean watchingForSilence;
 
   Inlet(MemoryBudget memory, CommandReader reader, IntConsumer onReceived) {
     this.memory = memory;
@@ -57,10 +65,18 @@ final class Inlet extends ChannelInboundHandlerAdapter {
     return turn != null;
   }
 
+  /** Whether it has waited for more room since the last call, and holds some all the while. */
+  boolean holdsAndWaits() {
+    boolean sameWait = turn != null && turn.equals(checkedTurn);
+    checkedTurn = turn;
+    return sameWait && reader.holdsRoom();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
     onReceived.accept(bytes.readableBytes());
+    reads++;
     unparsed.add(bytes);
     passOn(context);
   }
@@ -69,6 +85,28 @@ final class Inlet extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     count(context.channel().isActive() && reader.isInsideCommand() ? heldBytes() : 0);
     context.fireChannelReadComplete();
+    watchForSilence(context);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The check ends with the command.
+  private void watchForSilence(ChannelHandlerContext context) {
+    if (watchingForSilence || !reader.hasBookedRoom()) {
+      return;
+    }
+    watchingForSilence = true;
+    long readsBefore = reads;
+    Runnable check =
+        () -> {
+          watchingForSilence = false;
+          if (reads == readsBefore
+              && memory.isHalfUsed()
+              && reader.hasBookedRoom()
+              && context.channel().config().isAutoRead()) {
+            reader.giveBackRoom();
+          }
+          watchForSilence(context);
+        };
+    context.executor().schedule(check, SILENT_MS, MILLISECONDS);
   }
 
   @Override
@@ -104,7 +142,10 @@ final class Inlet extends ChannelInboundHandlerAdapter {
 
   private void askForRoom(ChannelHandlerContext context, int bytes) {
     turn =
-        memory.takeForKeys(bytes, () -> context.executor().execute(() -> onTurn(context, bytes)));
+        memory.takeForKeys(
+            bytes,
+            reader.holdsRoom(),
+            () -> context.executor().execute(() -> onTurn(context, bytes)));
     if (turn == null) {
       reader.onRoomTaken();
     } else {

@@ -1,7 +1,7 @@
 package org.evbuf.gateway;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.EvbufException;
@@ -33,7 +33,7 @@ final class MemoryBudget {
   /** A batch's place among those that wait for room. */
   record Turn(int bytes, Runnable onTaken) {}
 
-  private final Queue<Turn> turns = new ConcurrentLinkedQueue<>();
+  private final Deque<Turn> turns = new ConcurrentLinkedDeque<>();
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -87,20 +87,29 @@ final class MemoryBudget {
   /**
    * Takes the room for a batch's keys, after the batches that have asked before.
    *
+   * @param begun whether it holds memory already, and so goes first
    * @param onTaken runs on any thread, and only if the batch has had to wait
    * @return null if it has been taken at once
    */
-  @Nullable Turn takeForKeys(int bytes, Runnable onTaken) {
+  @Nullable Turn takeForKeys(int bytes, boolean begun, Runnable onTaken) {
     if (bytes <= SMALL_BYTES) {
       take(bytes);
       return null;
-    } else if (turns.isEmpty() && tryTakeForKeys(bytes)) {
+    } else if ((begun || turns.isEmpty()) && tryTakeForKeys(bytes)) {
       return null;
     }
     Turn turn = new Turn(bytes, onTaken);
-    turns.add(turn);
-    serveTurns();
+    enqueue(turn, begun);
     return turn;
+  }
+
+  private synchronized void enqueue(Turn turn, boolean first) {
+    if (first) {
+      turns.addFirst(turn);
+    } else {
+      turns.addLast(turn);
+    }
+    serveTurns();
   }
 
   /** It may be too late, and then the turn's {@code onTaken} runs all the same. */

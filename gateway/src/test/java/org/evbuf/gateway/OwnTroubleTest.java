@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that runs out of memory, or loses a thread or a connection, on a real cluster. */
 @Timeout(120)
@@ -93,12 +92,10 @@ class OwnTroubleTest {
   }
 
   @Test
-  void batchesWaitInTurnAndAHolderThatSendsNothingIsClosed() throws Exception {
+  void batchesWaitInTurnAndAHolderThatPausesLetsOthersPass() throws Exception {
     saveEvent(1, 10);
-    String fullBatch =
-        Wire.encode((Object[]) ("EV.MPUT " + run + " 1 0 x".repeat(4096)).split(" "));
     String smallBatch = Wire.encode((Object[]) ("EV.MPUT " + run + " 2 0 x".repeat(9)).split(" "));
-    String start = fullBatch.substring(0, HEADER.length() + Inlet.START_BYTES);
+    String start = fullBatch().substring(0, HEADER.length() + Inlet.START_BYTES);
     try (Gateway gateway = Gateway.start(options.withPatience(Duration.ofHours(1)));
         Wire silent = Wire.to(gateway);
         Wire large = Wire.to(gateway);
@@ -108,16 +105,66 @@ class OwnTroubleTest {
       deliver(gateway, silent, start);
       deliver(gateway, large, start);
       deliver(gateway, small, Wire.encode("PING") + smallBatch + Wire.encode("PING"));
-      large.write(fullBatch.substring(start.length()));
+      large.write(fullBatch().substring(start.length()));
 
       assertThat(small.read()).isEqualTo("+PONG");
       assertThat(small.read()).isEqualTo(Collections.nCopies(9, "+SAVED"));
-      assertThat(gateway.counts().droppedConnections.sum()).as("before its turn").isOne();
       assertThat(small.read()).isEqualTo("+PONG");
       assertThat(large.read()).isEqualTo(Collections.nCopies(4096, "+SAVED"));
-      assertThat(silent.isAtEnd()).isTrue();
+      silent.write(fullBatch().substring(start.length()));
+      assertThat(silent.read()).isEqualTo(Collections.nCopies(4096, "+SAVED"));
       awaitHeldBytes(gateway, allButOneBatch);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchThatHasPausedIsClosedIfOthersOrItsOwnRestFindNoRoom(boolean goesOn) throws Exception {
+    saveEvent(1, 10);
+    int pausesAt = fullBatch().length() / 2;
+    try (Gateway gateway = Gateway.start(options.withPatience(Duration.ofHours(1)));
+        Wire paused = Wire.to(gateway);
+        Wire other = Wire.to(gateway)) {
+      long allButOneBatch = options.memoryBytes() + (3L << 20);
+      gateway.memory.take(allButOneBatch);
+      deliver(gateway, paused, fullBatch().substring(0, pausesAt));
+      while (gateway.heldBytes() > allButOneBatch + (1 << 20)) {
+        Thread.sleep(10);
+      }
+      gateway.memory.take(1 << 20);
+      (goesOn ? paused : other).write(fullBatch().substring(goesOn ? pausesAt : 0));
+      while (gateway.counts().droppedConnections.sum() == 0) {
+        Thread.sleep(10);
+      }
+      gateway.memory.release(1 << 20);
+      other.write(goesOn ? fullBatch() : "");
+      assertThat(other.read()).isEqualTo(Collections.nCopies(4096, "+SAVED"));
+      awaitHeldBytes(gateway, allButOneBatch);
+    }
+  }
+
+  @Test
+  void aPutThatPausesInsideAValueHoldsOnlyItsStartAndGoesOnWhole() throws Exception {
+    saveEvent(1, 10);
+    String value = "0123456789".repeat(50_000);
+    String put = Wire.encode("EV.PUT", run, 2, 0, value);
+    try (Gateway gateway = Gateway.start(options);
+        Wire paused = Wire.to(gateway)) {
+      long half = options.memoryBytes() / 2;
+      gateway.memory.take(half);
+      deliver(gateway, paused, put.substring(0, 10_000));
+      while (gateway.heldBytes() > half + 20_000) {
+        Thread.sleep(10);
+      }
+      paused.write(put.substring(10_000));
+      assertThat(paused.read()).isEqualTo("+SAVED");
+      assertThat(paused.call("EV.GET", run, 2, 0)).isEqualTo(value);
+      awaitHeldBytes(gateway, half);
+    }
+  }
+
+  private String fullBatch() {
+    return Wire.encode((Object[]) ("EV.MPUT " + run + " 1 0 x".repeat(4096)).split(" "));
   }
 
   @Test
@@ -126,9 +173,6 @@ class OwnTroubleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stalled-batches-hold-others-up.md",
-      withExceptions = AssertionError.class)
   void norForBatchesThatStopAfterTheirStart() throws Exception {
     String words = "$1\r\n1\r\n".repeat(Inlet.START_BYTES).substring(0, Inlet.START_BYTES);
     assertAWholeBatchPassesThreeThatStopAfter(HEADER + words);

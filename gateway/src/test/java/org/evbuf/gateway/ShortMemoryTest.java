@@ -59,7 +59,7 @@ class ShortMemoryTest {
   void aBatchDoesNotWaitForTheMemoryOfBatchesThatWait() {
     MemoryBudget memory = new MemoryBudget(LIMIT_BYTES);
     memory.addUnparsed(2L * LIMIT_BYTES);
-    assertThat(memory.takeForKeys(1 << 20, () -> {})).isNull();
+    assertThat(memory.takeForKeys(1 << 20, false, () -> {})).isNull();
   }
 
   @Test
