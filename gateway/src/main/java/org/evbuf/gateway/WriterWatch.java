@@ -99,7 +99,8 @@ final class WriterWatch {
     repeats.cancel(false);
     WriterNews known = writer;
     if (known != null && !closed) {
-      lastAnswer.thenAccept(saved -> relay.report(known.endedAs(new UnclosedWriter(name, saved))));
+      lastAnswer.thenAccept(
+          saved -> relay.reportNow(known.endedAs(new UnclosedWriter(name, saved))));
     }
     disconnected = true;
     endIfAllAnswered();
