@@ -12,6 +12,10 @@ Meanwhile: Give such a filter one slot a process, since its handlers can't run s
 
 **Cause.** Each heartbeat needs the lock several times, and waits behind all handlers each time.
 
-**What was weighed.** Neither was built. Handlers could send heartbeats between events, which doesn't help one that makes many calls. A helper process could send them, but must tell a paused worker from a busy one.
+**What was weighed.** None of these was built.
+
+- Handlers could send heartbeats between events, or wait to begin while one is overdue. Neither helps once many are under way, as when each first reads a file, or makes many calls.
+- Many heartbeat threads would win the lock more often, but only by chance, since Python gives no thread priority.
+- A helper process could send them. But it can't tell many short calls from an interpreter that hangs. So the gateway would go on claiming ahead for a worker that can give nothing back, which breaks `AHEAD`.
 
 **Test.** `HeldLocksTest.shortNativeCallsOfManyHandlersLeaveTheHeartbeatGoing` is expected to fail.

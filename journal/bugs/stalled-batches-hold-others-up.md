@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** Once memory is half used, a batch that is silent for 50 ms keeps only what it has sent. If it goes on, it asks for the rest again, ahead of new batches. A pause costs a healthy sender only that turn, so the patience can be far shorter than for a closing.
 
+Behind 400 such starts, a batch of 500 was answered in 0.9 s, where 0.14.0 took 14 s. Sent 0.3 s after them, most of its fragments got `FULL OVERLOADED`; sent after 1.5 s, all were saved in 0.2 s. Behind 400 that lacked only their last bytes it took 4 s, and not 26. Each is one run.
+
 **Not taken.** Holding more of each waiting batch would let 4,096 connections fill the memory. Taking room word by word lets healthy batches wait for each other.
 
 **Cost.** A batch that has paused, and then finds no room for its rest for 2 to 4 s, is closed. Such batches could otherwise hold all memory. Bytes that stalled senders have really sent are [a limit](stalled-senders-hold-what-they-sent.md).
