@@ -111,6 +111,13 @@ final class SalvageCommand extends ClientCommand {
             shutOut,
             loss -> admin.salvage(loss.heir(), loss.group(), last.voteless(loss.group()), survey));
     output.print(outcome.text(), outcome);
+    if (!outcome.salvaged.isEmpty()) {
+      boolean ofController = outcome.salvaged.get(0).group() == ClusterMap.CONTROLLER;
+      UnlistedLosses.ofClosedRuns(survey.map()).ifPresent(Output::note);
+      if (ofController) {
+        Output.note(UnlistedLosses.ofForgottenRuns(survey.map(), admin.survey().join()));
+      }
+    }
     if (!outcome.refused.isEmpty()) {
       Output.note("run it again, to see what is left to salvage");
     }

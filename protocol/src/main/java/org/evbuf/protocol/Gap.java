@@ -15,6 +15,9 @@ import java.util.List;
  */
 public record Gap(
     int group, long salvagedMs, long builtFrom, long firstEvent, Placement placement, int slot) {
+  /** A salvage lists the gaps of all unclosed runs, and of so many of the highest closed ones. */
+  public static final int LISTED_CLOSED_RUNS = 32;
+
   /** Event numbers, unsigned, with both ends. */
   public record Range(long firstEvent, long lastEvent) {}
 

@@ -111,7 +111,8 @@ public final class RollCall {
                     .filter(node -> node.id() != peers.selfId())
                     .map(ClusterMap.Node::address))
             .flatMap(addresses -> addresses)
-            .filter(address -> !address.isEmpty())
+            .filter(
+                address -> !address.isEmpty() && !address.equals(peers.addressOf(peers.selfId())))
             .distinct()
             .toList();
     answered.clear();

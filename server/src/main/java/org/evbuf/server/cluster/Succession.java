@@ -15,6 +15,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
 import org.evbuf.server.peer.PeerMessage;
@@ -107,11 +108,14 @@ public final class Succession {
   }
 
   public void salvageController(Request.SalvageController request, Consumer<Reply> caller) {
-    ClusterMap newest = ClusterMap.CODEC.decode(request.newestMap());
-    Reply refusal =
-        newest.lineage().id() > cachedMap.map().lineage().id()
-            ? Refusals.FORMER_LINEAGE
-            : refusalToSalvage(ClusterMap.CONTROLLER, request.voteless());
+    ClusterMap newest;
+    try {
+      newest = ClusterMap.CODEC.decode(request.newestMap());
+    } catch (MalformedException e) {
+      caller.accept(Refusals.invalid("the order's map can't be read: " + e.getMessage()));
+      return;
+    }
+    Reply refusal = refusalToSalvageWith(newest, request.voteless());
     if (refusal != null) {
       caller.accept(refusal);
     } else {
@@ -124,6 +128,15 @@ public final class Succession {
       replicas.controller().beginLineage(order.heir.generation(), request.survivors());
       onBegun(ClusterMap.CONTROLLER, order);
     }
+  }
+
+  private @Nullable Reply refusalToSalvageWith(ClusterMap newest, List<Long> voteless) {
+    if (newest.clusterId() != cachedMap.map().clusterId()) {
+      return Refusals.invalid("the order's map is of another cluster");
+    }
+    return newest.lineage().id() > cachedMap.map().lineage().id()
+        ? Refusals.FORMER_LINEAGE
+        : refusalToSalvage(ClusterMap.CONTROLLER, voteless);
   }
 
   public void salvage(Request.Salvage request, Consumer<Reply> caller) {
@@ -233,7 +246,7 @@ public final class Succession {
       order.answer(
           new Reply.Gaps(
               replicas.get(group) instanceof EventReplica heir
-                  ? heir.events().lastSalvage().gaps()
+                  ? heir.events().lastSalvage().listedGaps(cachedMap.map())
                   : List.of()));
       return true;
     } else if (late) {

@@ -84,6 +84,19 @@ public final class Salvage extends Item {
     }
   }
 
+  /**
+   * Makes the gaps of this salvage whole runs. A replica that has lost its log has taken in
+   * uncommitted puts, so what it holds doesn't show how far it had come.
+   */
+  public void widenGaps() {
+    for (GapItem item :
+        gapItems().filter(each -> each.gap.salvagedMs() == saved.salvagedMs).toList()) {
+      Gap gap = item.gap;
+      index.snapshot.touch(
+          set(new Gap(gap.group(), gap.salvagedMs(), 0, 0, gap.placement(), gap.slot())));
+    }
+  }
+
   /** Whether the run was unfinished at a salvage, which may have cost it events or verdicts. */
   boolean touched(long run) {
     return gapsByRun.containsKey(run);
@@ -195,8 +208,16 @@ public final class Salvage extends Item {
     }
   }
 
-  public List<Gap> gaps() {
-    return gapsByRun.keySet().stream().flatMap(this::gapsOf).toList();
+  /** A group that starts empty has a gap in every run that there ever was, so some are left out. */
+  public List<Gap> listedGaps(ClusterMap map) {
+    Predicate<Long> closed =
+        run -> map.run(run).filter(record -> record.state() == RunRecord.State.CLOSED).isPresent();
+    return Stream.concat(
+            gapsByRun.descendingKeySet().stream().filter(closed).limit(Gap.LISTED_CLOSED_RUNS),
+            gapsByRun.keySet().stream().filter(closed.negate()))
+        .sorted()
+        .flatMap(this::gapsOf)
+        .toList();
   }
 
   Stream<Gap> gapsOf(long run) {

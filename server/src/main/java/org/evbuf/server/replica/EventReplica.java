@@ -139,6 +139,9 @@ public final class EventReplica extends Replica {
         () -> events().lastSalvage().begin(group, survivors, cachedMap.map(), clockMs.getAsLong());
     // Uncommitted entries may be a deposed owner's. They can add to the gaps, but not narrow them.
     recordGaps.run();
+    if (outdated()) {
+      events().lastSalvage().widenGaps();
+    }
     events().applyInDoubt(() -> super.salvage(generation, survivors));
     recordGaps.run();
     salvageState = SalvageState.NONE;

@@ -95,11 +95,6 @@ public final class Simulation {
     formOnFirstNode(newClient(Role.OPERATOR));
   }
 
-  /** A salvaged controller may found groups again that it has forgotten, with the same terms. */
-  public void forgetLogs() {
-    replicationRules.forgetCluster();
-  }
-
   private void formOnFirstNode(CheckedClient client) {
     String founder = cluster.seeds().get(0);
     await(client.admin("form", admin -> admin.form(founder, cluster.layout().shape())));

@@ -84,6 +84,33 @@ class DeposedHeirScenarioTest {
     save(current, 1);
     followers.forEach(SimNode::cutPower);
     var unused = late.admin().closeRun(RUN);
+
+    setAsideAndSalvageAgain();
+
+    assertGapHasTheEvent();
+  }
+
+  @Test
+  void andItsPutsOfALaterEventDoNotMoveTheRanges() {
+    save(late, 1);
+    scenario.pass(5_000);
+    depose();
+    long[] next =
+        LongStream.iterate(event + 1, each -> each + 1)
+            .filter(each -> scenario.groupOf(each) == group)
+            .limit(2)
+            .toArray();
+    event = next[0];
+    save(current, 1);
+    followers.forEach(SimNode::cutPower);
+    var unused = late.put(RUN, next[1], 0, bytes("never committed"));
+
+    setAsideAndSalvageAgain();
+
+    assertGapHasTheEvent();
+  }
+
+  private void setAsideAndSalvageAgain() {
     wake();
     heir.kill();
     scenario.pass(20_000);
@@ -101,8 +128,6 @@ class DeposedHeirScenarioTest {
     for (ClusterMap.Group each : heir.map().groups()) {
       scenario.await(current.admin().salvage(heir.host().address(), each.id()));
     }
-
-    assertGapHasTheEvent();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.inspect.StoredGroups;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,9 @@ class ForkedHistoryScenarioTest {
     start(0, 1, 3, 4);
 
     assertThat(readable(NEW_RUN + 1)).isEqualTo(EVENTS);
+    // The salvaged map had never heard of the last two.
+    assertThat(ShutOutNodes.dumpAndEmpty(scenario, List.of(node(0), node(1), node(3), node(4))))
+        .containsKeys(EVENTS.stream().map(event -> new Key(NEW_RUN, event, 0)).toArray(Key[]::new));
   }
 
   @Test
@@ -157,7 +161,6 @@ class ForkedHistoryScenarioTest {
   }
 
   private void regrow() {
-    simulation.forgetLogs();
     scenario.cluster.addNodes(3);
     scenario.pass(30_000);
   }

@@ -39,17 +39,29 @@ class SalvageAccountScenarioTest {
   }
 
   @Test
+  void ofManyClosedRunsItListsTheHighestAndEachLedgerHasItsOwn() {
+    stopTheHeir();
+    long last = RUN + Gap.LISTED_CLOSED_RUNS + 3;
+    for (long run = RUN + 1; run <= last; run++) {
+      scenario.await(admin.openRun(run, RunSettings.of(1)));
+      scenario.await(admin.closeRun(run));
+    }
+    scenario.pass(10_000);
+    cutOffTheHeirAndLoseOne();
+
+    assertThat(salvageAtTheHeir().stream().map(gap -> gap.placement().run()).distinct())
+        .hasSize(1 + Gap.LISTED_CLOSED_RUNS)
+        .contains(RUN, last);
+    assertThat(scenario.await(admin.gaps(RUN + 1, 0, -1))).isNotEmpty();
+  }
+
+  @Test
   void andOfOneThatTheHeirHasYetToHearOf() {
     stopTheHeir();
     scenario.await(admin.openRun(RUN + 1, RunSettings.of(1)));
 
     scenario.pass(3_000);
-    scenario
-        .simulation
-        .network()
-        .cut(
-            (from, to) -> isNode(from) && isNode(to) && (from == heir.host() || to == heir.host()));
-    scenario.cluster.nodes().get(0).kill();
+    cutOffTheHeirAndLoseOne();
 
     assertThat(salvageAtTheHeir()).map(gap -> gap.placement().run()).contains(RUN + 1);
   }
@@ -71,6 +83,15 @@ class SalvageAccountScenarioTest {
     scenario.pass(10_000);
 
     assertThat(scenario.await(admin.blockLedger(RUN, 0))).matches(BlockLedger::salvaged);
+  }
+
+  private void cutOffTheHeirAndLoseOne() {
+    scenario
+        .simulation
+        .network()
+        .cut(
+            (from, to) -> isNode(from) && isNode(to) && (from == heir.host() || to == heir.host()));
+    scenario.cluster.nodes().get(0).kill();
   }
 
   private void stopTheHeir() {

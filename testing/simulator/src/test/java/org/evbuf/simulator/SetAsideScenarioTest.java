@@ -8,6 +8,7 @@ import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.client.Admin;
+import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Gap;
@@ -298,19 +299,12 @@ public class SetAsideScenarioTest {
     salvageAllAt(second);
     scenario.cluster.addNodes(1);
     scenario.pass(10_000);
-    // The checks would judge this put by the first heir's log, if that ranks higher.
-    var put = scenario.readout.unchecked().put(Scenario.RUN, KNOWN, 0, new byte[1]);
-    assertThat(scenario.await(put).answer()).isEqualTo(Answer.SAVED);
+    scenario.save(KNOWN);
     List.of(first, lost).forEach(SimNode::start);
     ShutOutNodes.dumpAndEmpty(scenario, List.of(first, lost));
 
     scenario.simulation.awaitFullCopies();
-    assertThat(List.of(0, KNOWN))
-        .allMatch(
-            event ->
-                scenario
-                    .await(scenario.worker.unchecked().get(Scenario.RUN, event, 0))
-                    .isPresent());
+    assertThat(scenario.scanAll().value()).map(Fragment::event).contains(0L, (long) KNOWN);
   }
 
   /** Neither ran at the other's salvage. */
@@ -329,6 +323,9 @@ public class SetAsideScenarioTest {
               .unchecked()
               .put(Scenario.RUN, KNOWN + heirs.indexOf(each), 0, new byte[1]);
       assertThat(scenario.await(put).answer()).isEqualTo(Answer.SAVED);
+      assertThat(scenario.await(scenario.readout.unchecked().admin().map()).lineage())
+          .as("though the other heir's map may have a higher version")
+          .isEqualTo(each.map().lineage());
       each.kill();
     }
 

@@ -80,7 +80,6 @@ public final class Checker {
   private Saves saves = new Saves() {};
   private long moment;
   private boolean wasFull;
-  private boolean salvaged;
 
   public Checker(Timeline timeline, Groups groups) {
     this.groups = groups;
@@ -110,9 +109,12 @@ public final class Checker {
     run(run).shareWasFull = true;
   }
 
+  /** It excuses some things in the runs so far, and nothing in later ones. */
   public void onSalvage() {
-    salvaged = true;
-    runs.values().forEach(run -> run.orders.onSalvage());
+    for (RunHistory run : runs.values()) {
+      run.salvaged = true;
+      run.orders.onSalvage();
+    }
   }
 
   public Runnable open(long run, RunSettings settings) {
@@ -129,7 +131,7 @@ public final class Checker {
   public Runnable change(long run, RunChange change) {
     run(run).onChangeSent(change);
     return () -> {
-      if (!salvaged) {
+      if (!run(run).salvaged) {
         run(run).orders.onDone(change, ++moment);
       }
     };
@@ -195,7 +197,7 @@ public final class Checker {
         case UNKNOWN -> {}
         case FULL -> {
           require(
-              !history.storedBefore(sentAt) || salvaged,
+              !history.storedBefore(sentAt) || run.salvaged,
               SAVED_ONCE_ACKNOWLEDGED,
               "%s is saved, yet a put of it got FULL",
               key);
@@ -273,9 +275,9 @@ public final class Checker {
       event.require(
           grant.token() > 0 && tokens.add(grant.token()), "token %d is not new", grant.token());
       event.require(
-          run.explains(grant, wasFull, salvaged), "nothing explains %s", grant.incomplete());
+          run.explains(grant, wasFull, run.salvaged), "nothing explains %s", grant.incomplete());
       event.require(
-          salvaged || askedAt < run.knownEndedAt.getOrDefault(queue, NEVER),
+          run.salvaged || askedAt < run.knownEndedAt.getOrDefault(queue, NEVER),
           "claimed after its run had ended");
       boolean tried = grant.filterAttempts() >= run.quarantineAfter;
       event.require(
@@ -289,7 +291,8 @@ public final class Checker {
                   && grant.filterAttempts() >= Math.max(10, 2 * run.quarantineAfter)),
           "quarantined by workers that finish nothing");
       event.require(
-          Lease.gaps(grant).count() < event.keys.size() || salvaged, "claimable with no fragment");
+          Lease.gaps(grant).count() < event.keys.size() || run.salvaged,
+          "claimable with no fragment");
       for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
         if (Lease.lacks(grant, subdetector)) {
           event.keys.get(subdetector).onAbsentForGood();
@@ -310,7 +313,7 @@ public final class Checker {
         requireClaimAfter(run, event, grant);
       }
       Lease lease = new Lease(grant, queue, stage, leaseMs, askedAt, askedMs, ++moment);
-      new PartialRules(run.settings).check(event, grant, salvaged);
+      new PartialRules(run.settings).check(event, grant, run.salvaged);
       event.onGranted(lease);
       Lease before = event.before(lease);
       if (before != null) {
@@ -337,7 +340,7 @@ public final class Checker {
     long askedAt = ++moment;
     return grant -> {
       RunHistory run = run(grant.run());
-      if (grant.filterAttempts() == 1 && !salvaged) {
+      if (grant.filterAttempts() == 1 && !run.salvaged) {
         headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings, run.orders);
       }
       headStarts.onFreeChoice(grant, run.settings, askedAt);
@@ -345,7 +348,7 @@ public final class Checker {
   }
 
   private void requireBackOff(EventHistory event, Lease before, Lease lease) {
-    long failures = salvaged ? 0 : event.failuresBefore(lease);
+    long failures = run(event.run).salvaged ? 0 : event.failuresBefore(lease);
     if (failures >= 2
         && !before.mayHave(Action.Kind.GIVE_BACK)
         && !event.mayHaveBeenTakenBack(before)) {
@@ -359,7 +362,9 @@ public final class Checker {
 
   /** The grants of one claim, after each has been checked by itself. */
   public void onBatch(Queue queue, List<Grant> grants) {
-    if (queue == Queue.READY && grants.size() > 1 && !salvaged) {
+    if (queue == Queue.READY
+        && grants.size() > 1
+        && grants.stream().noneMatch(grant -> run(grant.run()).salvaged)) {
       for (Grant grant : grants) {
         EventHistory event = run(grant.run()).event(grant.event());
         event.require(
@@ -456,7 +461,7 @@ public final class Checker {
 
   private void requireMayHaveEnded(EventHistory event, Lease lease) {
     boolean mayHaveEnded =
-        salvaged
+        run(event.run).salvaged
             || event.mayHaveBeenTakenBack(lease)
             || (lease.queue == Queue.READY && run(event.run).discardSent)
             || (lease.queue == Queue.KEPT
@@ -490,7 +495,7 @@ public final class Checker {
   public Consumer<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
     long sentAt = ++moment;
     return ledger -> {
-      if (!salvaged) {
+      if (!run(run).salvaged) {
         SpanRules.check(run(run).events(firstEvent, lastEvent), sentAt, ledger);
       }
     };
@@ -503,7 +508,7 @@ public final class Checker {
   public Consumer<BlockLedger> blockLedger(long run, long block) {
     var check = run(run).blocks.onAsked(block, ++moment);
     return ledger -> {
-      if (!salvaged) {
+      if (!run(run).salvaged) {
         check.accept(ledger, ++moment);
       }
     };

@@ -70,6 +70,15 @@ final class DiskCopies {
     return replica == null ? Position.NONE : replica.last();
   }
 
+  long lineage() {
+    return state == null ? -1 : state.lineage();
+  }
+
+  /** That of its map, or -1 if it has no log of the group. */
+  long lineageOf(int group) {
+    return last(group).equals(Position.NONE) ? -1 : lineage();
+  }
+
   Membership members(int group) {
     DurableState.Replica replica = replicas.get(group);
     return replica == null ? Membership.NONE : replica.members();

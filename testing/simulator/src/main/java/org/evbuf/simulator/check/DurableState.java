@@ -71,6 +71,10 @@ final class DurableState {
     passed++;
   }
 
+  long lineage() {
+    return state.map.map().lineage().id();
+  }
+
   Map<Integer, Replica> replicas() {
     Map<Integer, Replica> replicas = new TreeMap<>();
     state.eventReplicas.forEach(

@@ -69,6 +69,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
     final Map<DiskCopies, Long> keptUs = new HashMap<>();
 
     long generation = Long.MAX_VALUE;
+    long lineage = Long.MAX_VALUE;
     boolean leftToLearners;
 
     Payload(
@@ -283,8 +284,8 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
       return;
     }
     // What was last found on the disks lacks the entries that have been appended since.
-    Comparator<DiskCopies> byLog = Comparator.comparing(disk -> disk.last(payload.group));
-    for (DiskCopies disk : disks.values().stream().sorted(byLog.reversed()).toList()) {
+    for (DiskCopies disk :
+        disks.values().stream().sorted(byLog(payload.group).reversed()).toList()) {
       refresh(disk);
       if (isSafe(payload) || outlivesSalvage(payload)) {
         return;
@@ -336,7 +337,8 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
       Long keptUs = payload.keptUs.remove(disk);
       if (keptUs != null
           && !disk.node.disk().harmedSince(keptUs)
-          && !disk.node.dumpedSince(payload.sentUs)) {
+          && !disk.node.dumpedSince(payload.sentUs)
+          && !wasMovedWithinFormerLineage(payload, disk.lineage())) {
         throw new Violation(
             SAVED_ONCE_ACKNOWLEDGED,
             "%s gave up its copy of %s, which salvaged group %d has yet to make safe",
@@ -348,8 +350,18 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
     return true;
   }
 
+  /** Nodes that have yet to be shut out may finish a move among themselves. */
+  private boolean wasMovedWithinFormerLineage(Payload payload, long lineage) {
+    return disks.values().stream().anyMatch(disk -> disk.lineage() > lineage)
+        && disks.values().stream()
+                .filter(disk -> disk.lineage() == lineage && disk.holds(payload.key, payload.value))
+                .count()
+            >= cluster.layout().shape().replicas();
+  }
+
   private boolean salvagedSince(Payload payload) {
-    return Generation.ofIndex(membersOf(payload.group).index()) > payload.generation;
+    return Generation.ofIndex(membersOf(payload.group).index()) > payload.generation
+        || disks.values().stream().anyMatch(disk -> disk.lineage() > payload.lineage);
   }
 
   private boolean isLeftToLearners(Payload payload, Membership present) {
@@ -365,6 +377,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
       return false;
     }
     payload.generation = Generation.ofIndex(present.index());
+    payload.lineage = lineageOf(payload.group);
     payload.leftToLearners = false;
     payload.keptUs.clear();
     return true;
@@ -394,11 +407,24 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   }
 
   private Membership findMembers(int group) {
-    DiskCopies best = null;
+    return disks.values().stream()
+        .max(byLog(group))
+        .map(disk -> disk.members(group))
+        .orElse(Membership.NONE);
+  }
+
+  private long lineageOf(int group) {
+    long latest = 0;
     for (DiskCopies disk : disks.values()) {
-      best = best == null || disk.last(group).compareTo(best.last(group)) > 0 ? disk : best;
+      latest = Math.max(latest, disk.lineageOf(group));
     }
-    return best == null ? Membership.NONE : best.members(group);
+    return latest;
+  }
+
+  /** Terms and indexes compare only within a lineage. */
+  private static Comparator<DiskCopies> byLog(int group) {
+    return Comparator.<DiskCopies>comparingLong(disk -> disk.lineageOf(group))
+        .thenComparing(disk -> disk.last(group));
   }
 
   private @Nullable DiskCopies diskOf(long voter) {

@@ -6,6 +6,7 @@ import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 import java.util.HashMap;
 import java.util.Map;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Lineage;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.server.peer.Packet;
@@ -25,9 +26,9 @@ public final class ReplicationRules implements Network.Tap {
   /** From here a run with {@code --full-after} may give up half-built events. */
   private static final int NEARLY_FULL_PERMILLE = 850;
 
-  private record Term(int group, long term) {}
+  private record Term(long lineage, int group, long term) {}
 
-  private record Ballot(int group, long term, long voter) {}
+  private record Ballot(long lineage, int group, long term, long voter) {}
 
   private final Checker checker;
   private final int followersNeeded;
@@ -61,7 +62,10 @@ public final class ReplicationRules implements Network.Tap {
             vote ->
                 vote.getKey().voter == node
                     && vote.getValue() == node
-                    && owners.getOrDefault(new Term(vote.getKey().group, vote.getKey().term), 0L)
+                    && owners.getOrDefault(
+                            new Term(
+                                vote.getKey().lineage, vote.getKey().group, vote.getKey().term),
+                            0L)
                         != node);
   }
 
@@ -78,7 +82,7 @@ public final class ReplicationRules implements Network.Tap {
       }
       for (PeerMessage each : packet.messages()) {
         if (each instanceof PeerMessage.Raft raft) {
-          hear(packet.from().id(), packet.to(), raft.group(), raft.message());
+          hear(packet.lineage(), packet.from().id(), packet.to(), raft.group(), raft.message());
         } else if (each instanceof PeerMessage.Pressure pressure) {
           pressure.shares().stream()
               .filter(share -> share.level().fillWithin()[0] >= NEARLY_FULL_PERMILLE)
@@ -89,18 +93,23 @@ public final class ReplicationRules implements Network.Tap {
   }
 
   void hear(long from, long to, int group, RaftMessage message) {
+    hear(Lineage.FIRST.id(), from, to, group, message);
+  }
+
+  /** A salvaged controller may found groups again that it has forgotten, with the same terms. */
+  private void hear(long lineage, long from, long to, int group, RaftMessage message) {
     if (message instanceof RaftMessage.Heartbeat heartbeat) {
-      requireOne(owners, new Term(group, message.term()), from, "owners");
-      requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
+      requireOne(owners, new Term(lineage, group, message.term()), from, "owners");
+      requireOne(votes, new Ballot(lineage, group, message.term(), from), from, "votes");
       requireMajority(group, heartbeat.commit());
     } else if (message instanceof RaftMessage.Ack ack) {
       ackedThrough
           .computeIfAbsent(group, first -> new HashMap<>())
           .merge(from, ack.index(), Math::max);
     } else if (message instanceof RaftMessage.VoteRequest request && !request.pre()) {
-      requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
+      requireOne(votes, new Ballot(lineage, group, message.term(), from), from, "votes");
     } else if (message instanceof RaftMessage.VoteReply reply && reply.granted() && !reply.pre()) {
-      requireOne(votes, new Ballot(group, message.term(), from), to, "votes");
+      requireOne(votes, new Ballot(lineage, group, message.term(), from), to, "votes");
     }
   }
 

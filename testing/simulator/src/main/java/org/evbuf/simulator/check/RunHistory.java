@@ -23,6 +23,7 @@ final class RunHistory {
   final StageOrders orders;
   final BlockRules blocks;
   boolean shareWasFull;
+  boolean salvaged;
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
