@@ -49,7 +49,7 @@ Generations now come in rounds of 64, with a place for each member, and a salvag
 A group of three can be salvaged 127 times at least, and one of five 85 times.
 
 **What it can't do.** If neither heir ran at the other's salvage, they get different generations, but either may be the higher. Should the earlier heir return, it may then displace the later,
-whose events are set aside. Only a clock could order the two. The manual and the command say not to start such a node.
+whose events are set aside. Only a clock could order the two. [A fence](salvage-fence.md) has since ordered the heirs, so a salvage no longer skips rounds.
 
 ## What a tester found
 

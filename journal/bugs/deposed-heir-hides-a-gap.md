@@ -12,6 +12,6 @@ After a salvage on it, the lost fragments were in no gap. With a mark, on three 
 **Fix.** The heir takes the gaps from its committed state first. The rest of its log can only add to them.
 A replica that is set aside may become a later heir, so it leaves out an uncommitted close.
 
-**What is left,** by reading. Such a replica still takes in uncommitted puts. If it becomes an heir, its listed ranges begin after them. A lost event below them is still in the gap, but as one that was put out of order.
+Such a replica still takes in uncommitted puts, so [its gaps are whole runs](salvage-gives-no-account-of-runs-it-never-heard-of.md).
 
 **Test.** `DeposedHeirScenarioTest.alsoIfTheHeirHasClosedTheRun` and the two cases after it.

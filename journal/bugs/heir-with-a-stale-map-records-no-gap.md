@@ -12,6 +12,7 @@ The group's events were in no ledger, and no gap said so.
 **Fix.** The owner adds a gap for each run that turns up, open or closed, until a map shows the salvage.
 
 **What is left.** A run that is opened just after the salvage gets a needless gap, if the owner hears of it no later than of that map.
-The gap is listed only once the heir has the newer map, so the salvage command can't print it.
+
+**Since then,** an heir [gets the controller's map first](salvage-gives-no-account-of-runs-it-never-heard-of.md).
 
 **Test.** `ForgottenRunScenarioTest.anHeirThatNeverHeardOfARunHasAGapInIt`.

@@ -1,15 +1,12 @@
 # A salvage gives no account of a run that its heir has not heard of
 
-Status: open
+Status: fixed
 
-Harm: misleading
+A reviewer, a model, found it in the journal. Gaps came from the heir's log and map. If another node's map had the run, the gap was logged later, and the command didn't print it.
 
-Meanwhile: take every run that was unfinished at a salvage for incomplete, and the listed ranges for a hint. Look at `run show` again afterwards.
+- The controller's heir now gets the newest map of any survivor, and every other heir [is named in the controller's map](../salvage-fence.md) before it starts. So it records each gap before it logs anything, a close included.
+- The command names the runs that only groups' logs knew.
+- It says that any run which the cluster now lacks is lost. Those [can't be named](salvage-cannot-name-an-unknown-run.md).
+- A replica that was set aside and became an heir took its uncommitted puts for its progress, so its ranges began too late. Its gaps are now whole runs.
 
-A reviewer, a model, found it in the journal. Gaps come from the heir's log and map. If another node's map has the run, the gap is logged later, and the command doesn't print it. If none has, nothing names the run.
-
-By reading, the account can err in two more ways. A stale heir may log a run's close before its gap, which is then skipped. And a set-aside replica that becomes an heir counts its uncommitted puts and marks as built, which shifts the ranges.
-
-The mark of a run could follow from generations, as a judge's silence does, and the command could say that any later run is lost. That has not been tried.
-
-`SalvageAccountScenarioTest.andOfOneThatTheHeirHasYetToHearOf` shows the command's silence.
+`SalvageAccountScenarioTest.andOfOneThatTheHeirHasYetToHearOf`, `UnlistedLossesTest` and `DeposedHeirScenarioTest.andItsPutsOfALaterEventDoNotMoveTheRanges` show it.
