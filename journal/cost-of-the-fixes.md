@@ -144,3 +144,25 @@ The servers' median is 6% higher, and the ranges overlap. That was not traced. T
 | Put p99, ms | 22.0 | 19.0 |
 
 Both were `ok`. One pair rules out only a large cost.
+
+## 0.15.0 against 0.13.0
+
+On one 32-core AMD EPYC, alternating `2b8c9901` and `e9a727b4`, which has each entry's digest and the salvage's fence. Every run was `ok`, with no false election. Other tenants took the most CPU during the third pair.
+
+| `steady.json` | 0.13.0 | `e9a727b4` |
+|---|---|---|
+| Server CPU, ms an event | 1.663, 1.692, 1.767 | 1.623, 1.840, 1.787 |
+| Client CPU, ms an event | 1.075, 1.098, 1.162 | 1.031, 1.166, 1.150 |
+| Put wait p99, ms | 9.8, 9.9, 10.2 | 9.5, 10.6, 10.5 |
+| Longest put, ms | 24, 20, 16 | 19, 22, 22 |
+| Ready to claim p99, ms | 8.3, 8.8, 9.4 | 8.4, 9.2, 9.2 |
+
+| `main.json` | 0.13.0 | `e9a727b4` |
+|---|---|---|
+| Server CPU, ms an event | 2.746, 2.745, 2.956 | 2.875, 2.842, 3.006 |
+| Client CPU, ms an event | 1.666, 1.664, 1.790 | 1.678, 1.644, 1.770 |
+| Put wait p99, ms | 16.5, 16.2, 18.1 | 17.3, 18.4, 18.3 |
+| Longest put, ms | 121, 109, 124 | 139, 63, 84 |
+| Repair, s | 10.4, 10.3, 10.3 | 10.2, 10.9, 10.9 |
+
+By the medians the nodes take 5 to 6% more CPU, and a put 0.6 to 1.8 ms more at p99. The ranges overlap. No fix was timed alone.
