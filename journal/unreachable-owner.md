@@ -33,6 +33,8 @@ It has run only in the simulator. The random faults of 300 seeds caused no such 
 A minority that is cut off stays so, and a worker that only waits for events doesn't complain. While the cut lasts, each group comes back every
 2 to 10 minutes and stalls again, for up to 2.4 s in 6 seeds.
 
+That was before detours. Readouts that keep putting now wait only at the cut itself: `UnreachableOwnerScenarioTest.aLastingCutHoldsPutsUpOnlyOnce` has no later put over 0.5 s in 640 s.
+
 ## Calls that a peer passes on, as of 0.12.0
 
 A client that can't reach a node asks one of its peers to pass calls on (`Detour`, `Forwarder`). The peer dials a link for that client alone, proves that it is a node, and names the client's role.

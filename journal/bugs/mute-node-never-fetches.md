@@ -13,8 +13,8 @@ It never fetched a payload, so moves to it never ended, and groups stayed a copy
 
 **What was not done.** Such a node could count as dead. But its links are watched only while it shares groups, so it would seem cured once it had none.
 
-**What it can't do.** Its peers can't fetch from it, and the controller may still give it replicas.
+**Replicas.** Its peers can't fetch from it, and at first the controller still gave it more. Now balancing gives it none, and a repair only if no other node fits.
 
 **Cost.** None while links work.
 
-**Tests.** `SickNodeScenarioTest.aNodeThatCannotSendDataFetchesWhatItMissed`.
+**Tests.** `SickNodeScenarioTest.aNodeThatCannotSendDataFetchesWhatItMissed` and `aNodeThatCannotSendDataIsGivenNoReplicas`.

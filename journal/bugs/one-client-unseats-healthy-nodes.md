@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** It takes two clients, since one alone has its detour. The verdict also ends once as many clients call as the node had in all.
 
-**What is left.** Two clients behind one cut can still do it to an idle cluster.
+Two clients behind one cut are [a bug of their own](two-clients-unseat-an-idle-node.md).
 
 **Test.** `UnreachableOwnerScenarioTest.theOnlyClientOfAnIdleClusterMovesNothing`.

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
@@ -47,6 +48,10 @@ final class Assignment {
     final List<Integer> groups = new ArrayList<>();
     final List<Integer> owned = new ArrayList<>();
     final boolean usable;
+
+    /** Its peers can't fetch from it, so a copy there is the last choice. */
+    final boolean mute;
+
     final NodeRoom room;
     int incoming;
     private final List<NodeReport.Replica> reported;
@@ -55,6 +60,7 @@ final class Assignment {
       this.node = node;
       NodeReport report = liveness.fresh(node.id());
       usable = report != null && !node.draining() && !node.out() && !liveness.dead(node);
+      mute = report != null && report.gauges().fitness().reason() == Fitness.Reason.MUTE;
       room = new NodeRoom(report);
       reported = report == null ? List.of() : report.replicas();
     }

@@ -197,6 +197,7 @@ final class Placer {
     candidates.stream()
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
+                .thenComparing(load -> load.mute)
                 .thenComparing(sparsest::outsizes)
                 .thenComparing(load -> !load.room.ample())
                 .thenComparingInt(load -> assignment.partnersTooClose(group, member, load))

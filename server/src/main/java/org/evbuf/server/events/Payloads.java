@@ -9,10 +9,13 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentHasher;
@@ -454,6 +457,28 @@ public final class Payloads {
       lacking.offer(lateAfterMs, event -> request.add(event, Event::lacks));
     }
     return request.wanted();
+  }
+
+  /**
+   * What reads wait for in other runs than this one, with one request for each run. They go
+   * together, or each run would cost all later reads a round trip.
+   */
+  public List<Wanted> wantedByOtherReads(long run, int maxBytes) {
+    Map<Long, FetchRequest> byRun = new TreeMap<>();
+    long[] bytes = {0};
+    Predicate<PayloadCache.Key> take =
+        key -> {
+          Event event = key.event();
+          if (event.run.number == run || bytes[0] >= maxBytes) {
+            return false;
+          }
+          bytes[0] += event.length(key.subdetector()) + FragmentTable.ROW_BYTES;
+          return byRun
+              .computeIfAbsent(event.run.number, first -> new FetchRequest(maxBytes))
+              .add(event, key.subdetector(), maxBytes);
+        };
+    misses.offer(take, take);
+    return byRun.values().stream().map(each -> Objects.requireNonNull(each.wanted())).toList();
   }
 
   /** Payloads whose damaged copies lie in this slot. It looks at all damaged copies. */

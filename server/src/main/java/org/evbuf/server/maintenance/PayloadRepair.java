@@ -3,6 +3,7 @@ package org.evbuf.server.maintenance;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -78,13 +79,13 @@ public final class PayloadRepair {
   }
 
   private static final class Fetch {
-    /** Null unless a request is under way. */
-    Payloads.@Nullable Wanted wanted;
+    /** The requests under way, by number. Each is for one run, and all went to one source. */
+    final Map<Long, Payloads.Wanted> requests = new TreeMap<>();
 
-    /** The number of the latest request. */
-    long request;
+    /** Whether any of those that went together has brought a payload. */
+    boolean fruitful;
 
-    /** Whether that is for {@link Unpinning}. */
+    /** Whether they are for {@link Unpinning}. */
     boolean unpins;
 
     /** Whether a source was left out of the turn, so that the others' denials prove nothing. */
@@ -99,18 +100,21 @@ public final class PayloadRepair {
     int source;
 
     boolean underWay() {
-      return wanted != null;
+      return !requests.isEmpty();
     }
 
     boolean awaits(long answered) {
-      return underWay() && answered == request;
+      return requests.containsKey(answered);
     }
 
-    void end(EventMachine events, boolean denied) {
-      if (wanted != null) {
-        events.onFetchEnded(wanted, denied && !sparedSource);
-        wanted = null;
-      }
+    void end(EventMachine events, long answered, boolean denied) {
+      events.onFetchEnded(
+          Objects.requireNonNull(requests.remove(answered)), denied && !sparedSource);
+    }
+
+    void giveUp(EventMachine events) {
+      requests.values().forEach(wanted -> events.onFetchEnded(wanted, false));
+      requests.clear();
     }
   }
 
@@ -184,7 +188,7 @@ public final class PayloadRepair {
     fetches.forEach(
         (group, fetch) -> {
           if (fetch.underWay() && clockMs.getAsLong() >= fetch.nextMs) {
-            fetch.end(replicas.ofEvents(group).events(), false);
+            fetch.giveUp(replicas.ofEvents(group).events());
             fetch.source++;
           }
         });
@@ -317,15 +321,25 @@ public final class PayloadRepair {
       wanted = nextToUnpin(replica.payloads(), fetch);
     }
     if (wanted != null) {
-      // The answer comes on the source's own data link, which may work though this node's doesn't.
-      boolean bulk = !peers.dataLinkStalled(source);
-      fetch.wanted = bulk ? wanted : wanted.first(MAX_KEYS_ON_CONTROL_LINK);
       fetch.nextMs = clockMs.getAsLong() + patienceMs(replica, source);
-      fetch.request = ++lastRequest;
-      PeerMessage request =
-          new PeerMessage.WantPayloads(replica.group, fetch.request, fetch.wanted);
-      peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
+      fetch.fruitful = false;
+      request(replica, fetch, source, wanted);
+      if (need == Need.AWAITED) {
+        replica
+            .payloads()
+            .wantedByOtherReads(wanted.run(), store.sizes().chunkBytes() * 4)
+            .forEach(ofRun -> request(replica, fetch, source, ofRun));
+      }
     }
+  }
+
+  private void request(EventReplica replica, Fetch fetch, long source, Payloads.Wanted all) {
+    // The answer comes on the source's own data link, which may work though this node's doesn't.
+    boolean bulk = !peers.dataLinkStalled(source);
+    Payloads.Wanted wanted = bulk ? all : all.first(MAX_KEYS_ON_CONTROL_LINK);
+    fetch.requests.put(++lastRequest, wanted);
+    PeerMessage request = new PeerMessage.WantPayloads(replica.group, lastRequest, wanted);
+    peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
   }
 
   private Payloads.@Nullable Wanted nextToUnpin(Payloads payloads, Fetch fetch) {
@@ -426,25 +440,34 @@ public final class PayloadRepair {
       caches.onFilled(events.payloads());
     }
     load.onCopy(peers.transitMsOf(from), have.fragments().values().readableBytes());
-    // A late answer that brings nothing says nothing of the source or the keys that are asked now.
-    if (bytes > 0 || fetch.awaits(have.request())) {
-      fetch.end(events, have.fragments().rows().count() == 0);
-      fetch.source = bytes > 0 && isRelieved(from) ? 0 : fetch.source;
-      goOn(fetch, bytes == 0);
+    if (fetch.awaits(have.request())) {
+      fetch.end(events, have.request(), have.fragments().rows().count() == 0);
+    } else if (bytes > 0) {
+      fetch.giveUp(events);
+    } else {
+      // A late answer that brings nothing says nothing of the source or the keys that are asked
+      // now.
+      return;
     }
+    fetch.fruitful |= bytes > 0;
+    fetch.source = bytes > 0 && isRelieved(from) ? 0 : fetch.source;
+    goOn(fetch);
   }
 
   public void onPutOff(PeerMessage.WantPayloadsLater later) {
     Fetch fetch = fetches.get(later.group());
     if (fetch != null && fetch.awaits(later.request())) {
-      fetch.end(replicas.ofEvents(later.group()).events(), false);
-      goOn(fetch, true);
+      fetch.end(replicas.ofEvents(later.group()).events(), later.request(), false);
+      goOn(fetch);
     }
   }
 
-  private void goOn(Fetch fetch, boolean inVain) {
-    fetch.nextMs = clockMs.getAsLong() + (inVain ? RETRY_MS : 0);
-    fetch.source += inVain ? 1 : 0;
+  private void goOn(Fetch fetch) {
+    if (fetch.underWay()) {
+      return;
+    }
+    fetch.nextMs = clockMs.getAsLong() + (fetch.fruitful ? 0 : RETRY_MS);
+    fetch.source += fetch.fruitful ? 0 : 1;
     fetchMore();
   }
 }

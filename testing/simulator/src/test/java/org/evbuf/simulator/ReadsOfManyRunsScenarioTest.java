@@ -15,7 +15,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new owner must fetch what many reads wait for, from a distant peer. */
 class ReadsOfManyRunsScenarioTest {
@@ -34,9 +33,6 @@ class ReadsOfManyRunsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/read-ends-at-a-distant-new-owner.md",
-      withExceptions = AssertionError.class)
   void soAreAsManyReadsOfARunEach() {
     assertThat(answersToReadsOf(READS)).containsOnly(Answer.OK);
   }

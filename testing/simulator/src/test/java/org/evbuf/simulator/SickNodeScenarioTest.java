@@ -275,6 +275,34 @@ class SickNodeScenarioTest {
                 .allMatch(copy -> copy.whole() && copy.completeThrough() == copy.lastIndex()));
   }
 
+  @Test
+  void aNodeThatCannotSendDataIsGivenNoReplicas() {
+    start(6);
+    SimNode mute = nodes.get(2);
+    Sickness.DATA_LINKS_FROM.afflict(mute, network);
+    scenario.pass(10_000);
+    List<Integer> groups = groupsOn(mute);
+
+    nodes.get(3).kill();
+    scenario.pass(30_000);
+
+    assertThat(groupsOn(nodes.get(3))).isEmpty();
+    assertThat(groupsOn(mute)).isSubsetOf(groups);
+  }
+
+  private List<Integer> groupsOn(SimNode node) {
+    ClusterMap map = scenario.cluster.map();
+    return map.groups().stream()
+        .filter(group -> group.id() != ClusterMap.CONTROLLER)
+        .filter(
+            group ->
+                group.target().stream()
+                    .anyMatch(
+                        id -> map.node(id).orElseThrow().address().equals(node.host().address())))
+        .map(ClusterMap.Group::id)
+        .toList();
+  }
+
   /** By its own links, every other node is sick, so it has nothing to log. */
   @Test
   void anIdleControllerThatCannotSendDataIsHandedOver() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data links that move, but carry less than the 20 kB a second that each owner is given. */
 @Tag("slow")
@@ -107,6 +108,19 @@ class SlowUplinkScenarioTest {
     }
 
     assertThat(ownerlessMs).isLessThan(5_000);
+  }
+
+  /** The other living node could own all groups, and the slow one would then only receive. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-uplink-keeps-groups-beside-a-dead-node.md",
+      withExceptions = AssertionError.class)
+  void theLoadIsSavedBesideADeadFollower() {
+    nodes.get(1).kill();
+    network.throttleDataLinks(slow.host(), 4_000);
+    putFor(25_000);
+
+    assertThat(putFor(10_000)).containsOnly(Answer.SAVED);
   }
 
   private List<Answer> putFor(int durationMs) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that its peers can reach and clients can't. Each node starts out owning four groups. */
 @Tag("slow")
@@ -133,6 +134,37 @@ class UnreachableOwnerScenarioTest {
 
     assertAllSaved();
     assertNothingLent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-clients-unseat-an-idle-node.md",
+      withExceptions = AssertionError.class)
+  void twoClientsOfManyMoveNothingOnAnIdleCluster() {
+    readouts.forEach(each -> scenario.await(each.unchecked().prepare(Scenario.RUN)));
+    scenario.pass(40_000);
+    List<CheckedClient> cut = newReadouts(2);
+    cutOff(node, hostsOf(cut), Cut.SILENT);
+    cut.stream()
+        .map(each -> each.unchecked().prepare(Scenario.RUN))
+        .toList()
+        .forEach(scenario::await);
+
+    assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
+  }
+
+  @Test
+  void aLastingCutHoldsPutsUpOnlyOnce() {
+    cutOff(node, hostsOf(readouts), Cut.SILENT);
+    putFor(8_000, readouts);
+
+    for (int passedMs = 0; passedMs < 640_000; passedMs += 500) {
+      long startMs = simulation.timeline().nowMs();
+      CheckedClient readout = readouts.get(passedMs / 500 % readouts.size());
+      simulation.await(readout.put(Scenario.key(nextEvent++, 0), new byte[0]));
+      assertThat(simulation.timeline().nowMs() - startMs).as("at %d ms", passedMs).isLessThan(500);
+      scenario.pass(500);
+    }
   }
 
   @Test
