@@ -68,6 +68,7 @@ public final class BusyGossip {
   private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
   private boolean informed;
+  private boolean mapBehind;
   private boolean needsNoOthers;
   private BusyTime busyTime = BusyTime.NONE;
   private long clusterUptimeMs;
@@ -104,10 +105,11 @@ public final class BusyGossip {
 
   /**
    * Whether groups seem stopped to a node that reaches no more than half of the nodes. It can't
-   * tell if those are dead or only cut off from it, but a client that asks them can.
+   * tell if those are dead or only cut off from it, but a client that asks them can. Nor can one
+   * tell whose map is behind, as the runs that it judges may have closed.
    */
   public boolean doubtful() {
-    return signal.cause() == BusySignal.Cause.STOPPED && !stopped.reachesMostNodes();
+    return signal.cause() == BusySignal.Cause.STOPPED && (!stopped.reachesMostNodes() || mapBehind);
   }
 
   public Reply.Signal reply() {
@@ -228,6 +230,7 @@ public final class BusyGossip {
         cachedMap.map().clusterId() != 0
             && (needsNoOthers || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
     signal = new BusySignal(causeOf(now), space.fillPermille());
+    mapBehind = peers.anyHasNewerMap(targets);
     boolean moved = differsMuch(now.fillWithin(), sent.fillWithin());
     if (news
         || shareNews

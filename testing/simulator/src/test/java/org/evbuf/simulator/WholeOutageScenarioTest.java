@@ -3,6 +3,8 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.client.Admin;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
@@ -127,6 +129,37 @@ class WholeOutageScenarioTest {
     heal.run();
     scenario.pass(20_000);
     assertThat(stoppedMs()).isLessThan(6_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatReturnWithAnOldMapStopNoNewRun(boolean frozen) {
+    RunSettings strict = RunSettings.of(1).withMaxStoppedPercent(1);
+    scenario = new Scenario(7, strict);
+    takeData();
+    List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    List<SimNode> two =
+        IntStream.range(1, scenario.cluster.map().groups().size())
+            .mapToObj(group -> scenario.cluster.holdersOf(group).subList(0, 2))
+            .filter(
+                pair -> 2 * pair.stream().filter(controller::contains).count() < controller.size())
+            .findFirst()
+            .orElseThrow();
+    two.forEach(frozen ? node -> node.host().program().pause() : SimNode::kill);
+    scenario.pass(12_000);
+    Admin admin = scenario.simulation.operator().unchecked().admin();
+    long next = Scenario.RUN + 1;
+    scenario.await(admin.openRun(next, strict));
+    scenario.await(admin.closeRun(Scenario.RUN).exceptionally(awaitsTheStoppedGroups -> null));
+    scenario.pass(20_000);
+    long beforeMs = scenario.await(admin.summary(next)).busy().stoppedMs();
+
+    // The map's way to them is long.
+    two.forEach(node -> scenario.simulation.network().lag(node.host(), 300));
+    two.forEach(frozen ? node -> node.host().program().resume() : SimNode::start);
+    scenario.pass(30_000);
+
+    assertThat(scenario.await(admin.summary(next)).busy().stoppedMs()).isEqualTo(beforeMs);
   }
 
   private void takeData() {
