@@ -72,7 +72,13 @@ record NodeCapacities(Path dir, long firstBytes) {
   }
 
   private static Map<String, Long> notedIn(Path dir) throws IOException {
-    return fileIn(dir).read(Noted.class).map(Noted::bytes).orElse(Map.of());
+    try {
+      return fileIn(dir).read(Noted.class).map(Noted::bytes).orElse(Map.of());
+    } catch (Failure damaged) {
+      // Each node's start notes its capacity again.
+      Output.note(damaged.getMessage() + ". A replaced drive gets the capacity of the first start");
+      return Map.of();
+    }
   }
 
   private static SetupFile fileIn(Path dir) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.DurableFiles;
+import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.NodeOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -118,11 +119,12 @@ final class ServerCommand implements Callable<Integer> {
 
   /**
    * It may be that of the first start, or what resizes have made of it. It is compared as it is
-   * printed, since files are rounded to blocks.
+   * printed, since files are rounded to blocks. While a drive is absent, nothing shows it wrong.
    */
   private void checkCapacity(SetupFile file, ServerLayout layout) throws IOException {
     if (capacityBytes == null
-        || Values.size(capacityBytes).equals(Values.size(layout.capacityBytes()))) {
+        || Values.size(capacityBytes).equals(Values.size(layout.capacityBytes()))
+        || !layout.folders().stream().map(DataFolder::fileIn).allMatch(Files::exists)) {
       return;
     }
     long presentBytes = presentBytes(layout);

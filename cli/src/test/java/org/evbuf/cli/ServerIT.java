@@ -179,6 +179,20 @@ class ServerIT {
   }
 
   @Test
+  void aDamagedNoteOfCapacitiesAndAnAbsentDriveStopNoOtherNode() throws Exception {
+    stop(awaitNodes(start(0, FIRST_START)));
+    shell.evbuf("node resize a0/node0 b0/node1 --capacity 200M").ok();
+    Files.write(folder.resolve("s0/capacities.json"), new byte[80]);
+    Files.move(folder.resolve("b0/node1"), folder.resolve("away"));
+
+    Shell.Job server = start(0, " --capacity 400M");
+
+    awaitLog(server, "Serving \\S+node0");
+    server.process().destroy();
+    server.finish();
+  }
+
+  @Test
   void aReplacedDriveGetsTheCapacityOfTheLastResize() throws Exception {
     stop(awaitNodes(start(0, FIRST_START)));
     shell.evbuf("node resize a0/node0 b0/node1 --capacity 200M").ok();
