@@ -1,8 +1,11 @@
 package org.evbuf.archive;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.partitioningBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -33,6 +37,7 @@ final class BlockNotes {
   private static final int POLL_MS = 100;
   private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)(-[-0-9a-f]+)?");
   private static final Pattern RUN_FOLDER = Pattern.compile("run-(\\d+)");
+  private static final String LOCK = "lock";
   private static final String DONE = ".done";
 
   /** {@code seal} is empty while notes may be added. */
@@ -118,7 +123,8 @@ final class BlockNotes {
 
   /**
    * Replaces the notes of a block whose events have all been archived, and returns the manifests'
-   * names. Files of another origin than the ledger's get one of their own, without a ledger.
+   * names: none if another archiver is at it. Files of another origin than the ledger's get one of
+   * their own, without a ledger.
    */
   List<Path> turnIntoManifests(Pending notes, Optional<BlockLedger> ledger, String origin)
       throws IOException {
@@ -129,8 +135,30 @@ final class BlockNotes {
     }
     List<FileNote> files = new ArrayList<>();
     for (Path note : list(pathOf(sealed))) {
-      files.add(Manifest.JSON.readValue(Files.readAllBytes(note), FileNote.class));
+      if (!note.endsWith(LOCK)) {
+        files.add(Manifest.JSON.readValue(Files.readAllBytes(note), FileNote.class));
+      }
     }
+    Path done = Path.of(pathOf(sealed) + DONE);
+    List<Path> names;
+    // Two uploads to one name could spoil each other.
+    Path lock = pathOf(sealed).resolve(LOCK);
+    try (FileChannel channel =
+        FileChannel.open(lock, Set.of(CREATE, WRITE), Access.within(all).ofFile())) {
+      if (!Leaving.tryLock(channel, false) || !Files.exists(lock)) {
+        return List.of();
+      }
+      names = deliver(sealed, files, ledger, origin);
+      Files.move(pathOf(sealed), done, StandardCopyOption.ATOMIC_MOVE);
+    }
+    // NFS removes no folder with an open file.
+    remove(done);
+    return names;
+  }
+
+  private List<Path> deliver(
+      Pending sealed, List<FileNote> files, Optional<BlockLedger> ledger, String origin)
+      throws IOException {
     Map<Boolean, List<FileNote>> byOwn =
         files.stream().collect(partitioningBy(file -> file.isFrom(origin)));
     List<Path> names = new ArrayList<>();
@@ -139,12 +167,10 @@ final class BlockNotes {
       if (!part.getValue().isEmpty()) {
         names.add(
             deliver(
-                Manifest.of(notes.run, notes.block, ledger.filter(any -> own), part.getValue()),
+                Manifest.of(sealed.run, sealed.block, ledger.filter(any -> own), part.getValue()),
                 sealed.seal + (own ? "" : "-0")));
       }
     }
-    remove(
-        Files.move(pathOf(sealed), Path.of(pathOf(sealed) + DONE), StandardCopyOption.ATOMIC_MOVE));
     return names;
   }
 

@@ -1,5 +1,7 @@
 package org.evbuf.archive;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -8,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -141,38 +145,75 @@ public final class Mover {
   private final class Pass {
     long failures;
 
+    /** By name, the files that were not where they had been listed, or that another mover had. */
+    private final Set<String> missed = new HashSet<>();
+
     void run() throws IOException {
       watch.begin("Listing " + from, 0);
       ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
-      listing.unread().forEach(this::leave);
+      leaveUnread(listing);
       List<List<Path>> files = new ArrayList<>(listing.files());
       // Manifests go last, so that one that has arrived vouches for its files.
       files.sort(Comparator.comparing(paths -> Manifest.isAt(paths.get(0))));
       for (List<Path> paths : files) {
         try {
-          move(paths);
+          if (!move(paths)) {
+            miss(paths.get(0));
+          }
         } catch (IOException | RuntimeException failure) {
-          leave(paths.get(0), failure);
+          if (Files.notExists(paths.get(0))) {
+            miss(paths.get(0));
+          } else {
+            leave(paths.get(0), failure);
+          }
+        }
+      }
+      // A listing may miss a file that another mover renames meanwhile, so it takes two.
+      for (int look = 0; look < 2 && failures == 0 && !missed.isEmpty(); look++) {
+        lookAgain();
+      }
+    }
+
+    private void miss(Path file) {
+      missed.add(Leaving.nameOf(file));
+    }
+
+    /** A missed file has been moved only if it is nowhere, and no place is out of sight. */
+    private void lookAgain() throws IOException {
+      watch.begin("Listing " + from, 0);
+      ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
+      leaveUnread(listing);
+      for (List<Path> paths : listing.files()) {
+        if (missed.contains(Leaving.nameOf(paths.get(0)))) {
+          leave(paths.get(0), new IOException("another mover has begun on it, and not ended"));
         }
       }
     }
 
+    /** A file may be renamed between its folder's listing and the look at it. */
+    private void leaveUnread(ArchiveListing listing) {
+      listing
+          .unread()
+          .forEach(
+              (path, failure) -> {
+                if (failure instanceof NoSuchFileException
+                    && Files.notExists(path, NOFOLLOW_LINKS)) {
+                  miss(path);
+                } else {
+                  leave(path, failure);
+                }
+              });
+    }
+
     void leave(Path file, Throwable failure) {
-      if (!wasTakenByAnother(file, failure) && failures++ == 0) {
+      if (failures++ == 0) {
         LOG.error("Can't move {}, which stays where it is: {}", file, failure.toString());
       }
     }
   }
 
-  private static boolean wasTakenByAnother(Path file, Throwable failure) {
-    Throwable cause = failure instanceof PartialFailure ? failure.getCause() : failure;
-    return cause instanceof NoSuchFileException gone
-        && String.valueOf(gone.getFile()).contains(Leaving.nameOf(file))
-        && Files.notExists(file);
-  }
-
-  /** Moves the file to which all these paths lead. */
-  private void move(List<Path> paths) throws IOException {
+  /** Moves the file to which all these paths lead. Returns false if another mover was first. */
+  private boolean move(List<Path> paths) throws IOException {
     Path any = paths.get(0);
     long bytes = Files.size(any);
     watch.begin("Moving " + any, bytes);
@@ -182,7 +223,7 @@ public final class Mover {
       file = ownPath(paths, manifest.run(), Manifest.FOLDER);
       Path runFolder = file.toAbsolutePath().resolveSibling("..").normalize();
       if (manifest.hasFilesIn(runFolder, volumes.mounts())) {
-        return;
+        return true;
       }
     } else {
       // Only an archiver's files appear whole. Whoever still writes to another would lose the rest.
@@ -194,12 +235,14 @@ public final class Mover {
           "another mover, or a command that one has left running, is shipping it");
     }
     file = Leaving.undo(file);
-    if (destination.take(file, from.relativize(file))) {
+    boolean taken = destination.take(file, from.relativize(file));
+    if (taken) {
       LOG.info("Moved {}", file);
       synchronized (this) {
         totals = new Totals(totals.files + 1, totals.bytes + bytes, totals.failures);
       }
     }
+    return taken;
   }
 
   /** Of the paths that links give a file, the one that is most like its path in a manifest. */

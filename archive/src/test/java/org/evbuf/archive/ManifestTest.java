@@ -2,10 +2,12 @@ package org.evbuf.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +69,29 @@ class ManifestTest {
     assertThat(manifest.complete()).isFalse();
     assertThat(manifest.ledger()).isEmpty();
     assertThat(manifest.files()).hasSize(1);
+  }
+
+  @Test
+  void oneArchiverAtATimeShipsIt() throws Exception {
+    Files.delete(storeWithNote(new ArchiveFolder(out)));
+    ArchiveFolder first = new ArchiveFolder(out);
+    ArchiveFolder second = new ArchiveFolder(out);
+    String upload = "cd %s; echo {file} {name} >>log; ".formatted(tape);
+    first.shipWith(
+        new Shipper(upload + "until test -e go; do sleep 0.05; done", Shipper.DEFAULT_TIMEOUT));
+    second.shipWith(new Shipper(upload + "true", Shipper.DEFAULT_TIMEOUT));
+    FutureTask<Path> slow = new FutureTask<>(() -> writeManifest(first));
+    new Thread(slow).start();
+    await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(tape.resolve("log")));
+
+    BlockNotes notes = new BlockNotes(second);
+    List<Path> names = notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), "here");
+    Files.createFile(tape.resolve("go"));
+
+    assertThat(names).isEmpty();
+    slow.get();
+    assertThat(Files.readAllLines(tape.resolve("log"))).hasSize(1);
+    assertThat(notes.pending()).isEmpty();
   }
 
   @Test

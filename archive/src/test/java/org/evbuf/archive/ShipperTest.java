@@ -126,6 +126,25 @@ class ShipperTest {
     assertThat(mover.moveAll().files()).isOne();
   }
 
+  /** While the first file is shipped, a rival renames the second, or its volume goes away. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"for f in $other/*.h5; do mv $f $f.0.leaving.h5; done", "mv $other $other.away"})
+  void aFileThatVanishesInMidPassIsNotTakenForMoved(String meanwhile, @TempDir Path volumes)
+      throws IOException {
+    for (String stream : List.of("jets", "muons")) {
+      Files.createSymbolicLink(
+          Files.createDirectories(kept.resolve("run-7")).resolve(stream),
+          Files.createDirectory(volumes.resolve(stream)));
+      Events.store(kept, stream, LongStream.of(1), 1);
+    }
+    String command =
+        "case {name} in *jets*) other=%1$s/muons;; *) other=%1$s/jets;; esac; %2$s"
+            .formatted(volumes, meanwhile);
+    Mover.Totals totals = Mover.shipping(kept, shipper(command)).moveAll();
+    assertThat(List.of(totals.files(), totals.failures())).containsExactly(1L, 1L);
+  }
+
   @Test
   void storageThatRefusesOneStreamPausesNoOther() throws IOException {
     ArchiveFolder folder = new ArchiveFolder(kept);
