@@ -1,5 +1,7 @@
 package org.evbuf.server.events;
 
+import static org.evbuf.server.events.DoneBlocks.ALL_BLOCKS;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +31,6 @@ public final class BlockRetention {
   private static final int CROWDED_PARTS = 4;
 
   private static final int LOOK_MS = 10_000;
-  private static final long ALL_BLOCKS = -1;
 
   private final EventIndex index;
   private final Map<Long, Long> resumeBlocks = new HashMap<>();
@@ -142,20 +143,20 @@ public final class BlockRetention {
   }
 
   private void addForgets(long finalBeforeMs, long excessBytes, List<Command> commands) {
-    Iterator<BlockTally> oldest =
+    Iterator<BlockTallies.Forgettable> oldest =
         index
             .blocks
-            .tallies()
-            .filter(tally -> tally.isFinal() && tally.finalMs < finalBeforeMs)
-            .sorted(Comparator.comparingLong(tally -> tally.finalMs))
+            .forgettable()
+            .filter(each -> each.finalMs() < finalBeforeMs)
+            .sorted(Comparator.comparingLong(BlockTallies.Forgettable::finalMs))
             .iterator();
     Map<Long, Command.ForgetLedgers> byRun = new LinkedHashMap<>();
     for (long left = excessBytes; left > 0 && oldest.hasNext(); ) {
-      BlockTally tally = oldest.next();
-      Command.ForgetLedgers older = byRun.get(tally.run);
-      long below = DoneBlocks.higher(tally.block + 1, older == null ? 0 : older.belowBlock());
-      byRun.put(tally.run, new Command.ForgetLedgers(tally.run, below, tally.finalMs));
-      left -= tally.heapBytes();
+      BlockTallies.Forgettable next = oldest.next();
+      Command.ForgetLedgers older = byRun.get(next.run());
+      long below = DoneBlocks.higher(next.belowBlock(), older == null ? 0 : older.belowBlock());
+      byRun.put(next.run(), new Command.ForgetLedgers(next.run(), below, next.finalMs()));
+      left -= next.heapBytes();
     }
     commands.addAll(byRun.values());
   }

@@ -20,7 +20,6 @@ import org.evbuf.protocol.BlockShare;
 import org.evbuf.protocol.EventSpans;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A group's {@link BlockTally tallies}. They outlast their runs, for as long as {@link
@@ -30,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class BlockTallies extends Item {
   /** The heap that tallies may keep for good. It is part of what an empty node takes. */
   static final int LASTING_BYTES = 768 << 10;
+
+  private static final DoneBlocks.Stretch ALL = new DoneBlocks.Stretch(0, DoneBlocks.ALL_BLOCKS);
 
   private static final class OfRun {
     final NavigableMap<Long, BlockTally> byBlock = new TreeMap<>(Long::compareUnsigned);
@@ -42,9 +43,6 @@ final class BlockTallies extends Item {
 
     /** The blocks below this one are forgotten. */
     long firstBlock;
-
-    /** Those below this one are final in every group. */
-    long firstUnfinished;
 
     /** See {@link StreamTally}. */
     final List<String> spanStreams = new ArrayList<>();
@@ -59,16 +57,23 @@ final class BlockTallies extends Item {
           || (before != null && before.getValue().reaches(block));
     }
 
-    /** The next forgotten stretch, if it is below that block and no tally lies between. */
-    @Nullable ForgottenBlocks joinable(ForgottenBlocks stretch, long belowBlock) {
-      Map.Entry<Long, ForgottenBlocks> next = forgotten.higherEntry(stretch.first);
-      return next != null
-              && Long.compareUnsigned(next.getKey(), belowBlock) < 0
-              && byBlock.subMap(stretch.last, next.getKey()).isEmpty()
-          ? next.getValue()
-          : null;
+    long gapStartOf(ForgottenBlocks stretch) {
+      Long tally = byBlock.lowerKey(stretch.first);
+      Map.Entry<Long, ForgottenBlocks> before = forgotten.lowerEntry(stretch.first);
+      long start = DoneBlocks.higher(firstBlock, tally == null ? 0 : tally + 1);
+      return DoneBlocks.higher(start, before == null ? 0 : before.getValue().last + 1);
+    }
+
+    /** The stretches whose gaps are among these blocks, and weren't known to be final. */
+    Stream<ForgottenBlocks> withGapsIn(DoneBlocks.Stretch done) {
+      return forgotten.subMap(done.first(), false, done.below(), true).values().stream()
+          .filter(each -> !each.isGapFinal() && gapStartOf(each) != each.first)
+          .filter(each -> Long.compareUnsigned(done.first(), gapStartOf(each)) <= 0);
     }
   }
+
+  /** What a {@link #forget} of that time and block would free. */
+  record Forgettable(long run, long belowBlock, long finalMs, int heapBytes) {}
 
   private record Names(List<String> all) {}
 
@@ -171,29 +176,24 @@ final class BlockTallies extends Item {
 
   /** The runs for which {@link #finish} may have work. */
   List<Long> unfinishedRuns() {
-    List<Long> runs = new ArrayList<>();
-    byRun.forEach(
-        (run, tallies) -> {
-          if (!tallies.unfinished.isEmpty()
-              || tallies.forgotten.ceilingKey(tallies.firstUnfinished) != null) {
-            runs.add(run);
-          }
-        });
-    return runs;
+    return byRun.keySet().stream().filter(run -> awaits(run, ALL)).toList();
   }
 
   /** Whether it is worth an entry that these blocks are final. */
   boolean awaits(long run, DoneBlocks.Stretch done) {
     OfRun tallies = byRun.get(run);
-    if (tallies == null) {
-      return false;
-    }
-    return !tallies.unfinished.subSet(done.first(), done.below()).isEmpty()
-        || tallies.forgotten.subMap(done.first(), done.below()).values().stream()
-            .anyMatch(
-                each ->
-                    (done.first() == 0 && each.reaches(tallies.firstUnfinished))
-                        || tallies.joinable(each, done.below()) != null);
+    return tallies != null
+        && (!tallies.unfinished.subSet(done.first(), done.below()).isEmpty()
+            || tallies.withGapsIn(done).findAny().isPresent()
+            || endsRun(run, tallies, done));
+  }
+
+  /** Whether the blocks after a retired run's last tally are all that it has left, and are done. */
+  private boolean endsRun(long run, OfRun tallies, DoneBlocks.Stretch done) {
+    return tallies.byBlock.isEmpty()
+        && tallies.forgotten.isEmpty()
+        && index.runs.isRetired(run)
+        && done.equals(ALL);
   }
 
   void finish(long run, List<DoneBlocks.Stretch> stretches) {
@@ -201,20 +201,35 @@ final class BlockTallies extends Item {
     if (tallies == null) {
       return;
     }
+    long nowMs = index.counters.timeMs;
     for (DoneBlocks.Stretch done : stretches) {
       Set<Long> blocks = tallies.unfinished.subSet(done.first(), done.below());
       for (long block : blocks) {
         BlockTally tally = Objects.requireNonNull(tallies.byBlock.get(block));
         index.snapshot.touch(tally);
-        tally.finalMs = index.counters.timeMs;
+        tally.finalMs = nowMs;
       }
       blocks.clear();
-      if (done.first() == 0) {
-        tallies.firstUnfinished = DoneBlocks.higher(tallies.firstUnfinished, done.below());
+      for (ForgottenBlocks stretch : tallies.withGapsIn(done).toList()) {
+        index.snapshot.touch(stretch);
+        stretch.gapFinalMs = nowMs;
       }
-      joinForgotten(tallies, done);
+      if (endsRun(run, tallies, done)) {
+        // No block has this number, so they are all its gap.
+        add(tallies, new ForgottenBlocks(run, ALL.below() - 1, ALL.below() - 1, nowMs));
+      }
     }
-    tidy(tallies);
+  }
+
+  Stream<Forgettable> forgettable() {
+    return Stream.concat(
+        tallies()
+            .filter(BlockTally::isFinal)
+            .map(each -> new Forgettable(each.run, each.block + 1, each.finalMs, each.heapBytes())),
+        forgotten()
+            .filter(ForgottenBlocks::isGapFinal)
+            .map(
+                each -> new Forgettable(each.run, 0, each.gapFinalMs, ForgottenBlocks.HEAP_BYTES)));
   }
 
   void forget(long run, long belowBlock, long finalByMs) {
@@ -228,48 +243,37 @@ final class BlockTallies extends Item {
         drop(tally);
         // A salvage can bring events back to a forgotten block.
         if (!tallies.forgot(tally.block)) {
-          add(tallies, new ForgottenBlocks(run, tally.block, tally.block));
+          add(tallies, new ForgottenBlocks(run, tally.block, tally.block, BlockTally.NOT_FINAL));
         }
       }
     }
-    joinForgotten(tallies, new DoneBlocks.Stretch(0, tallies.firstUnfinished));
-    tidy(tallies);
-  }
-
-  /** A block without a tally may still hold events, so only final ones are joined over. */
-  private void joinForgotten(OfRun tallies, DoneBlocks.Stretch done) {
-    for (long first : List.copyOf(tallies.forgotten.subMap(done.first(), done.below()).keySet())) {
-      ForgottenBlocks stretch = tallies.forgotten.get(first);
-      while (stretch != null) {
-        ForgottenBlocks next = tallies.joinable(stretch, done.below());
-        if (next == null) {
-          break;
-        }
-        remove(tallies, stretch);
-        remove(tallies, next);
-        stretch = new ForgottenBlocks(stretch.run, stretch.first, next.last);
-        add(tallies, stretch);
+    for (ForgottenBlocks stretch : List.copyOf(tallies.forgotten.values())) {
+      long start = tallies.gapStartOf(stretch);
+      if (start == stretch.first || (stretch.isGapFinal() && stretch.gapFinalMs <= finalByMs)) {
+        extend(tallies, stretch, start);
       }
     }
-  }
-
-  /** Once all earlier blocks are forgotten too, a stretch needs no item. */
-  private void tidy(OfRun tallies) {
-    for (ForgottenBlocks stretch :
-        List.copyOf(tallies.forgotten.headMap(tallies.firstUnfinished).values())) {
-      if (tallies.byBlock.lowerKey(stretch.first) == null) {
-        remove(tallies, stretch);
-        tallies.firstBlock = stretch.last + 1;
-      }
+    if (tallies.firstBlock == ALL.below() && tallies.byBlock.isEmpty()) {
+      byRun.remove(run);
     }
-    byRun
-        .entrySet()
-        .removeIf(
-            each ->
-                each.getValue().byBlock.isEmpty()
-                    && each.getValue().forgotten.isEmpty()
-                    && index.runs.isRetired(each.getKey()));
     onRunsChanged();
+  }
+
+  /** Makes the stretch begin there, and joins it to what is forgotten just before. */
+  private void extend(OfRun tallies, ForgottenBlocks stretch, long start) {
+    Map.Entry<Long, ForgottenBlocks> lower = tallies.forgotten.lowerEntry(stretch.first);
+    if (start == tallies.firstBlock) {
+      remove(tallies, stretch);
+      tallies.firstBlock = stretch.last + 1;
+    } else if (lower != null && lower.getValue().last + 1 == start) {
+      ForgottenBlocks before = lower.getValue();
+      remove(tallies, before);
+      remove(tallies, stretch);
+      add(tallies, new ForgottenBlocks(stretch.run, before.first, stretch.last, before.gapFinalMs));
+    } else if (start != stretch.first) {
+      remove(tallies, stretch);
+      add(tallies, new ForgottenBlocks(stretch.run, start, stretch.last, BlockTally.NOT_FINAL));
+    }
   }
 
   private void add(OfRun tallies, ForgottenBlocks stretch) {
@@ -324,7 +328,9 @@ final class BlockTallies extends Item {
                 run ->
                     run.byBlock.values().stream().mapToLong(tally -> tally.digest(run.spanStreams)))
             .sum()
-        + forgotten().mapToLong(each -> Objects.hash(each.run, each.first, each.last)).sum();
+        + forgotten()
+            .mapToLong(each -> Objects.hash(each.run, each.first, each.last, each.gapFinalMs))
+            .sum();
   }
 
   /** Each run's come in order. */
@@ -347,7 +353,8 @@ final class BlockTallies extends Item {
     out.writeByte(ItemKind.TALLIED_RUNS.ordinal()).writeInt(byRun.size());
     byRun.forEach(
         (run, tallies) -> {
-          out.writeLong(run).writeLong(tallies.firstBlock).writeLong(tallies.firstUnfinished);
+          // The third number has had no use since format 11.
+          out.writeLong(run).writeLong(tallies.firstBlock).writeLong(0);
           NAMES.write(out, new Names(tallies.spanStreams));
         });
   }
@@ -368,7 +375,7 @@ final class BlockTallies extends Item {
       byRun.put(in.readLong(), tallies);
       tallies.firstBlock = in.readLong();
       if (kind == ItemKind.TALLIED_RUNS) {
-        tallies.firstUnfinished = in.readLong();
+        in.skipBytes(Long.BYTES);
         tallies.spanStreams.addAll(NAMES.read(in).all);
       }
     }

@@ -13,6 +13,9 @@ import java.util.List;
 public record DoneBlocks(long run, List<Stretch> done, long resumeBlock) {
   static final int MOST_STRETCHES = 256;
 
+  /** Every block is below this one. */
+  static final long ALL_BLOCKS = -1;
+
   /** The blocks from the first to the one before {@code below}. */
   public record Stretch(long first, long below) {
     boolean isEmpty() {

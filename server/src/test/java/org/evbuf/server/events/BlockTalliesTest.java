@@ -16,6 +16,8 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Block 0's only event awaits an archiver, while more blocks finish than a group keeps for good.
@@ -165,6 +167,43 @@ class BlockTalliesTest extends GroupFixture {
     assertThat(countsOf(0).map(BlockCounts::archived)).contains(1L);
   }
 
+  /** Its events are all in another group, like those of the blocks beside it. */
+  @ParameterizedTest
+  @ValueSource(longs = {BLOCKS + 2, BLOCKS + 9})
+  void soHasALateBlockOfWhichThisGroupHasNoTally(long late) {
+    fill(2L * (BLOCKS + 5));
+    act(grant(Queue.READY), Action.Kind.DELETE);
+    drainAndRetire();
+    finish(0, late);
+    finish(late + 1, DoneBlocks.ALL_BLOCKS);
+    forgetWhatIsFinalByNow();
+    finish(0, late);
+    finish(late + 1, DoneBlocks.ALL_BLOCKS);
+    long beforeMs = forgetWhatIsFinalByNow();
+
+    finish(0, DoneBlocks.ALL_BLOCKS);
+    propose(new Command.ForgetLedgers(RUN, DoneBlocks.ALL_BLOCKS, beforeMs));
+    assertThat(countsOf(BLOCKS + 5)).isEmpty();
+    assertThat(countsOf(late)).isPresent();
+
+    forgetWhatIsFinalByNow();
+    finish(0, DoneBlocks.ALL_BLOCKS);
+    forgetWhatIsFinalByNow();
+    assertThat(countsOf(late)).isEmpty();
+    assertThat(machine.index.blocks.items()).isEmpty();
+  }
+
+  private void finish(long first, long below) {
+    localMs += 1_000;
+    propose(new Command.FinishStretches(RUN, List.of(new DoneBlocks.Stretch(first, below))));
+  }
+
+  private long forgetWhatIsFinalByNow() {
+    long nowMs = machine.index.counters.timeMs;
+    propose(new Command.ForgetLedgers(RUN, DoneBlocks.ALL_BLOCKS, nowMs));
+    return nowMs;
+  }
+
   @Test
   void soDoMoreThanOneMessageCanList() {
     long end = BLOCKS + 6L * DoneBlocks.MOST_STRETCHES;
@@ -182,15 +221,19 @@ class BlockTalliesTest extends GroupFixture {
 
   @Test
   void aLoadedStateHasTheSameLedgersWhateverOldCopiesItsCheckpointHolds() {
+    for (long block = BLOCKS; block < 2 * BLOCKS; block += 7) {
+      fill(2 * block);
+      act(grant(Queue.READY), Action.Kind.DELETE);
+    }
     Random random = new Random(1);
     for (int round = 0; round < 60; round++) {
-      long first = round == 50 ? 0 : 1 + random.nextInt(BLOCKS);
+      long first = round == 50 ? 0 : 1 + random.nextInt(2 * BLOCKS);
       long below = first + 1 + random.nextInt(BLOCKS / 4);
       if (first == 0) {
         act(grant(Queue.KEPT), Action.Kind.DELETE);
       }
       propose(new Command.FinishStretches(RUN, List.of(new DoneBlocks.Stretch(first, below))));
-      propose(new Command.ForgetLedgers(RUN, random.nextInt(BLOCKS), Long.MAX_VALUE));
+      propose(new Command.ForgetLedgers(RUN, random.nextInt(2 * BLOCKS), Long.MAX_VALUE));
 
       IncrementalSnapshot.Save save = machine.snapshot().cut(store);
       save.write(Long.MAX_VALUE);
