@@ -10,6 +10,8 @@ Status: fixed
 
 The first attempt passed its test and failed the tester's script: an emptied node said that the gateway's map was current. It now refuses that question, and so no longer endorses a former cluster either.
 
+The greeting at first also waited until most nodes had answered. A tester, a model, showed that a new library then got no busy signal from a cluster that had lost most. One node is now enough, as for a Java client.
+
 **Cost.** A program's first connection takes one more round trip to a node. While no node runs, its calls get `NO_MAJORITY`, also `busy`.
 
 **Test.** The gateway's `NewClusterTest.aLibraryThatConnectedWhileNoNodeRanGetsTheNewCluster`.

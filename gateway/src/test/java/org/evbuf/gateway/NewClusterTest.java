@@ -37,6 +37,18 @@ class NewClusterTest {
     }
   }
 
+  /** Or it could not ask for the busy signal. */
+  @Test
+  void oneNodeOfThreeIsEnoughToGreetALibrary(@TempDir Path folder) throws IOException {
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      site.cluster.stop(1);
+      site.cluster.stop(2);
+      try (Wire wire = Wire.to(site.gateway(Role.OPERATOR))) {
+        assertThat(wire.ask("EV.CLUSTER")).isEqualTo(nameOf(site.cluster));
+      }
+    }
+  }
+
   @Test
   void newConnectionsGetTheNewClusterAndOldOnesAreRefused(@TempDir Path folder) throws IOException {
     try (Site site = new Site(LocalCluster.start(folder, 3))) {

@@ -37,7 +37,6 @@ import org.evbuf.client.core.put.RefusalReporter;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
 import org.evbuf.client.core.routing.ClusterQuery;
-import org.evbuf.client.core.routing.EndorsedMap;
 import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.client.core.routing.MapRefresher;
@@ -279,12 +278,7 @@ public final class ClientCore implements EvbufClient {
   @Override
   public CompletableFuture<Long> reachCluster() {
     return context.call(
-        () -> {
-          long deadlineMs = context.deadlineMs();
-          return maps.fetch(deadlineMs)
-              .thenCompose(fetched -> EndorsedMap.await(context, maps, deadlineMs))
-              .thenApply(mapIndex -> mapIndex.map.clusterId());
-        });
+        () -> maps.fetch(context.deadlineMs()).thenApply(mapIndex -> mapIndex.map.clusterId()));
   }
 
   @Override

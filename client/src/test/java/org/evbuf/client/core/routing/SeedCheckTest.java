@@ -121,7 +121,6 @@ class SeedCheckTest {
     return Stream.of(
         Call.GET.start,
         Call.CLAIM.start,
-        EvbufClient::reachCluster,
         client -> client.get(FakeCluster.RUN + 1, 0, 0),
         client -> client.admin().ledger(FakeCluster.RUN),
         client -> client.admin().hasEnded(FakeCluster.RUN, Queue.READY),
