@@ -119,6 +119,7 @@ final class ActiveNode implements NodeState {
   /** Its identity and the start of its log are durable, so it may speak and append. */
   private boolean started;
 
+  private boolean shutOutRecorded;
   private long ticks;
   private long seenSyncs;
   private long wroteAtTick;
@@ -454,7 +455,7 @@ final class ActiveNode implements NodeState {
   @Override
   public NodeState flush() {
     if (packets.excluded()) {
-      return store.writing() ? this : becomeUntrusted();
+      return (packets.shutOut() && !recordShutOut()) || store.writing() ? this : becomeUntrusted();
     }
     if (started) {
       advance();
@@ -534,11 +535,25 @@ final class ActiveNode implements NodeState {
     compactor.step();
   }
 
+  /** After a restart it may reach no current node. Says whether the record is durable. */
+  private boolean recordShutOut() {
+    if (!cachedMap.missedSalvage(peers.selfId())) {
+      cachedMap.shutOut(
+          new ClusterMap.Node(peers.selfId(), settings.address(), settings.zone(), false));
+      checkpointer.request(() -> shutOutRecorded = true);
+    }
+    if (!shutOutRecorded) {
+      checkpointer.runIfDue();
+      writeIfDue();
+    }
+    return shutOutRecorded;
+  }
+
   private NodeState becomeUntrusted() {
     requests.closeAll();
     if (packets.declaredLost()) {
       return UntrustedNode.declaredLost(
-          environment, peers.selfId(), cachedMap.map(), packets.shutOutBy());
+          environment, peers.selfId(), cachedMap.map(), packets.shutOut());
     }
     CoverageMark.DISK_ROLLED_BACK.reached();
     LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");

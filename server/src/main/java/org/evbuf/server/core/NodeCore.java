@@ -92,7 +92,9 @@ public final class NodeCore implements Link.Listener {
           state.recovery.highestSequence(),
           state.map.map());
     }
-    return new ActiveNode(environment, root.nodeId(), state);
+    return state.map.missedSalvage(root.nodeId())
+        ? UntrustedNode.declaredLost(environment, root.nodeId(), state.map.map(), true)
+        : new ActiveNode(environment, root.nodeId(), state);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class PacketFilter {
   private final MessageDispatcher messages;
   private boolean excluded;
   private boolean declaredLost;
-  private String shutOutBy = "";
+  private boolean shutOut;
 
   PacketFilter(
       Packet.Sender self,
@@ -59,9 +59,9 @@ final class PacketFilter {
     return declaredLost;
   }
 
-  /** The address of the node of a later lineage that has declared it lost, or empty. */
-  String shutOutBy() {
-    return shutOutBy;
+  /** Whether a node of a later lineage has declared it lost. */
+  boolean shutOut() {
+    return shutOut;
   }
 
   void onPacket(Packet packet) {
@@ -82,7 +82,7 @@ final class PacketFilter {
       if (fence.onStopped(packet)) {
         excluded = true;
         declaredLost = true;
-        shutOutBy = packet.from().address();
+        shutOut = true;
       }
       return;
     }
@@ -109,6 +109,9 @@ final class PacketFilter {
         return;
       } else if (message instanceof PeerMessage.Gone gone) {
         restart.onGone(gone.node());
+        return;
+      } else if (message instanceof PeerMessage.ShutOut reminder && reminder.node() == from) {
+        // It was meant for the later lineage.
         return;
       } else if (message instanceof PeerMessage.Current answer) {
         rollCall.onAnswer(answer);

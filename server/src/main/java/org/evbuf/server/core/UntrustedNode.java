@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
   private static final int ASK_TICKS = 8;
-  private static final int REMINDER_TICKS = 2 * Ticks.PER_SECOND;
+  private static final int REMINDER_TICKS = Ticks.PER_SECOND;
   private static final String UNTRUSTED =
       "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it";
 
@@ -67,7 +67,7 @@ final class UntrustedNode implements NodeState {
   private boolean keepsEvents;
   private Optional<GroupLosses> keptFor = Optional.empty();
   private boolean declaredLost;
-  private String shutOutBy = "";
+  private boolean shutOut;
 
   /** Whether the leave came from a later lineage than the map's. */
   private boolean mapOutdated;
@@ -96,11 +96,11 @@ final class UntrustedNode implements NodeState {
     new Marker(environment.markers().of(id)).vouchForNone();
   }
 
-  /** {@code shutOutBy} is the address of a node of a later lineage, if such a one has said so. */
+  /** It is {@code shutOut} if a node of a later lineage has said so. */
   static UntrustedNode declaredLost(
-      NodeEnvironment environment, long id, ClusterMap map, String shutOutBy) {
+      NodeEnvironment environment, long id, ClusterMap map, boolean shutOut) {
     UntrustedNode node = new UntrustedNode(environment, map.clusterId(), id, 0, map);
-    node.onDeclaredLost(shutOutBy);
+    node.onDeclaredLost(shutOut);
     return node;
   }
 
@@ -108,12 +108,12 @@ final class UntrustedNode implements NodeState {
     if (!declaredLost) {
       return UNTRUSTED;
     }
-    return shutOutBy.isEmpty() ? LOST : SHUT_OUT;
+    return shutOut ? SHUT_OUT : LOST;
   }
 
-  private void onDeclaredLost(String byLaterLineage) {
+  private void onDeclaredLost(boolean byLaterLineage) {
     declaredLost = true;
-    shutOutBy = byLaterLineage;
+    shutOut = byLaterLineage;
     LOG.error(whyIdle());
   }
 
@@ -125,7 +125,7 @@ final class UntrustedNode implements NodeState {
     } else if (packet.to() != self.id()) {
       answerRollCall(packet);
     } else if (packet.messages().contains(new PeerMessage.DeclaredLost())) {
-      onDeclaredLost(later ? packet.from().address() : "");
+      onDeclaredLost(later);
     } else {
       for (PeerMessage message : packet.messages()) {
         if (message instanceof PeerMessage.Rejoin leave && !mayRejoin && !stillKeeps(leave)) {
@@ -192,7 +192,7 @@ final class UntrustedNode implements NodeState {
   private String description() {
     if (declaredLost) {
       return SalvageState.DISK_KEPT
-          + (shutOutBy.isEmpty() ? ", since it was declared lost" : ", since it missed a salvage");
+          + (shutOut ? ", since it missed a salvage" : ", since it was declared lost");
     }
     return keepsEvents ? SalvageState.DISK_KEPT : UNTRUSTED;
   }
@@ -210,9 +210,11 @@ final class UntrustedNode implements NodeState {
               self.address(),
               stored.isListed() ? List.copyOf(stored.groups()) : NeededDisks.ANY_GROUP,
               0));
-    } else if (ticks % REMINDER_TICKS == 0 && !shutOutBy.isEmpty()) {
+    } else if (ticks % REMINDER_TICKS == 0 && shutOut && !addresses.isEmpty()) {
       // The salvaged map may lack this node, and the status can name it only once it is there.
-      send(shutOutBy, new PeerMessage.ShutOut(self.id(), self.address()));
+      send(
+          addresses.get((int) (ticks / REMINDER_TICKS % addresses.size())),
+          new PeerMessage.ShutOut(self.id(), self.address()));
     }
     ticks++;
   }

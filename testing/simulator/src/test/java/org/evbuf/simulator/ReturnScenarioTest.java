@@ -108,6 +108,29 @@ class ReturnScenarioTest {
         .isEqualTo(1);
   }
 
+  @Test
+  void nodesThatWereShutOutStaySoThoughTheyRestartAlone() {
+    chooseGroup(true);
+    EvbufClient readout = newClient();
+    assertThat(scenario.await(put(readout, events.get(0)))).isTrue();
+    former.forEach(SimNode::kill);
+    scenario.pass(5_000);
+    assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
+    List<SimNode> current = others();
+    former.forEach(SimNode::start);
+    scenario.passUntil(() -> former.stream().allMatch(node -> node.replicas().isEmpty()));
+
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    former.forEach(SimNode::start);
+    scenario.pass(10_000);
+
+    assertThat(former).allMatch(node -> node.replicas().isEmpty());
+    assertThat(scenario.await(put(readout, events.get(1)))).isFalse();
+    current.forEach(SimNode::start);
+    assertThat(ShutOutNodes.dumpAndEmpty(scenario, former))
+        .containsKey(Scenario.key(events.get(0), 0));
+  }
+
   /** The controller outlasts both, and the two never run together. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
