@@ -136,7 +136,7 @@ public record ByteLimits(int unitBytes) {
 
   /** How many entries' digests a log keeps from before a member left. */
   public int trailEntries() {
-    return Math.max(64, scaled(1024));
+    return Math.max(256, scaled(1024));
   }
 
   private int scaled(int defaultBytes) {

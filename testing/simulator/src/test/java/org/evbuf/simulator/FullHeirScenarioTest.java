@@ -19,6 +19,8 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.store.Disk;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
@@ -134,11 +136,14 @@ class FullHeirScenarioTest {
         .isGreaterThan(MISSED_EVENTS);
     scenario.pass(8_000);
     holder.kill();
+    // Whether fetching leaves the heir room for puts would depend on where its segments end.
+    Runnable allowFetches = scenario.simulation.network().distort(this::withoutHeirsFetches);
     if (heirTakesThem) {
       heir.start();
       scenario.pass(10_000);
     }
-    assertThat(LongStream.range(0, MISSED_EVENTS)).allMatch(event -> put(event, 1, 1));
+    completeTheFirstEvents();
+    allowFetches.run();
     heir.start();
     scenario.pass(10_000);
     killThree();
@@ -149,6 +154,23 @@ class FullHeirScenarioTest {
     salvageAll();
 
     assertAllKept();
+  }
+
+  private Packet withoutHeirsFetches(Packet packet) {
+    boolean fromHeir = packet.from().address().equals(heir.host().address());
+    return packet.with(
+        packet.messages().stream()
+            .filter(message -> !(fromHeir && message instanceof PeerMessage.WantPayloads))
+            .toList());
+  }
+
+  /** All at once, since a block of the log for each would be more than a full node's reserve. */
+  private void completeTheFirstEvents() {
+    List<Key> keys =
+        LongStream.range(0, MISSED_EVENTS).mapToObj(event -> Scenario.key(event, 1)).toList();
+    assertThat(keys.stream().map(key -> scenario.readout.put(key, new byte[1])).toList())
+        .allMatch(put -> scenario.simulation.await(put).answer() == Answer.SAVED);
+    saved.addAll(keys);
   }
 
   /** An heir that is too small can't fetch all that was put while it was away. */
