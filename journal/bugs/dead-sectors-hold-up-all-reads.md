@@ -1,15 +1,15 @@
-# Sixteen dead sectors that are slow to fail hold up all of a node's reads
+# Sixteen dead sectors that were slow to fail held up all of a node's reads
 
-Status: open
-
-Harm: stall
-
-Meanwhile: Drain the node and replace its disk.
+Status: fixed
 
 **Found by** a developer, a model, as a limit of [an earlier fix](slow-dead-sector.md).
 
-**How it shows.** While sixteen reads wait for dead sectors, the node starts no other read, for some seconds on a real disk. With more than one replica, its groups move to other owners meanwhile. It was shown only in a unit test.
+**How it showed.** While sixteen reads waited for dead sectors, the node started no other read. It was shown only in unit tests.
 
-**Cause.** `Reader` and `FileDisk` allow a fixed number of reads at once, and count those that are stuck.
+**Cause.** `Reader` and `FileDisk` allowed a fixed number of reads at once, and counted those that were stuck. And a single one stopped all reads once the ring of the cache had come round to its slot.
 
-**Test.** `ReaderTest.readsOfDeadSectorsLeaveRoomForAnother` is expected to fail.
+**Fix.** A read no longer counts once the disk has answered one that began 250 ms after it, so a disk that is only slow gets no more than before. The probe of the first block provides that answer. `FileDisk` adds a thread for each that is stuck, and the cache passes over their slots.
+
+**Cost.** A thread and its blocks of the cache for each stuck read, and a look at the clock for each read.
+
+**Tests.** `ReaderTest.readsOfDeadSectorsLeaveRoomForOthers` and `FileDiskTest.aGoodBlockIsReadWhileManyWaitForADeadOne`.

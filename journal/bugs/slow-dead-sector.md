@@ -17,6 +17,6 @@ A running node also ends its tries of a block once they have taken a second, so 
 
 **Cost.** One more reading thread, and up to four small reads a second beside a stalled one. A block that fails slowly and only for a while is called damaged sooner, until it is read again.
 
-**Limits.** A claim, a read or a pass of compaction that needs the block waits for it to fail. The scenario's first disks, of 2.5 MiB, filled meanwhile, and were made larger. Sixteen such reads at once hold up all others. With more replicas, a node whose read takes 5 s still counts as down meanwhile.
+**Limits.** A claim, a read or a pass of compaction that needs the block waits for it to fail. The scenario's first disks, of 2.5 MiB, filled meanwhile, and were made larger. Sixteen such reads at once [held up all others](dead-sectors-hold-up-all-reads.md). With more replicas, a node whose read takes 5 s still counts as down meanwhile.
 
 **Tests.** `StalledReadScenarioTest.aSectorThatIsSlowToFailStopsNoPutIfNoOtherOwnerWouldDoBetter`, `FileDiskTest.aBlockThatIsSlowToFailIsTriedOnlyOnceOnEachPath`.

@@ -9,10 +9,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +35,9 @@ public final class FileDisk implements Disk, Closeable {
   /** As many as the store asks of a slow disk at once, and one for its probe. */
   private static final int READERS = 17;
 
+  /** A thread whose read has taken this long is replaced, as a dead sector may hold it for long. */
+  private static final long STUCK_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final int CLOSE_WAIT_S = 30;
   private static final int BLOCK_TRIES = 12;
 
@@ -48,7 +54,9 @@ public final class FileDisk implements Disk, Closeable {
   private final Executor callbacks;
   private final Consumer<Throwable> onFailure;
   private final ExecutorService writer = threads(1, "evbuf-write");
-  private final ExecutorService readers = threads(READERS, "evbuf-read");
+  private final ThreadPoolExecutor readers = threads(READERS, "evbuf-read");
+  private final Map<Thread, Long> readingSinceNs = new ConcurrentHashMap<>();
+  private volatile long countedNs = System.nanoTime();
   private final AtomicLong unreadableBlocks = new AtomicLong();
   private final AtomicLong waitingReads = new AtomicLong();
 
@@ -70,8 +78,14 @@ public final class FileDisk implements Disk, Closeable {
     return disk;
   }
 
-  private static ExecutorService threads(int count, String name) {
-    return Executors.newFixedThreadPool(count, new DefaultThreadFactory(name, true));
+  private static ThreadPoolExecutor threads(int count, String name) {
+    return new ThreadPoolExecutor(
+        count,
+        Integer.MAX_VALUE,
+        1,
+        TimeUnit.MINUTES,
+        new LinkedBlockingQueue<>(),
+        new DefaultThreadFactory(name, true));
   }
 
   @Override
@@ -108,6 +122,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** For a timer: an idle node has no syncs, and those of a busy one read nothing back. */
   void checkInPlace() {
+    replaceStuckReaders();
     submit(writer, file::checkInPlace, () -> {});
   }
 
@@ -120,7 +135,25 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void read(long position, ByteBuffer into, Runnable onRead) {
     ByteBuffer own = viewOf(position, into);
-    submit(readers, () -> readPatiently(position, own), onRead);
+    replaceStuckReaders();
+    submit(
+        readers,
+        () -> {
+          readingSinceNs.put(Thread.currentThread(), System.nanoTime());
+          readPatiently(position, own);
+          readingSinceNs.remove(Thread.currentThread());
+        },
+        onRead);
+  }
+
+  private void replaceStuckReaders() {
+    long nowNs = System.nanoTime();
+    if (nowNs - countedNs >= STUCK_NS / 8) {
+      countedNs = nowNs;
+      long stuck =
+          readingSinceNs.values().stream().filter(since -> nowNs - since >= STUCK_NS).count();
+      readers.setCorePoolSize(READERS + (int) stuck);
+    }
   }
 
   @Override

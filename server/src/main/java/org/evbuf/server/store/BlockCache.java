@@ -25,6 +25,7 @@ final class BlockCache {
   private final long[] keys;
   private final Long2IntOpenHashMap slots = new Long2IntOpenHashMap();
   private int next;
+  private int filling;
 
   BlockCache(Disk disk, StoreSizes sizes) {
     this.disk = disk;
@@ -39,10 +40,14 @@ final class BlockCache {
     return slots.get(key);
   }
 
-  /**
-   * How many slots {@link #take} can give at once. None, while the oldest is still being filled.
-   */
+  /** How many slots {@link #take} can give at once. It passes over those still being filled. */
   int room() {
+    if (filling == keys.length) {
+      return 0;
+    }
+    while (keys[next] == FILLING) {
+      next = (next + 1) % keys.length;
+    }
     int count = 0;
     while (count < slabSlots - next % slabSlots && keys[next + count] != FILLING) {
       count++;
@@ -60,6 +65,7 @@ final class BlockCache {
     if (first / slabSlots == slabs.size()) {
       slabs.add(Segment.Memory.of(disk, slabSlots * blockBytes));
     }
+    filling += count;
     next = (first + count) % keys.length;
     return first;
   }
@@ -69,6 +75,7 @@ final class BlockCache {
   }
 
   void filled(int slot, long key) {
+    filling--;
     keys[slot] = key;
     slots.put(key, slot);
   }

@@ -100,10 +100,15 @@ public final class Reader implements Gatherer {
   /** The keys of the loads that those have asked for. */
   private final LongSet rereads = new LongOpenHashSet();
 
+  /**
+   * Likewise for all reads, but for those that much later ones have overtaken. Those wait for dead
+   * sectors, and must not keep the disk from its good ones.
+   */
+  private final LongArrayList queued = new LongArrayList();
+
   private final ByteBuffer probe;
   private boolean probing;
   private long answeredTick;
-  private int readsUnderWay;
   private int blocksUnderWay;
 
   /** It grows with each read that ends within a tick, and any slower one resets it. */
@@ -128,15 +133,31 @@ public final class Reader implements Gatherer {
 
   public void tick() {
     ticks++;
-    if (!probing && silentMs() >= PROBE_AFTER_MS) {
+    if (!probing && Math.max(heldUpMs(), silentMs()) >= PROBE_AFTER_MS) {
       probing = true;
+      long begun = ticks;
       disk.read(
           0,
           probe.clear(),
           () -> {
             probing = false;
-            answeredTick = ticks;
+            onAnswered(begun);
+            startReads();
           });
+    }
+  }
+
+  /** For how long loads have waited behind reads of which none has ended. */
+  private long heldUpMs() {
+    return queued.isEmpty() || unstarted.isEmpty()
+        ? 0
+        : (ticks - Math.max(queued.getLong(0), answeredTick)) * Ticks.TICK_MS;
+  }
+
+  private void onAnswered(long begun) {
+    answeredTick = ticks;
+    while (!queued.isEmpty() && (begun - queued.getLong(0)) * Ticks.TICK_MS >= PROBE_AFTER_MS) {
+      queued.removeLong(0);
     }
   }
 
@@ -294,7 +315,7 @@ public final class Reader implements Gatherer {
   }
 
   private boolean takesRead() {
-    return readsUnderWay < (blocksUnderWay < QUEUED_BLOCKS ? mostReads : PARALLEL_READS);
+    return queued.size() < (blocksUnderWay < QUEUED_BLOCKS ? mostReads : PARALLEL_READS);
   }
 
   private void startReads() {
@@ -327,7 +348,7 @@ public final class Reader implements Gatherer {
     int slot = cache.take(blocks);
     int length = Math.min(blocks * blockBytes, sizes.segmentBytes() - first.start);
     long begun = ticks;
-    readsUnderWay++;
+    queued.add(begun);
     blocksUnderWay += blocks;
     boolean timed = !rereads.contains(first.key);
     if (timed) {
@@ -340,10 +361,10 @@ public final class Reader implements Gatherer {
           if (timed) {
             reads.rem(begun);
           }
-          readsUnderWay--;
+          queued.rem(begun);
           blocksUnderWay -= blocks;
           mostReads = ticks - begun <= 1 ? Math.min(QUEUED_READS, mostReads + 1) : PARALLEL_READS;
-          answeredTick = ticks;
+          onAnswered(begun);
           loaded(run, slot, blocks);
         });
   }

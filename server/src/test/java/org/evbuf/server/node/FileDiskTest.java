@@ -1,5 +1,6 @@
 package org.evbuf.server.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,6 +85,23 @@ class FileDiskTest {
     assertThat(heard.poll(30, SECONDS)).isEqualTo("read");
     assertThat(block.getInt(0)).isEqualTo(-1);
     assertThat(file.failedReads).hasValue(3);
+  }
+
+  @Test
+  void aGoodBlockIsReadWhileManyWaitForADeadOne() throws InterruptedException {
+    file.unreadableFrom = BLOCK_BYTES;
+    file.unreadableTo = 2 * BLOCK_BYTES;
+    file.failingMs = 2_000;
+    for (int read = 0; read < 20; read++) {
+      disk.read(BLOCK_BYTES, disk.allocate(BLOCK_BYTES), () -> heard.add("dead"));
+    }
+    Object first = null;
+    while (first == null) {
+      disk.read(0, disk.allocate(BLOCK_BYTES), () -> heard.add("good"));
+      first = heard.poll(50, MILLISECONDS);
+    }
+    file.unreadableTo = 0;
+    assertThat(first).isEqualTo("good");
   }
 
   @Test

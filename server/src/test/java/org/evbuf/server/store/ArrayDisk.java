@@ -18,6 +18,11 @@ public final class ArrayDisk implements Disk {
     this.image = image;
   }
 
+  /** Ends the latest call, ahead of those before it. */
+  void finishLatest() {
+    callbacks.removeLast().run();
+  }
+
   int unfinished() {
     return callbacks.size();
   }

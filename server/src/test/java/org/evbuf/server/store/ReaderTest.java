@@ -13,11 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReaderTest {
   private static final StoreSizes SIZES = new StoreSizes(68 << 10, 2, 8 << 10, 6, 1 << 20, 1024);
@@ -136,23 +136,36 @@ class ReaderTest {
     assertThat(large.unfinished()).isEqualTo(16);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/dead-sectors-hold-up-all-reads.md",
-      withExceptions = AssertionError.class)
-  void readsOfDeadSectorsLeaveRoomForAnother() {
-    StoreSizes sizes = new StoreSizes(4 << 20, 2, 4 << 10, 1024, 1 << 20, 1024);
+  /** The good reads go round the cache several times. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsOfDeadSectorsLeaveRoomForOthers(boolean failedBefore) {
+    StoreSizes sizes = new StoreSizes(4 << 20, 2, 4 << 10, 128, 1 << 20, 1024);
     ArrayDisk large = new ArrayDisk(new byte[5 << 20]);
     Reader held = new Reader(large, new Segments(large, sizes), sizes);
+    Gatherer ofDead = failedBefore ? held::reread : held;
     for (long sector = 1; sector <= 16; sector++) {
-      held.gather(LongArrayList.of(sector << 16), IntArrayList.of(100), (bytes, fromDisk) -> {});
+      ofDead.gather(LongArrayList.of(sector << 16), IntArrayList.of(100), (bytes, fromDisk) -> {});
     }
+    List<Long> read = new ArrayList<>();
+    LongConsumer good =
+        block ->
+            held.gather(
+                LongArrayList.of((2 << 20) + (block << 12)),
+                IntArrayList.of(100),
+                (bytes, fromDisk) -> read.add(block));
+    good.accept(0);
     IntStream.range(0, 100).forEach(tick -> held.tick());
-    int stuck = large.unfinished();
+    assertThat(large.unfinished()).as("with the probe").isEqualTo(17);
+    large.finishLatest();
 
-    held.gather(LongArrayList.of(0), IntArrayList.of(100), (bytes, fromDisk) -> {});
+    for (long block = 1; block <= 400; block++) {
+      assertThat(large.unfinished()).isEqualTo(17);
+      large.finishLatest();
+      good.accept(block);
+    }
 
-    assertThat(large.unfinished()).isEqualTo(stuck + 1);
+    assertThat(read).hasSize(400);
   }
 
   @Test
