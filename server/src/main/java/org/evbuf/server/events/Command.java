@@ -11,6 +11,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Tag;
+import org.evbuf.server.rulings.Doubts;
 import org.evbuf.server.rulings.RuledSpan;
 import org.evbuf.server.rulings.Rulings;
 
@@ -166,6 +167,10 @@ public sealed interface Command {
   /** Rules on those ranges of the span that this group has yet to rule on. */
   @Tag(120)
   record Rule(Rulings.Slot slot, RuledSpan span) implements Command {}
+
+  /** Names the runs in which the group may have lost rulings. */
+  @Tag(125)
+  record Doubt(Doubts.Listing listing) implements Command {}
 
   /** Sends the events of a part of a kept span that wait for filters on to the archivers. */
   @Tag(60)

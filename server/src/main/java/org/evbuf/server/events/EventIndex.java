@@ -12,6 +12,7 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Stages;
+import org.evbuf.server.rulings.Doubts;
 import org.evbuf.server.rulings.Rulings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
@@ -70,7 +71,8 @@ final class EventIndex {
     clockMs = new LogClock(localMs, counters);
     snapshot = new IncrementalSnapshot(segments);
     runs = new RunIndex(snapshot);
-    rulings = new Rulings(ItemKind.RULINGS.ordinal(), snapshot, new Queries(this)::closed);
+    Doubts doubts = new Doubts(ItemKind.DOUBTS.ordinal(), snapshot);
+    rulings = new Rulings(ItemKind.RULINGS.ordinal(), snapshot, doubts, new Queries(this)::closed);
     payloads = new Payloads(segments, snapshot, localMs);
   }
 
@@ -263,6 +265,8 @@ final class EventIndex {
       return salvage.read(kind, in);
     } else if (kind == ItemKind.RULINGS) {
       return rulings.read(in);
+    } else if (kind == ItemKind.DOUBTS) {
+      return rulings.doubts().read(in);
     } else if (kind.isOfBlocks()) {
       return blocks.read(kind, in);
     } else if (kind == ItemKind.RETIRED_RUNS) {

@@ -208,6 +208,8 @@ public final class EventMachine implements StateMachine {
           expire.leases().stream().filter(lease -> claims.expire(lease, rules)).toList().size());
     } else if (command instanceof Command.Rule rule) {
       index.rulings.apply(rule.slot(), rule.span());
+    } else if (command instanceof Command.Doubt doubt) {
+      index.rulings.doubts().apply(doubt.listing());
     } else if (command instanceof Command.TagTokens tag) {
       index.snapshot.touch(index.counters);
       index.counters.issueTokensOf(tag.clusterId());

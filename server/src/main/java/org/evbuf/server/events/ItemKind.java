@@ -26,7 +26,8 @@ enum ItemKind {
   BLOCK_TALLY,
   TALLIED_RUNS,
   PACKED_TALLY,
-  FORGOTTEN_BLOCKS;
+  FORGOTTEN_BLOCKS,
+  DOUBTS;
 
   static final ItemKind[] ALL = values();
 

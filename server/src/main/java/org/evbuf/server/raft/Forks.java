@@ -20,6 +20,11 @@ public final class Forks {
           && (committed.index() > last.index() || committed.term() > last.term());
     }
 
+    /** If not, elections alone have led into the era. */
+    boolean skips() {
+      return eraOf(term) > eraOf(last.term()) + 1;
+    }
+
     public boolean beginsEra() {
       return !sameEra(last.term(), term);
     }

@@ -16,7 +16,7 @@ import org.evbuf.server.raft.RaftState.Position;
  * second history. server/rollback.md has the argument.
  *
  * @param presences the latest first
- * @param forks where it went on without the word of a witness
+ * @param forks where it went on without the word of a witness, the latest first
  */
 public record History(List<Presence> presences, List<Forks.Fork> forks) {
   public static final History NONE = new History(List.of(), List.of());
@@ -47,6 +47,13 @@ public record History(List<Presence> presences, List<Forks.Fork> forks) {
    */
   public record Tip(Position at, long digest, long rollCallDigest) {
     public static final Tip NONE = new Tip(Position.NONE, 0, 0);
+  }
+
+  /** Where the log of that term's generation last went on without the word of a witness. */
+  public Optional<Forks.Fork> lastSkip(long term) {
+    return forks.stream()
+        .filter(fork -> fork.skips() && Generation.ofTerm(fork.term()) == Generation.ofTerm(term))
+        .findFirst();
   }
 
   Optional<Presence> of(long node) {

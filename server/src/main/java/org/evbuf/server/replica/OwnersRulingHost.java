@@ -5,13 +5,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Duties;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Forks;
 import org.evbuf.server.raft.Generation;
+import org.evbuf.server.rulings.Doubts;
 import org.evbuf.server.rulings.Prospect;
 import org.evbuf.server.rulings.RuledSpan;
 import org.evbuf.server.rulings.RulingHost;
@@ -82,6 +86,42 @@ final class OwnersRulingHost implements RulingHost {
   @Override
   public long generation() {
     return Generation.ofTerm(owner.term);
+  }
+
+  @Override
+  public boolean mayHaveLostRulings(long run) {
+    return lastSkip().filter(skip -> rulings().doubts().include(run, skip.term())).isPresent();
+  }
+
+  /**
+   * The rollback may have taken a run's opening too, and this node's map may be as old. But the
+   * witness is replaced afterwards, so a map that shows that has every run from before.
+   */
+  @Override
+  public void listDoubts() {
+    Forks.Fork skip = lastSkip().orElse(null);
+    Membership members = owner.replica.committedMembers();
+    ClusterMap.Group mapped = node.cachedMap().group(owner.replica.group);
+    if (skip != null
+        && !rulings().doubts().cover(skip.term())
+        && members.index() > skip.last().index()
+        && mapped != null
+        && mapped.members().equals(members)
+        && owner.takesCommand()) {
+      List<Long> runs =
+          Stream.concat(
+                  owner.queries().activeRuns().stream().filter(run -> seatIn(run) != null),
+                  node.cachedMap().map().runTable().unclosed().stream()
+                      .filter(run -> run.judges().exist())
+                      .map(RunRecord::run))
+              .distinct()
+              .toList();
+      owner.propose(new Command.Doubt(new Doubts.Listing(skip.term(), runs)), reply -> {});
+    }
+  }
+
+  private Optional<Forks.Fork> lastSkip() {
+    return owner.replica.log().history().lastSkip(owner.term);
   }
 
   @Override

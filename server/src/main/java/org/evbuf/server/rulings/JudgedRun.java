@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class JudgedRun {
   final Seat seat;
   final Home home;
+  private final RulingHost host;
   private final Contacts contacts;
   private final Judge judge;
   private final StandIn standIn;
@@ -15,6 +16,7 @@ final class JudgedRun {
   private final Referee refereeToStandIn;
 
   JudgedRun(RulingHost host, Contacts contacts, Seat seat, RulingLead lead, Runnable onRuled) {
+    this.host = host;
     this.seat = seat;
     this.contacts = contacts;
     long run = seat.placement().run();
@@ -36,7 +38,6 @@ final class JudgedRun {
     return seat.placement().roundOf(event);
   }
 
-  /** A silenced judge answers nothing, so that the others soon stop waiting for it. */
   void onMessage(RulingMessage message, boolean passedOn) {
     Party party =
         switch (message.to()) {
@@ -44,10 +45,22 @@ final class JudgedRun {
           case STAND_IN -> standIn;
           case REFEREE -> message.from().part() == Part.HOME ? refereeToHome : refereeToStandIn;
         };
-    if (party.slot.equals(message.slot()) && (message.to() == Part.HOME || !judge.isSilenced())) {
+    if (party.slot.equals(message.slot()) && answersAs(message.to())) {
       contacts.hear(message, passedOn);
       party.onMessage(message.from(), message.body());
     }
+  }
+
+  /**
+   * A judge that can't rule answers nothing, so that the others soon stop waiting for it. Either
+   * ruling of a referee's might contradict one that it has lost.
+   */
+  private boolean answersAs(Part part) {
+    return switch (part) {
+      case HOME -> true;
+      case STAND_IN -> !judge.isSilenced();
+      case REFEREE -> !judge.isSilenced() && !host.mayHaveLostRulings(seat.placement().run());
+    };
   }
 
   /** Says whether the group has asked for more. */

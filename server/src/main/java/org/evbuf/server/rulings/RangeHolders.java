@@ -115,6 +115,7 @@ public final class RangeHolders {
     long period = Math.floorDiv(host.nowMs(), RunPaces.ASK_MS);
     if (period != askedPeriod) {
       askedPeriod = period;
+      host.listDoubts();
       paces.forEachAdvancing(
           host.nowMs(),
           (run, pace) -> {

@@ -21,6 +21,12 @@ public interface RulingHost {
   /** The group's present one, which each salvage raises. */
   long generation();
 
+  /** Whether a rolled-back disk may have cost the group some of its rulings in the run. */
+  boolean mayHaveLostRulings(long run);
+
+  /** Limits that doubt to the runs that were open at the time, as soon as they are known. */
+  void listDoubts();
+
   Prospect prospect();
 
   /** The group has agreed to take a span as a stand-in. */

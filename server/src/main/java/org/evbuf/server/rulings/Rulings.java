@@ -54,13 +54,16 @@ public final class Rulings {
 
   private final int itemKind;
   private final IncrementalSnapshot snapshot;
+  private final Doubts doubts;
   private final LongPredicate closedRuns;
   private final Map<Slot, OfSlot> bySlot =
       new TreeMap<>(Comparator.comparingLong(Slot::run).thenComparingInt(Slot::slot));
   private int spanCount;
 
   /** {@code itemKind} is the first byte of each of its items in a checkpoint. */
-  public Rulings(int itemKind, IncrementalSnapshot snapshot, LongPredicate closedRuns) {
+  public Rulings(
+      int itemKind, IncrementalSnapshot snapshot, Doubts doubts, LongPredicate closedRuns) {
+    this.doubts = doubts;
     this.itemKind = itemKind;
     this.snapshot = snapshot;
     this.closedRuns = closedRuns;
@@ -75,6 +78,10 @@ public final class Rulings {
       spanCount += item.spans.size();
       snapshot.touch(item);
     }
+  }
+
+  public Doubts doubts() {
+    return doubts;
   }
 
   boolean isClosed(long run) {
@@ -108,7 +115,9 @@ public final class Rulings {
   }
 
   public long snapshotBytes() {
-    return (long) SPAN_SNAPSHOT_BYTES * spanCount + (long) ITEM_HEAD_BYTES * bySlot.size();
+    return (long) SPAN_SNAPSHOT_BYTES * spanCount
+        + (long) ITEM_HEAD_BYTES * bySlot.size()
+        + doubts.snapshotBytes();
   }
 
   public long digest() {
@@ -118,7 +127,7 @@ public final class Rulings {
   }
 
   public Stream<Item> items() {
-    return bySlot.values().stream().map(Item.class::cast);
+    return Stream.concat(bySlot.values().stream(), doubts.items());
   }
 
   /** Reads an item, after its kind, in place of any earlier copy. */

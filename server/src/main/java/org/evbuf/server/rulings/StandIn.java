@@ -90,7 +90,9 @@ final class StandIn extends Candidate {
   }
 
   private void choose(Want want) {
-    boolean takes = agrees(want) && host.takesEventsOf(slot.run());
+    // A lost HOME may be in use. A lost AWAY is not, since its guests were lost with it.
+    boolean takes =
+        !host.mayHaveLostRulings(slot.run()) && agrees(want) && host.takesEventsOf(slot.run());
     forecast(want, takes);
     if (takes && heard.gaps(want.rounds).isEmpty()) {
       followReferee(want);
