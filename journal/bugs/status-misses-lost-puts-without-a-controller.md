@@ -14,6 +14,8 @@ Status: fixed
 
 **No bug.** This file also listed the fragments that a writer holds for a stopped group. Those have not failed, and count as soon as the writer gives them up. The status names the stopped group meanwhile.
 
-**Cost.** One more small message a second from a client whose puts fail.
+**A first version** sent an unanswered notice to another node. The tester of the fix paused the first, and the status counted 200 puts for 100. Now each notice goes once, to the node that was heard last.
 
-**Test.** `LostPutsTest.theyAreALossWhileTheControllerIsDownToo`.
+**Cost.** One more small message a second from a client whose puts fail. As with the controller's owner before, a node's last 7 s of notices die with it. The run's summary has them all.
+
+**Tests.** `LostPutsTest.theyAreALossWhileTheControllerIsDownToo`, and `PutEndingTest.aNoticeThatGetsNoAnswerIsNotCountedByASecondNode`.

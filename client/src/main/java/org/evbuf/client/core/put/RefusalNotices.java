@@ -9,11 +9,8 @@ import java.util.TreeMap;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.NodeConnection;
-import org.evbuf.client.core.rpc.QueryHandler;
-import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
-import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /** Tells any node of the puts that have ended unsaved, so that the status needs no controller. */
@@ -25,7 +22,7 @@ final class RefusalNotices {
   // Guarded by this.
   private final NavigableMap<Long, RefusalCounts> untold = new TreeMap<>();
 
-  /** {@code onUntold} runs on the loop when a notice has to be sent again. */
+  /** {@code onUntold} runs on the loop when a notice has found no node. */
   RefusalNotices(ClientContext context, Router router, Runnable onUntold) {
     this.context = context;
     this.router = router;
@@ -56,26 +53,7 @@ final class RefusalNotices {
       runs.add(new RefusalReport.OfRun(run.getKey(), run.getValue()));
     }
     untold.clear();
-    node.get().send(new Request.NoteRefusals(runs), new Notice(node.get(), runs));
-  }
-
-  private final class Notice extends QueryHandler {
-    private final List<RefusalReport.OfRun> runs;
-
-    Notice(NodeConnection connection, List<RefusalReport.OfRun> runs) {
-      super(connection);
-      this.runs = runs;
-    }
-
-    @Override
-    public void onAnswer(Reply reply) {}
-
-    @Override
-    public void onFailure(Answer answer, String why) {
-      if (!answer.refusesClient()) {
-        runs.forEach(each -> add(each.run(), each.counts()));
-        onUntold.run();
-      }
-    }
+    // Never again to another node: one that was only paused would count it too.
+    node.get().tell(new Request.NoteRefusals(runs));
   }
 }

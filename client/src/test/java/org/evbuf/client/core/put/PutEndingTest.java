@@ -46,6 +46,24 @@ class PutEndingTest extends PutFixture {
   }
 
   @Test
+  void aNoticeThatGetsNoAnswerIsNotCountedByASecondNode() {
+    for (FakeNode node : cluster.nodes) {
+      node.script =
+          request ->
+              request instanceof Request.Put
+                  ? FakeCluster.answers(Answer.EVENT_CLOSED)
+                  : request instanceof Request.NoteRefusals ? FakeNode.SILENCE : null;
+    }
+    loop.await(put());
+    loop.pass(1500);
+    cluster.nodes.forEach(FakeNode::kill);
+    cluster.nodes.forEach(FakeNode::revive);
+    loop.await(client.get(RUN, event, 0));
+    loop.pass(10_000);
+    assertThat(cluster.received(Request.NoteRefusals.class)).hasSize(1);
+  }
+
+  @Test
   void refusalsOfMoreRunsThanOneReportHoldsAreAllReportedASecondLater() {
     List<Long> runs = LongStream.range(100, 100 + 3 * RefusalReport.MAX_RUNS).boxed().toList();
     runs.forEach(cluster::open);
