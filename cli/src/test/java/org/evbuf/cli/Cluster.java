@@ -40,6 +40,11 @@ final class Cluster implements AutoCloseable {
     shell.evbuf(startLine() + " --wait 20s").exits(Exit.FAILED, "not ready");
   }
 
+  /** The command fails unless the node answers it first. Either way the nodes are left running. */
+  void startWithANodeThatIsShutOut() throws IOException, InterruptedException {
+    shell.evbuf(startLine() + " --wait 20s");
+  }
+
   private String startLine() {
     return "cluster start --dir c --capacity 128M --json --port " + port + " " + options;
   }

@@ -153,7 +153,7 @@ class RecoveryIT {
   }
 
   @Test
-  void aNodeThatReturnsWithWhatASalvageLostKeepsItUntilItIsDumped() throws Exception {
+  void aNodeThatMissedASalvageKeepsItsEventsForADumpAndReplay() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 3");
         EvbufClient client = cluster.connect()) {
       cluster.evbuf("run open 1 --subdetectors 1 --range-width 1").ok();
@@ -178,12 +178,12 @@ class RecoveryIT {
       cluster.kill(0);
       cluster.shell.run("rm", "-r", "c/node0").ok();
       cluster.shell.run("mv", "late", "c/node0").ok();
-      cluster.start();
+      cluster.startWithANodeThatIsShutOut();
       await()
           .atMost(Shell.PATIENCE)
           .until(() -> cluster.evbuf("status").out().contains("won't rejoin"));
 
-      cluster.kill(0);
+      cluster.shell.evbuf("cluster stop --dir c").ok();
       assertThat(cluster.shell.evbuf("dump c/node0 --out dumped").ok().out()).contains("to 1 file");
       cluster.shell.run("rm", "-r", "c/node0").ok();
       cluster.start();
