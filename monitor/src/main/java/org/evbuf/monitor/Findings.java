@@ -56,7 +56,7 @@ final class Findings {
     moving.forEach(events::stuck);
     events.overdue();
     events.quarantine();
-    LinkFindings.cuts(sample, traffic, found);
+    LinkFindings.cuts(sample, found);
     cluster.nodesUnfit();
     cluster.nodesSlow();
     facts.runs().forEach(readouts::late);

@@ -93,6 +93,12 @@ public final class Monitor {
         Thread.sleep(FIRST_SPAN_MS);
         sample = sample();
       }
+      // A single status has no earlier sample to show whether that lasts.
+      long untilMs = sample.atMs() + (first ? LinkFindings.LASTING_MS : 0);
+      while (sample.atMs() < untilMs && !sample.missedSinceMs().isEmpty()) {
+        Thread.sleep(PERIOD_MS);
+        sample = sample();
+      }
       return Diagnosis.of(sample, readouts.at(sample), hoarders.at(sample));
     } catch (ExecutionException failure) {
       last = null;

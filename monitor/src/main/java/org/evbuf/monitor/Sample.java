@@ -16,9 +16,15 @@ import org.evbuf.protocol.Reply;
  * @param controller the node that leads the controller, or 0 if none answered
  * @param reports by node id
  * @param unheard the nodes that run, but don't report
+ * @param missedSinceMs by {@link LinkFindings#missed link}, the first sample in a row that had it
  */
 record Sample(
-    long atMs, ClusterMap map, long controller, Map<Long, Dated> reports, List<Unheard> unheard) {
+    long atMs,
+    ClusterMap map,
+    long controller,
+    Map<Long, Dated> reports,
+    List<Unheard> unheard,
+    Map<String, Long> missedSinceMs) {
   /** Nodes report once a second, so this is two reports missed. */
   static final long DOWN_AFTER_MS = 3_000;
 
@@ -29,7 +35,15 @@ record Sample(
     for (Reply.Heard heard : status.nodes()) {
       reports.put(heard.report().id(), new Dated(heard.report(), atMs - heard.ageMs()));
     }
-    return new Sample(atMs, status.map(), status.controller(), reports, status.unheard());
+    Sample sample =
+        new Sample(atMs, status.map(), status.controller(), reports, status.unheard(), Map.of());
+    return sample.withMissed(Map.of());
+  }
+
+  private Sample withMissed(Map<String, Long> before) {
+    Map<String, Long> sinceMs = new HashMap<>();
+    LinkFindings.missed(up()).forEach(link -> sinceMs.put(link, before.getOrDefault(link, atMs)));
+    return new Sample(atMs, map, controller, reports, unheard, sinceMs);
   }
 
   /**
@@ -39,13 +53,14 @@ record Sample(
    */
   Sample following(Sample previous) {
     if (controller == 0) {
-      return this;
+      return withMissed(previous.missedSinceMs);
     }
     Map<Long, Dated> merged = new HashMap<>(reports);
     for (ClusterMap.Node node : map.nodes()) {
       merged.computeIfAbsent(node.id(), previous.reports::get);
     }
-    return new Sample(atMs, map, controller, merged, unheard);
+    return new Sample(atMs, map, controller, merged, unheard, Map.of())
+        .withMissed(previous.missedSinceMs);
   }
 
   Optional<Unheard> unheardAt(String address) {

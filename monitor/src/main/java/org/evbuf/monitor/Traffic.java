@@ -13,7 +13,6 @@ final class Traffic {
 
   private final long[][] bySecond = new long[Series.SECONDS][Count.KINDS];
   private final Map<Long, Series> bytesByNode = new HashMap<>();
-  private final Map<Long, Series> awakeMsByNode = new HashMap<>();
 
   /** Each live node's own counts, by second. */
   private final List<long[][]> ofLiveNodes = new ArrayList<>();
@@ -55,12 +54,6 @@ final class Traffic {
       }
     }
     bytesByNode.put(report.id(), new Series(bytes));
-    awakeMsByNode.put(
-        report.id(),
-        new Series(
-            Arrays.stream(aligned)
-                .mapToLong(counts -> counts[Count.AWAKE_MS.ordinal()])
-                .toArray()));
     return aligned;
   }
 
@@ -104,12 +97,6 @@ final class Traffic {
   boolean hadOutageWithin(int seconds) {
     return series(Count.STOPPED_MS).sum(seconds) > 0
         && series(Count.FRAGMENTS).pausedWithin(seconds);
-  }
-
-  /** Whether the node has neither started nor been frozen in the last seconds. */
-  boolean ranThroughout(long node, int seconds) {
-    Series awakeMs = awakeMsByNode.get(node);
-    return awakeMs != null && awakeMs.sum(seconds) >= 900L * seconds;
   }
 
   long total(Count kind) {

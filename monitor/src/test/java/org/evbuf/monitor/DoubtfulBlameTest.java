@@ -73,15 +73,25 @@ class DoubtfulBlameTest {
   }
 
   @Test
-  void aLinkIsCalledCutOnceBothEndsMissEachOther() {
+  void aLinkIsCalledCutOnceBothEndsHaveMissedEachOtherForAWhile() {
     cluster.unreached.put(2, List.of(cluster.report(4).id()));
-    assertThat(cluster.diagnose().state()).isEqualTo(Summary.State.FLOWING);
+    assertThat(watchFor(10).state()).isEqualTo(Summary.State.FLOWING);
 
     cluster.unreached.put(4, List.of(cluster.report(2).id()));
-    assertThat(cluster.diagnose().sentence())
+    assertThat(watchFor(2).state()).as("as after a pause").isEqualTo(Summary.State.FLOWING);
+    assertThat(watchFor(5).sentence())
         .endsWith(
             "nodes %s and %s can't reach each other."
                 .formatted(cluster.report(2).address(), cluster.report(4).address()));
+  }
+
+  private Summary watchFor(int seconds) {
+    Sample sample = cluster.sample();
+    for (int second = 0; second < seconds; second++) {
+      cluster.tick();
+      sample = cluster.sample().following(sample);
+    }
+    return Diagnosis.of(sample);
   }
 
   @Test
