@@ -21,7 +21,7 @@ Waiting longer in `FileDisk` only moves the limit, and delays the fetch from a p
 **Two bugs of the fix,** found by a tester of it, a model. Damage in every segment of a full node kept it full for good: pinned garbage was no room, and without room nothing was replaced. Such a node now
 replaces one segment's damaged copies at a time (`Unpinning`). And each new read of a sector that is slow to fail counted as a stall of the disk, so those reads are no longer timed.
 
-**Cost.** Disk format 6. A fragment that stays unreadable holds its whole segment, of 4 or 13 MB, until its event is deleted.
+**Cost.** Disk format 6. A fragment that stays unreadable [holds its whole segment](unreadable-event-never-leaves.md), of 4 or 13 MB, until its event is deleted.
 
 **Limits.** A replica that was moved away took its unreadable copies with it, [until 0.9.0](drain-leaves-unreadable-copies.md). A start that can't read its log or checkpoint calls the disk untrusted. It keeps the data until a majority holds it all, and a later start can use it.
 

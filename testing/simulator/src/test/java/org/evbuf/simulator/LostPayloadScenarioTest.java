@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 @Tag("slow")
@@ -260,6 +261,23 @@ public class LostPayloadScenarioTest {
 
   @Test
   void intactCopiesOnAHungDiskAreNotCalledDamaged() {
+    hangTheOnlyHolderAndEmptyAnother();
+
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hung-voter-holds-up-a-repair.md",
+      withExceptions = AssertionError.class)
+  void aVoterThatIsGoneIsReplacedWhileTheOnlyHolderHangs() {
+    long gone = hangTheOnlyHolderAndEmptyAnother();
+
+    assertThat(voters()).doesNotContain(gone);
+  }
+
+  /** Returns the identity that the emptied node had. */
+  private long hangTheOnlyHolderAndEmptyAnother() {
     saveEventsOnDiskOnly(3);
     SimNode behind = scenario.followersOf(0).get(0);
     SimNode emptied = scenario.followersOf(0).get(1);
@@ -279,12 +297,12 @@ public class LostPayloadScenarioTest {
     hung.kill();
     hung.disk().stallReads();
     hung.start();
+    long gone = emptied.report().id();
     emptied.kill();
     emptied.disk().wipe();
     emptied.start();
     scenario.pass(60_000);
-
-    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+    return gone;
   }
 
   @ParameterizedTest

@@ -1,0 +1,19 @@
+# An event with no intact copy holds its whole segment, blocks drains and is offered for ever
+
+Status: open
+
+Harm: stall
+
+Meanwhile: Delete the events that the status names, as "Unreadable fragments" in docs/operations.md says.
+
+**Found by** a model that audited the journal, as the cost of two earlier fixes ([1](passing-read-error-loses-data.md), [2](drain-leaves-unreadable-copies.md)). A fixer, also a model, showed the lost room in the simulator.
+
+**How it shows.** Every copy of a fragment is unreadable. Its segment of 4 or 13 MB is never freed, so one such fragment in each segment keeps a buffer full. A drain of its nodes fails.
+If the event was kept, archivers claim and release it without end, and its intact fragments reach no file.
+
+**Cause.** A read error may pass, so the bytes stay where they are. Room is freed only by the segment, and only a node's own disk has that place.
+
+**What was tried,** on paper. Copying the bytes forward copies the failed read, and loses a fragment whose error would have passed. So does any time limit, and so does an archiver that writes the rest and deletes the event.
+Reusing a segment around its bad blocks would free the room, but the log's batches and the side writers all assume a whole segment. It would not end a drain, which must give up the disk.
+
+**Test.** `UnreadableRoomScenarioTest.soDoThoseWithNoIntactCopy` is expected to fail. It covers only the room.
