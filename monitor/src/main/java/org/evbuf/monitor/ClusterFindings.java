@@ -257,7 +257,9 @@ final class ClusterFindings {
       addBusy(
           cause,
           1,
-          "too many groups have no owner",
+          facts.groups().withoutMajority().isEmpty() && facts.groups().waiting().isEmpty()
+              ? "too many groups take no puts"
+              : "too many groups have no owner",
           mayGoOnWithoutStopped()
               ? goOnWithoutStopped()
               : "Only the return of those groups will lower the busy signal.");
@@ -281,7 +283,7 @@ final class ClusterFindings {
             .map(RunRecord::run)
             .toList();
     return runs.isEmpty()
-        ? "The signal falls once the groups have owners."
+        ? "The signal falls once the groups take puts again."
         : "To take data without those groups, open a new run and close "
             + named("run", runs)
             + ". The close lowers the signal, though it can't finish until the groups are back. A higher --max-stopped lowers it too, but puts for those groups then fail.";

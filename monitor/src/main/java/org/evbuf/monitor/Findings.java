@@ -29,6 +29,7 @@ final class Findings {
     salvage.runsLackingJudges();
     salvage.forgottenRuns();
     salvage.fullHeirs();
+    salvage.uncopiedHeirs();
     if (groupsStopped) {
       cluster.nodesMissing();
     }

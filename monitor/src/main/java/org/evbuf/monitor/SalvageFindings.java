@@ -115,6 +115,20 @@ final class SalvageFindings {
     }
   }
 
+  void uncopiedHeirs() {
+    List<Replica> heirs = where(state -> state.stage() == Stage.UNCOPIED);
+    if (!heirs.isEmpty()) {
+      found.add(
+          Finding.acute(
+                  "uncopied heir",
+                  heirs.size(),
+                  "salvaged %s %s puts until other nodes have copies"
+                      .formatted(groupsOf(heirs), verb(heirs.size(), "refuses", "refuse")),
+                  "If repair doesn't end it, add a node, release the replicas that are set aside, or run evbuf node declare-lost on the nodes that are gone.")
+              .about(nodesOf(heirs)));
+    }
+  }
+
   void setAside() {
     List<Replica> aside = where(state -> state.stage() == Stage.SET_ASIDE);
     List<String> nodes = nodesOf(aside);

@@ -24,6 +24,11 @@ class SalvageFindingsTest {
   }
 
   @Test
+  void soAreGroupsThatRefusePutsForWantOfCopies() {
+    assertFinding(findings(Stage.UNCOPIED), "refuse puts until other nodes", "declare-lost");
+  }
+
+  @Test
   void aDiskThatIsKeptIsToBeDumped() {
     ModelCluster cluster = new ModelCluster(5);
     cluster.unheard.add(

@@ -24,7 +24,9 @@ public record SalvageState(Stage stage, List<Long> silent, long logTimeMs) {
     /** It keeps the events of an earlier generation, and waits for the group's new state. */
     OUTDATED,
     /** It keeps them until they are dumped, as the group may lack some. */
-    SET_ASIDE
+    SET_ASIDE,
+    /** It is the heir, and refuses puts until other nodes have copied it. */
+    UNCOPIED
   }
 
   /** Whether the replica has events, though its log is blank. */

@@ -24,7 +24,7 @@ import org.evbuf.server.cluster.MembershipReconciler;
 import org.evbuf.server.cluster.OwnershipPolicy;
 import org.evbuf.server.cluster.ReportRelay;
 import org.evbuf.server.cluster.Reporter;
-import org.evbuf.server.cluster.RollCall;
+import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.cluster.RunRecorder;
 import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.cluster.Succession;
@@ -110,7 +110,7 @@ final class ActiveNode implements NodeState {
   private final Reporter reporter;
   private final ReportRelay reportRelay;
   private final ControllerClient controllerClient;
-  private final RollCall rollCall;
+  private final ReturnCheck returnCheck;
   private final Succession succession;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
@@ -223,8 +223,8 @@ final class ActiveNode implements NodeState {
             census,
             reportRelay,
             reporter::report);
-    rollCall =
-        new RollCall(
+    returnCheck =
+        new ReturnCheck(
             boot, settings.seeds(), clockMs, cachedMap, peers, environment.links(), replicas);
     succession =
         new Succession(clockMs, cachedMap, peers, replicas, checkpointer, controllerClient);
@@ -241,7 +241,7 @@ final class ActiveNode implements NodeState {
             seedAddresses,
             census,
             gossip,
-            rollCall,
+            returnCheck,
             succession,
             requests);
     packets =
@@ -252,7 +252,7 @@ final class ActiveNode implements NodeState {
             rollbackDetector,
             restart,
             controllerClient,
-            rollCall,
+            returnCheck,
             messages);
     capacity.start();
     checkpointer.request(
@@ -304,7 +304,7 @@ final class ActiveNode implements NodeState {
         new Bootstrap(
             settings, clockMs, random, cachedMap, peers, seedAddresses, replicas, checkpointer),
         succession,
-        rollCall,
+        returnCheck,
         new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
@@ -342,7 +342,7 @@ final class ActiveNode implements NodeState {
       return;
     }
     ticks++;
-    rollCall.tick();
+    returnCheck.tick();
     groupCommit.tick();
     requests.tick();
     environment.scheduler().takeLongUnread(requests::showLife);

@@ -4,7 +4,7 @@ import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Lineage;
 import org.evbuf.server.cluster.ControllerClient;
-import org.evbuf.server.cluster.RollCall;
+import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -18,14 +18,14 @@ final class LineageFence {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final ControllerClient controller;
-  private final RollCall rollCall;
+  private final ReturnCheck returnCheck;
 
   LineageFence(
-      MapMachine cachedMap, PeerTable peers, ControllerClient controller, RollCall rollCall) {
+      MapMachine cachedMap, PeerTable peers, ControllerClient controller, ReturnCheck returnCheck) {
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.controller = controller;
-    this.rollCall = rollCall;
+    this.returnCheck = returnCheck;
   }
 
   /** A damaged disk may have lost its map, so a member may ask to rejoin without a lineage. */
@@ -67,7 +67,7 @@ final class LineageFence {
         }
       }
     }
-    rollCall.onLaterLineage();
+    returnCheck.onLaterLineage();
     answer(packet, false, List.of());
     return false;
   }

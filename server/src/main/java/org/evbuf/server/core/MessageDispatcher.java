@@ -4,7 +4,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.GroupCensus;
-import org.evbuf.server.cluster.RollCall;
+import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.controller.MapMachine;
@@ -28,7 +28,7 @@ final class MessageDispatcher {
   private final SeedAddresses seedAddresses;
   private final GroupCensus census;
   private final BusyGossip gossip;
-  private final RollCall rollCall;
+  private final ReturnCheck returnCheck;
   private final Succession succession;
   private final RequestDispatcher requests;
 
@@ -42,7 +42,7 @@ final class MessageDispatcher {
       SeedAddresses seedAddresses,
       GroupCensus census,
       BusyGossip gossip,
-      RollCall rollCall,
+      ReturnCheck returnCheck,
       Succession succession,
       RequestDispatcher requests) {
     this.cachedMap = cachedMap;
@@ -54,7 +54,7 @@ final class MessageDispatcher {
     this.seedAddresses = seedAddresses;
     this.census = census;
     this.gossip = gossip;
-    this.rollCall = rollCall;
+    this.returnCheck = returnCheck;
     this.succession = succession;
     this.requests = requests;
   }
@@ -71,7 +71,7 @@ final class MessageDispatcher {
     } else if (message instanceof PeerMessage.IAm answer) {
       seedAddresses.onAnswer(from, answer.seed());
     } else if (message instanceof PeerMessage.AskIfCurrent question) {
-      rollCall.onQuestion(from, question);
+      returnCheck.onQuestion(from, question);
     } else if (cachedMap.map().clusterId() == 0) {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {

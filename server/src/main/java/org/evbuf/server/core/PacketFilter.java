@@ -2,7 +2,7 @@ package org.evbuf.server.core;
 
 import java.util.List;
 import org.evbuf.server.cluster.ControllerClient;
-import org.evbuf.server.cluster.RollCall;
+import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -21,7 +21,7 @@ final class PacketFilter {
   private final RollbackDetector rollbackDetector;
   private final Restart restart;
   private final ControllerClient controllerClient;
-  private final RollCall rollCall;
+  private final ReturnCheck returnCheck;
   private final LineageFence fence;
   private final MessageDispatcher messages;
   private boolean excluded;
@@ -35,7 +35,7 @@ final class PacketFilter {
       RollbackDetector rollbackDetector,
       Restart restart,
       ControllerClient controllerClient,
-      RollCall rollCall,
+      ReturnCheck returnCheck,
       MessageDispatcher messages) {
     this.self = self;
     this.cachedMap = cachedMap;
@@ -43,8 +43,8 @@ final class PacketFilter {
     this.rollbackDetector = rollbackDetector;
     this.restart = restart;
     this.controllerClient = controllerClient;
-    this.rollCall = rollCall;
-    fence = new LineageFence(cachedMap, peers, controllerClient, rollCall);
+    this.returnCheck = returnCheck;
+    fence = new LineageFence(cachedMap, peers, controllerClient, returnCheck);
     this.messages = messages;
   }
 
@@ -114,7 +114,7 @@ final class PacketFilter {
         // It was meant for the later lineage.
         return;
       } else if (message instanceof PeerMessage.Current answer) {
-        rollCall.onAnswer(answer);
+        returnCheck.onAnswer(answer);
         if (packet.from().boot() == 0) {
           // It is from an untrusted node.
           return;
@@ -127,7 +127,7 @@ final class PacketFilter {
     }
     if (!excluded && peers.hear(packet)) {
       restart.onHeard(from);
-      rollCall.onHeard(from);
+      returnCheck.onHeard(from);
       controllerClient.onHealth(from, packet.health());
       for (PeerMessage message : packet.messages()) {
         messages.onMessage(from, message);

@@ -123,7 +123,7 @@ final class UntrustedNode implements NodeState {
     if (declaredLost || packet.lineage() < map.lineage().id()) {
       return;
     } else if (packet.to() != self.id()) {
-      answerRollCall(packet);
+      answerReturnCheck(packet);
     } else if (packet.messages().contains(new PeerMessage.DeclaredLost())) {
       onDeclaredLost(later);
     } else {
@@ -142,7 +142,7 @@ final class UntrustedNode implements NodeState {
     }
   }
 
-  private void answerRollCall(Packet packet) {
+  private void answerReturnCheck(Packet packet) {
     for (PeerMessage message : packet.messages()) {
       if (message instanceof PeerMessage.AskIfCurrent question) {
         send(

@@ -77,13 +77,21 @@ public final class Salvages {
       } else {
         OwnerState owner =
             replica.events().lastSalvage().open() ? replicas.ownerState(replica) : null;
-        replica.setSalvageState(
-            owner != null && replica.gathering() ? gather(owner) : SalvageState.NONE);
+        replica.setSalvageState(owner == null ? SalvageState.NONE : tickHeir(owner));
         if (owner != null) {
           endIfWhole(owner);
         }
       }
     }
+  }
+
+  private SalvageState tickHeir(OwnerState owner) {
+    if (owner.replica.gathering()) {
+      return gather(owner);
+    }
+    return owner.replica.takesPuts()
+        ? SalvageState.NONE
+        : new SalvageState(Stage.UNCOPIED, List.of(), 0);
   }
 
   private SalvageState gather(OwnerState owner) {

@@ -20,7 +20,7 @@ import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.ControllerService;
 import org.evbuf.server.cluster.Reporter;
-import org.evbuf.server.cluster.RollCall;
+import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RecentOrders;
@@ -51,7 +51,7 @@ public final class RequestDispatcher {
   private final ControllerService controller;
   private final Bootstrap bootstrap;
   private final Succession succession;
-  private final RollCall rollCall;
+  private final ReturnCheck returnCheck;
   private final Absences absences;
   private final Reporter reporter;
 
@@ -79,7 +79,7 @@ public final class RequestDispatcher {
       ControllerService controller,
       Bootstrap bootstrap,
       Succession succession,
-      RollCall rollCall,
+      ReturnCheck returnCheck,
       Absences absences,
       Reporter reporter,
       OwnerWatches owners,
@@ -98,7 +98,7 @@ public final class RequestDispatcher {
     this.controller = controller;
     this.bootstrap = bootstrap;
     this.succession = succession;
-    this.rollCall = rollCall;
+    this.returnCheck = returnCheck;
     this.absences = absences;
     this.reporter = reporter;
     replies = new ReplyQueue(limits, clockMs);
@@ -195,8 +195,8 @@ public final class RequestDispatcher {
   }
 
   private void toNode(ClientSession session, Request request, Consumer<Reply> caller) {
-    if (request instanceof Request.Claim && rollCall.underWay()) {
-      caller.accept(Refusals.ROLL_CALL);
+    if (request instanceof Request.Claim && returnCheck.underWay()) {
+      caller.accept(Refusals.RETURN_CHECK);
     } else if (request instanceof Request.Claim claim) {
       admission.workers.submit(session, () -> claims.claim(session, claim, caller), caller);
     } else if (request instanceof Request.Watch watch) {
@@ -255,8 +255,8 @@ public final class RequestDispatcher {
         && !(request instanceof Request.ToController
             || request instanceof Request.AskIfOutNeeded)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
-    } else if (leadership != null && rollCall.underWay()) {
-      caller.accept(Refusals.ROLL_CALL);
+    } else if (leadership != null && returnCheck.underWay()) {
+      caller.accept(Refusals.RETURN_CHECK);
     } else if (replica != null
         && replica.takingOver()
         && request instanceof Request.Put put

@@ -17,7 +17,7 @@ public final class Refusals {
   public static final Reply ORDER_LAPSED =
       new Reply.Busy(Answer.NO_MAJORITY, "the order waited too long at the group's owner");
 
-  public static final Reply ROLL_CALL =
+  public static final Reply RETURN_CHECK =
       new Reply.Busy(
           Answer.NO_MAJORITY, "the node has been away, and first asks whether it missed a salvage");
   public static final Reply FORMER_LINEAGE =

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.SalvageScenarioTest.replicaAt;
 import static org.evbuf.simulator.SalvageScenarioTest.salvage;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,27 @@ class AfterSalvageScenarioTest {
     scenario.pass(3_000);
     salvageAllAt(scenario.ownerOf(0));
 
+    assertIsNotBusy();
+  }
+
+  @Test
+  void besideADeadMemberItSaysWhyItRefusesPutsUntilThatIsDeclaredLost() {
+    scenario.pass(10_000);
+    SimNode heir = scenario.ownerOf(0);
+    NodeReport dead = scenario.followersOf(0).get(0).report();
+    scenario.followersOf(0).forEach(SimNode::kill);
+    scenario.pass(3_000);
+    SalvageScenarioTest.salvageControllerWith(scenario, heir, List.of(dead));
+    SalvageScenarioTest.salvageAllStopped(scenario, List.of(heir));
+
+    var refusal = scenario.await(scenario.readout.unchecked().put(Scenario.RUN, 0, 0, new byte[1]));
+
+    assertThat(refusal.answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(refusal.message()).contains("too few copies");
+    assertThat(replicaAt(heir, scenario.groupOf(0)))
+        .allMatch(replica -> replica.salvage().stage() == SalvageState.Stage.UNCOPIED);
+    scenario.await(
+        scenario.simulation.operator().unchecked().admin().declareLost(List.of(dead.id())));
     assertIsNotBusy();
   }
 

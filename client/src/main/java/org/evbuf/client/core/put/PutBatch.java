@@ -325,7 +325,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
           redirects.outageOf(put, outage),
           answer == Answer.UNKNOWN,
           sender.fillPermille,
-          sender.locator.trouble());
+          sender.locator.found() && !message.isEmpty() ? message : sender.locator.trouble());
     } else if (unserved && Redirects.isDisowned(put)) {
       put.answer(
           answer == Answer.FULL ? Answer.NO_MAJORITY : answer,

@@ -74,7 +74,8 @@ public final class OwnerLocator {
     return owner;
   }
 
-  boolean found() {
+  /** Whether an owner is known, and answers. */
+  public boolean found() {
     return !ownerUnknown && owner.usable() && !pacer.holds(owner);
   }
 

@@ -20,7 +20,7 @@ import org.evbuf.server.replica.Replicas;
  * that doesn't refuse the link. The wait has a bound, since a silent survivor looks just like a
  * minority that has died. journal/salvage-fence.md has the proof.
  */
-public final class RollCall {
+public final class ReturnCheck {
   /** A salvage is refused while some node has heard the absent more lately than this. */
   private static final long AWAY_MS = 2_000;
 
@@ -53,7 +53,7 @@ public final class RollCall {
   private long heardMs;
 
   /** Calls are numbered from {@code boot}, so that no answer to an earlier boot fits one. */
-  public RollCall(
+  public ReturnCheck(
       long boot,
       List<String> seeds,
       LongSupplier clockMs,
