@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Nodes that are lost, or drained and gone, have no place.
 
-**What is left.** A dead node keeps its place until it is declared lost.
+**A second fix.** A dead node kept its place until it was declared lost, so the same happened without the declarations. Nodes now also tell their neighbours among those that hold replicas, which a dead node no longer does once it is repaired. While all nodes hold some, those are the same.
 
 **Tests.** `GossipScenarioTest`.

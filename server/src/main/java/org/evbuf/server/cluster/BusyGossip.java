@@ -3,9 +3,11 @@ package org.evbuf.server.cluster;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -273,24 +275,37 @@ public final class BusyGossip {
             .filter(node -> !node.retired())
             .map(ClusterMap.Node::id)
             .toList();
-    int place = Math.max(0, ids.indexOf(peers.selfId()));
-    List<Integer> offsets = new ArrayList<>(List.of(2));
-    for (int offset = 1; offset < ids.size(); offset *= 3) {
-      offsets.add(offset);
-    }
-    hops = offsets.size() + SPARE_HOPS;
+    // Dead nodes could cut the ring in two, but once they are repaired they are in no group.
+    Set<Long> placed = new HashSet<>();
+    cachedMap.map().groups().forEach(group -> placed.addAll(group.target()));
+    List<Long> holders = ids.stream().filter(placed::contains).toList();
+    hops = offsetsIn(ids).size() + SPARE_HOPS;
     targets =
-        ids.isEmpty()
-            ? List.of()
-            : offsets.stream()
-                .flatMap(offset -> Stream.of(place + offset, place - offset))
-                .map(other -> ids.get(Math.floorMod(other, ids.size())))
-                .filter(id -> id != peers.selfId())
-                .distinct()
-                .toList();
+        Stream.of(ids, holders.contains(peers.selfId()) ? holders : ids)
+            .flatMap(this::neighboursIn)
+            .filter(id -> id != peers.selfId())
+            .distinct()
+            .toList();
     needsNoOthers =
         targets.isEmpty()
             || cachedMap.map().groups().stream()
                 .allMatch(group -> group.members().isQuorum(voter -> voter == peers.selfId()));
+  }
+
+  private static List<Integer> offsetsIn(List<Long> ring) {
+    List<Integer> offsets = new ArrayList<>(List.of(2));
+    for (int offset = 1; offset < ring.size(); offset *= 3) {
+      offsets.add(offset);
+    }
+    return offsets;
+  }
+
+  private Stream<Long> neighboursIn(List<Long> ring) {
+    int place = Math.max(0, ring.indexOf(peers.selfId()));
+    return ring.isEmpty()
+        ? Stream.empty()
+        : offsetsIn(ring).stream()
+            .flatMap(offset -> Stream.of(place + offset, place - offset))
+            .map(other -> ring.get(Math.floorMod(other, ring.size())));
   }
 }
