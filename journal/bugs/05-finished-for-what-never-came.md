@@ -23,7 +23,7 @@ A delete or keep still gets `FINISHED` in a span, since its token shows that the
 | `FINISHED` with a cause, like `FULL OVERLOADED` | A program that takes `FINISHED` for harmless would go on hiding the loss. The earlier C++ and Python libraries turn a name that they don't know into `INVALID`, which is a final loss |
 | A count of its own in the summary | A program that adds up the five counts would miss it |
 
-**Where it ends.** A fragment that comes after the retry window of an event that went on without it gets `FINISHED`, which is true of the event. The ledger counts that event as incomplete.
+**Past the retry window** there is [a limit](what-a-full-node-forgets.md).
 
 **Cost.** Below 75%, 10 to 14 bytes of index for each far-apart event, which shows in the fill level. The clients' protocol is version 5. A repeat of a saved fragment can get `TOO_LATE` too, and then counts as a loss.
 

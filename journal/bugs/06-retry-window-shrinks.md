@@ -18,6 +18,6 @@ and a request for 5 minutes is stored as 1 ms more. Runs that were open before t
 
 **Cost.** A busy node carries more deleted events, in its heap, its checkpoints and the states that it sends to peers. A window of over 5 minutes now caps the rate, as shorter ones did.
 
-**What is left.** The default still shrinks once half of a node is in use. At full rate that is always so.
+**That the default shrinks** is [a limit](what-a-full-node-forgets.md).
 
 **Tests.** `RetryWindowScenarioTest`. `RetryWindowTest` now deletes 170 more events to pass the cap, and expects a long window to hold.

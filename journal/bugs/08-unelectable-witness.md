@@ -10,8 +10,7 @@ Status: fixed
 
 **Fix.** Their [markers](07-restart-beside-a-dead-node.md) show that they forgot nothing, so they elect one of themselves.
 
-**What remains.** After a reboot the stall is still there. Counting the holders can't rule a commit out: the witness and a minority of rolled-back disks make a majority.
-Only carrying its entries through a third node would end the stall unaided, and that was not built. After 5 s the status names the node and the way out: mend its disk or links, or stop it and declare it lost.
+**The stall after a reboot** is [a limit](restart-without-a-marker.md). Counting the holders can't rule a commit out: the witness and a minority of rolled-back disks make a majority.
 
 **Cost.** None beyond the marker's.
 

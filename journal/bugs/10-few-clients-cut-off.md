@@ -16,7 +16,7 @@ No call goes on a new link until the owner has answered on it, and the peer neve
 - At first detours ended the complaints by which an owner that most readouts can't reach lends its groups, so all their puts went the long way. The owner now counts the readouts that come by a detour.
 - A farm whose nodes were all slow dialled more nodes, to ask about each. A client now dials a peer for that only if some node answers it.
 
-**What it can't do.** A client goes back to a direct link only when no answer is due, so one that never pauses keeps its detour. A path that passes pings and loses only large packets was [not noticed at first](client-loses-large-packets.md).
+**A cost that stays.** A client goes back to a direct link only when no answer is due, so one that never pauses keeps its detour. A path that passes pings and loses only large packets was [not noticed at first](client-loses-large-packets.md).
 
 **Cost.** Calls wait 3 s at the start of a cut, and then cross the peer. A healthy call costs a node one test of an empty map. Each client that wants a dead node asks a peer about it twice a second.
 

@@ -22,9 +22,7 @@ So the evidence now only singles the event out. It must then fail once more and 
 | Only the node's | The same, for groups that share no node |
 | Counting other groups' finishes as "since the first failure" | A follower that catches up applies old finishes late, and would prove a whole broken farm |
 
-**Where it ends.** No rule can do both things always. Take a worker that finishes all events but the last, and then dies on that one each time. The cluster gets the same calls whether the event is deadly or the worker
-broke just then. We now quarantine that one event, which archivers get whole, and no second until a filter has finished another. For the same reason two deadly events that are left alone with a lone worker
-look like a broken worker, and wait for a healthy event or for the hour. The neighbours' word [was not enough](broken-worker-quarantines-a-last-event.md).
+**No rule can do both things always,** which is [a limit](quarantine-errs-both-ways.md).
 
 **Cost.** That one healthy event. A small message to each neighbour, at most seven times a second for a group in which filters fail.
 

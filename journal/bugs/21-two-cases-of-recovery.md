@@ -21,7 +21,6 @@ overwrites a synced block in every round.
 
 **Cost.** One more write of 4 KiB in each round: [0.1 ms and 40 µs of CPU](../durable-position.md#the-position-in-two-copies). If a power cut tears both copies and the third rots, the node doesn't start, and says so.
 
-**Limit.** Rot in the last batch and in both of its superblocks still makes a disk look a round older, for its peers to notice. That disk is just like one whose two older superblocks
-have rotted, and which lacks nothing. No number of copies removes that case; each adds one block that must rot.
+**Rot in all three places** is [a limit](rot-can-pass-for-a-rollback.md).
 
 **Tests.** `RecoveryTest.rotInBothTheNewestSuperblockAndTheLastBatchIsNoticed` and `aFormat3FileSurvivesAFailedSyncAndThenAnUpgradeAndAPowerCut`, `DamagedTailScenarioTest` and `EveryCrashTest`.

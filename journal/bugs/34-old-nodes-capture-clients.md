@@ -26,8 +26,7 @@ vote of a seed that had been stopped, so a tie never ended. Both are mended.
 
 Then seeds whose links ended without a word, as in a power cut, went unnoticed, and claims never waited for the seeds. The rule had gone by lost links, and now goes by time.
 
-**What it can't do.** If only the old seed is up when a client starts, nothing tells it from a healthy cluster with two seeds down. The client follows it, and is refused once the others answer. The same holds while the new seeds are out of reach.
-Seeds that run empty still count for the old cluster, so a client can take up to those 3 s to notice the `cluster init`. Calls to one named node, such as `describe` and `salvage`, don't wait.
+**A client that reaches only old nodes** had [a later fix](new-client-reads-a-former-cluster.md), which has [a limit](former-cluster-that-is-mostly-up.md).
 
 For a new cluster with other credentials, see [its own file](formed-anew-with-other-credentials.md).
 

@@ -17,7 +17,7 @@ Status: fixed
 | A leave-out or close of many waiting events | Its steps name their events (`MarkEvents`, a new log entry). They used to stop at the first event that had to go on waiting, and one entry then did all the rest |
 | A page of a read that selects little | 4,096 events, or fewer if they are wide. An empty page names the event to go on from |
 
-**Where it ends.** A change to a run still walks a group's waiting events in one turn, at a few steps for each. The index's memory bounds that.
+**A cost that stays.** A change to a run still walks a group's waiting events in one turn, at a few steps for each. The index's memory bounds that.
 
 **Cost.** A node's metrics have no series for a run until one of its groups has an event of it. For a wide run, the status counts late events in a smaller sample.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Those wrappers are gone. Once SIGTERM has come, every way out closes the writers and then dies by that signal. That includes the program's own `os._exit`.
 
-**Where it ends.** A child that calls `os._exit` right there, in `on_outcome` or under its lock, still waits for the timeout and prints the notice. An `_exit` that was imported by name before the first writer is a kill.
+**An `os._exit` right there** is among [the endings that can't be saved](odd-endings-of-python-lose-the-buffer.md).
 
 **Cost.** The child runs on while its writers close, as it does after anybody else's SIGTERM.
 

@@ -14,8 +14,7 @@ The tester's script now quarantines nothing, and [a lone worker's deadly event](
 **What failed.** `24a8e0cd` ordered them by the group's newest token, so a finish counted only from the next claim on. It also changed what a log's replay stored.
 It was undone when `ArchiverTest` timed out. But that test relied on the bug: its worker finished the healthy event before the first failure.
 
-**Where it ends.** A slow handler that began before the farm broke, and finishes after, still proves its worker for the events that failed meanwhile.
-With handlers of up to 0.4 s, 25 healthy events were in quarantine after 40 s, and 22 without this fix. [That was fixed later](older-handlers-prove-a-broken-farm.md).
+**Slow handlers that began before the farm broke** were [a bug of their own](older-handlers-prove-a-broken-farm.md).
 
 **Cost.** 8 bytes of heap an event. A deadly event whose group finishes nothing after its first failure now waits for the rule of the sole failure. Two of them in a quiet buffer wait for a healthy event, or about an hour.
 

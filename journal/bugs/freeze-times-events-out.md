@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** In a quiet group a timeout takes an empty entry, and about 50 ms more. In an overload, a dead worker's lease ends later by the puts' wait.
 
-**Where it ends.** An owner knows only its own lapses. A readout that waits for a frozen group before it puts to another can still be late there.
+**A readout's own waits** are [a limit](timeouts-cannot-know-why-a-readout-is-late.md).
 
 **Tests.** `DeadlinesTest`, and the planted bug `COUNTING_A_FREEZE_AGAINST_CLIENTS`.

@@ -16,7 +16,7 @@ Status: fixed
 **Fix.** Any byte that arrives on a link ends its silence. Once a page has taken over a second, the archiver asks for the next only when that has ended or is overdue. A file's time counts from its latest page. Each page of a giant renews its claim.
 The 100 MB now take 78 s, and the six events 65 s.
 
-**Where it ends.** A page must still come within the deadline, which takes 7 Mbit/s at the usual 5 s. A slower link needs a longer `--timeout`.
+**A cost that stays.** A page must still come within the deadline, which takes 7 Mbit/s at the usual 5 s. A slower link needs a longer `--timeout`.
 
 **Cost.** A renewal for each page of a giant. After one slow page on a fast link, pages go one at a time until one is quick again.
 

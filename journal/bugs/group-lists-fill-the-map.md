@@ -14,7 +14,7 @@ So does each node that is added, if a run opens before the next. Nothing ever dr
 **Fix.** The lists share one order, and each keeps only the stretches of group numbers that it has (`GroupLists`). That is 4 bytes after growth, and about 3 more for each stopped group.
 They stay packed in the heap, and the runs in use share an unpacked one.
 
-**What stays.** A list that contradicts the order starts another, of 11 KB. That takes two groups next to each other in the order that no list has had together, such as one stopped while the other was added.
+**A cost that stays.** A list that contradicts the order starts another, of 11 KB. That takes two groups next to each other in the order that no list has had together, such as one stopped while the other was added.
 A list that lacks 500 scattered groups takes about 500 bytes.
 
 **Cost.** It is part of disk format 7 and the new wire versions. Unpacking a list passes over all groups once.

@@ -25,7 +25,7 @@ Large puts could go to one node at a time. But one slow path would then hold up 
 **Cost.** A look at the clock for each read that ends within a frame, which did not show on a fast link. The repeat of a large put that wasn't saved waits for 100 ms and two round trips more.
 On a detour the signs come from the node that forwards, so a silence behind it counts only from when that stops reading.
 
-**Where it ends.** A node still [closes a link](../../server/README.md#what-one-client-can-cost-a-node) whose frame takes 30 s, so 4 MiB need 1.2 Mbit/s.
+**A cost that stays.** A node still [closes a link](../../server/README.md#what-one-client-can-cost-a-node) whose frame takes 30 s, so 4 MiB need 1.2 Mbit/s.
 It allows only 2 s while other large frames wait for room, which takes 13 clients that each send it 4 MiB at once.
 
 **Tests.** `SlowUplinkTest`, with a real node, replaces the test that was expected to fail, whose fake node can't show a fix in the node.

@@ -12,6 +12,6 @@ Status: fixed
 
 **Rejected.** A lower limit on open runs for such clusters, which would promise less. Counters that each step keeps up to date: one missed place would falsify the accounts of space for good, while this list is made anew at each change.
 
-**Where it ends.** A tick still visits each run that has events in the group.
+**A cost that stays.** A tick still visits each run that has events in the group.
 
 **Tests.** `ActiveRunsTest`.

@@ -17,7 +17,6 @@ Status: fixed
 
 **Fix.** The last, in place of the preference. The median is the run's or the stretch's own, whichever is less. A stretch is cut at its wide gaps, so bursts are still merged. Only this option was built. The tester's script saves all 3,000.
 
-**Where it ends.** A series that lags *among* another's old numbers, as with a type in the low bits and a counter for each, can't be told from events that never came. Numbers that come in clusters of under 16 are no longer merged.
-A span that 0.9.1 made stays until its run is closed.
+**A series that lags among another's old numbers** meets [a limit](numbers-that-fill-a-node-are-merged.md). Numbers that come in clusters of under 16 are no longer merged.
 
 **Tests.** In `SpanMergerTest`, 7 of the 12 seeds of `seriesThatHaveRestedGoOn` failed before, as did `aDenseSeriesGoesOnThoughAllItsRoomIsLessThanTheRunsUsualGap`.

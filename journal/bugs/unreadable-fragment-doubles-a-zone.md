@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A voter whose zone has another vote gives up its own, and stays as a learner. It does so only once the log has marked the payload lost, so that later owners keep it too.
 
-**Left.** A drained node keeps its vote. It has to go on running anyway, and endangers no majority.
+**A cost that stays.** A drained node keeps its vote. It has to go on running anyway, and endangers no majority.
 
 **Cost.** The group has a fourth replica until a copy reads right or the event is gone.
 
