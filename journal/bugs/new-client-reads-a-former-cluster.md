@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only puts waited until most seeds or nodes had answered for the cluster.
 
-**Fix.** Every call on a run or an event waits for that `Endorsement`. The map, the status, the busy signal, salvage and orders on nodes don't, since they show or mend a cluster that has lost most nodes.
+**Fix.** Every call on a run or an event waits for that `Endorsement`. The map, the status, the busy signal, salvage and orders on nodes don't, since they show or mend a cluster that has lost most nodes. A ledger waits only to succeed, so its failure still has the surviving groups' counts. At first it didn't, which `RecoveryIT` showed.
 
 **Cost.** A client that starts while most seeds and most nodes are down can't drain the groups that are left, as it can't tell them from a former cluster's. Its error says to give only the survivors as seeds.
 

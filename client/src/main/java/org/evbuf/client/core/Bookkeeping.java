@@ -73,9 +73,10 @@ final class Bookkeeping {
     return ledgerBy(run, context.deadlineMs());
   }
 
+  /** Stopped groups make it fail with what the others know, even where most nodes are lost. */
   CompletableFuture<Ledger> ledgerBy(long run, long deadlineMs) {
     return byGroup(
-            run,
+            runs.findUnendorsed(run, deadlineMs),
             0,
             -1L,
             deadlineMs,
@@ -170,8 +171,9 @@ final class Bookkeeping {
                     new Request.CountSpan(group, run, firstEvent, lastEvent),
                     deadlineMs,
                     reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger()));
-    return byGroup(run, firstEvent, lastEvent, deadlineMs, count)
+    return byGroup(runs.findUnendorsed(run, deadlineMs), firstEvent, lastEvent, deadlineMs, count)
         .thenCompose(shares -> LedgerShares.sumOfSpan(firstEvent, shares))
+        .thenCompose(span -> runs.find(run, deadlineMs).thenApply(endorsed -> span))
         .thenCompose(
             span -> {
               if (span.firstUnfinished().isPresent()
@@ -179,7 +181,7 @@ final class Bookkeeping {
                 return CompletableFuture.completedFuture(span);
               }
               // The run may have skipped the span's end, and gone on in other groups.
-              return byGroup(run, 0, -1L, deadlineMs, count)
+              return byGroup(runs.find(run, deadlineMs), 0, -1L, deadlineMs, count)
                   .thenCompose(shares -> LedgerShares.sumOfSpan(firstEvent, shares))
                   .exceptionally(someGroupIsStopped -> span);
             });
@@ -378,19 +380,18 @@ final class Bookkeeping {
       long lastEvent,
       long deadlineMs,
       IntFunction<CompletableFuture<T>> start) {
-    return byGroup(run, firstEvent, lastEvent, deadlineMs, start)
+    return byGroup(runs.find(run, deadlineMs), firstEvent, lastEvent, deadlineMs, start)
         .thenApply(calls -> calls.values().stream());
   }
 
   private <T> CompletableFuture<Map<Integer, CompletableFuture<T>>> byGroup(
-      long run,
+      CompletableFuture<RunPlacement> run,
       long firstEvent,
       long lastEvent,
       long deadlineMs,
       IntFunction<CompletableFuture<T>> start) {
     Reads.checkOrder(firstEvent, lastEvent);
-    return runs.find(run, deadlineMs)
-        .thenCompose(
+    return run.thenCompose(
             placement -> SpanHolders.find(router, placement, firstEvent, lastEvent, deadlineMs))
         .thenApply(
             groups -> {

@@ -171,7 +171,7 @@ public final class ClientCore implements EvbufClient {
           run.ifPresentOrElse(
               number ->
                   ClientContext.when(
-                      runs.findForSignal(number, context.deadlineMs()),
+                      runs.findUnendorsed(number, context.deadlineMs()),
                       known -> await.run(),
                       result::completeExceptionally),
               await);

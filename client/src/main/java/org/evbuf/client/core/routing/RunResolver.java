@@ -52,8 +52,8 @@ public final class RunResolver implements DeadlineTimer.Task {
     return find(run, true, deadlineMs);
   }
 
-  /** The busy signal must still tell of a cluster that has lost most nodes. */
-  public CompletableFuture<RunPlacement> findForSignal(long run, long deadlineMs) {
+  /** For the calls that must still tell of a cluster that has lost most nodes. */
+  public CompletableFuture<RunPlacement> findUnendorsed(long run, long deadlineMs) {
     return find(run, false, deadlineMs);
   }
 

@@ -122,7 +122,7 @@ class SeedCheckTest {
         Call.GET.start,
         Call.CLAIM.start,
         client -> client.get(FakeCluster.RUN + 1, 0, 0),
-        client -> client.admin().ledger(FakeCluster.RUN),
+        client -> client.admin().oldestFilling(FakeCluster.RUN, 1),
         client -> client.admin().hasEnded(FakeCluster.RUN, Queue.READY),
         client -> client.admin().summary(FakeCluster.RUN),
         client -> client.admin().discardRun(FakeCluster.RUN),
