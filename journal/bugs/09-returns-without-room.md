@@ -12,13 +12,14 @@ replica then fails, the group stops until that one is back, or other groups have
 **Cause.** A replica acknowledges entries only on top of the state that they follow, and the deletes that would shrink that state need its
 acknowledgement.
 
-**What was tried,** both on paper.
+**What was tried,** all on paper.
 
 - The replica could log entries without the state. But it could never own the group, nor serve what it had logged, and its longer log would keep the
   third replica from being elected. If the owner's disk were then lost, saved fragments would be too, with a majority alive. It would need
   a way to hand its entries to a replica that has the state.
 - Owners could keep within the room of a replica that is away. Then the loss of a small node would refuse fragments that the other two
   have room for, until it is replaced. That loses data after one failure, to avoid a wait after two.
+- The owner could serve reads and send deletes outside the log, until the state fits. But a delete that is on one disk is undone by that disk's loss, so an event would be finished twice.
 
 Since [45](45-catch-up-overfills-the-disk.md) such a node at least waits, and no longer stops.
 

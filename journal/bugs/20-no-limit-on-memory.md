@@ -10,7 +10,10 @@ Harm: crash
 
 **Cause.** Each use of buffers has its own bound, and nothing holds their sum.
 
-**What is left.** One budget that all uses draw on. It was not tried. A ceiling in the JVM would only stop the node.
+**What was tried.** Peers' unfinished frames were charged to the clients' budget. In the test that gave 556M in place of 604M, and 624M with 72 peers, so it was dropped.
+That budget is kept by cutting a client off. Peers alone can exceed it, and it would let slow peers cost readouts their links.
+
+**What is left.** One budget that all uses draw on, with the caches giving way first. Peers would have to wait for it without holding up the commits that free it. A ceiling in the JVM would only stop the node.
 
 **Tests.** `BufferMemoryTest` is expected to fail. A running node of 1G with a full cache takes about 610M of buffers, once a thousand readouts and 24 peers are each slow in mid-frame.
 Without the peers it took just about 512M.
