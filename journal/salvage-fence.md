@@ -36,6 +36,7 @@ These were weighed by reading. Only the chosen ones were built.
 - A node that missed a salvage of the controller must be dumped and emptied. `--group 0` no longer lets stopped groups return.
 - No group is salvaged while the controller has no owner, or while its heir can't reach that owner.
 - If all running nodes start or wake together beside one that is silent, they serve up to 3 s later. Any other start or pause costs one round trip.
+- A new client waits up to 250 ms for a silent seed. One that calls a node with a later lineage stops it from serving.
 - Each packet and call is 8 bytes longer.
 
 ## What can't be had

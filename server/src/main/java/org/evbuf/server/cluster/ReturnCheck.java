@@ -42,6 +42,7 @@ public final class ReturnCheck {
   private final Set<String> answered = new HashSet<>();
   private List<String> roll = List.of();
   private boolean open;
+  private long clientsLineage;
   private long number;
   private int called;
   private boolean vouchedFor;
@@ -80,7 +81,7 @@ public final class ReturnCheck {
       begin();
     }
     awakeMs = nowMs;
-    return open;
+    return open || clientsLineage > cachedMap.map().lineage().id();
   }
 
   /** A cut may be of any length, so the node asks as the cut ends. */
@@ -97,6 +98,11 @@ public final class ReturnCheck {
     if (!open) {
       begin();
     }
+  }
+
+  /** That proves a salvage, so no patience ends the wait: only the new map, or being shut out. */
+  public void onClientOfLaterLineage(long lineage) {
+    clientsLineage = Math.max(clientsLineage, lineage);
   }
 
   private void begin() {

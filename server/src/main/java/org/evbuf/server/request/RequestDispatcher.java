@@ -134,6 +134,7 @@ public final class RequestDispatcher {
     } else if (!started) {
       caller.accept(Refusals.STARTING);
     } else if (Addressing.isOfLaterLineage(call, cachedMap.map())) {
+      returnCheck.onClientOfLaterLineage(call.lineage());
       caller.accept(Refusals.elsewhere(request, Refusals.FORMER_LINEAGE));
     } else if (request instanceof Request.Order order) {
       onOrder(session, order, null, caller);

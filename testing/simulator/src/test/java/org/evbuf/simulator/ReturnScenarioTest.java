@@ -108,6 +108,38 @@ class ReturnScenarioTest {
         .isEqualTo(1);
   }
 
+  /** The current seeds answer a little later than the former. */
+  @Test
+  void aNewClientThatReachesBothSidesTakesTheNewMapAndStopsTheFormerMajority() {
+    Scenario small = new Scenario(3, RunSettings.of(1).withRangeWidth(1));
+    small.pass(10_000);
+    List<SimNode> absent = small.cluster.nodes().subList(0, 2);
+    SimNode survivor = small.cluster.nodes().get(2);
+    List<Host> apart = hostsOf(absent);
+    EvbufClient stale = small.simulation.newClient(Role.READOUT).unchecked();
+    assertThat(small.await(put(stale, 0))).isTrue();
+    Network links = small.simulation.network();
+    Host stalesHost = small.simulation.clientHosts().get(small.simulation.clientHosts().size() - 1);
+    links.cut((from, to) -> from == survivor.host() && to == stalesHost);
+    absent.forEach(SimNode::kill);
+    small.pass(3_000);
+    SalvageScenarioTest.salvageAllStopped(small, List.of(survivor));
+    links.cut((from, to) -> apart.contains(from) && to == survivor.host());
+    links.cut((from, to) -> from == survivor.host() && apart.contains(to));
+    absent.forEach(SimNode::start);
+    small.pass(10_000);
+    links.lag(survivor.host(), 10);
+
+    EvbufClient fresh = small.simulation.newClient(Role.OPERATOR).unchecked();
+    List<CompletableFuture<Boolean>> puts =
+        LongStream.range(1, 9).mapToObj(event -> put(fresh, event)).toList();
+
+    assertThat(puts).allMatch(small::await);
+    assertThat(LongStream.range(1, 9))
+        .allMatch(event -> small.await(fresh.get(RUN, event, 0)).isPresent());
+    assertThat(small.await(put(stale, 9))).as("saved by the former majority").isFalse();
+  }
+
   @Test
   void nodesThatWereShutOutStaySoThoughTheyRestartAlone() {
     chooseGroup(true);

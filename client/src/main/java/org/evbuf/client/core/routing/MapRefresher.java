@@ -32,6 +32,9 @@ public final class MapRefresher implements DeadlineTimer.Task {
 
   private static final int OLD_MAP_MS = 5_000;
 
+  /** How long a first map waits for seeds that can no longer change which cluster wins. */
+  private static final int LAST_SEEDS_MS = 250;
+
   private record Waiter(long deadlineMs, CompletableFuture<MapIndex> result) {}
 
   private final ClientContext context;
@@ -44,6 +47,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
   private final Deque<String> untried = new ArrayDeque<>();
   private volatile MapIndex mapIndex = MapIndex.NONE;
   private long fetchUntilMs = Long.MIN_VALUE;
+  private long lastSeedsDueMs = Long.MAX_VALUE;
   private int tries;
   private int failedTries;
   private long lastFetchMs = Long.MIN_VALUE / 2;
@@ -224,15 +228,25 @@ public final class MapRefresher implements DeadlineTimer.Task {
 
   private void countSeeds() {
     if (!hasMap()) {
-      seedPoll.winner().ifPresent(this::adopt);
+      seedPoll.winner().filter(winner -> hasWaitedForTheRest()).ifPresent(this::adopt);
       if (hasMap()) {
         endorsement.add(seedPoll.votersFor(context.clusterId));
         serve();
       }
     }
     if (hasMap()) {
+      seedPoll.answers().stream()
+          .filter(late -> late.map.lineage().id() > mapIndex.map.lineage().id())
+          .forEach(this::adopt);
+      seedPoll.warnThoseBefore(mapIndex.map);
       seedPoll.end();
     }
+  }
+
+  /** Most seeds may have missed a salvage that the last one knows of. */
+  private boolean hasWaitedForTheRest() {
+    lastSeedsDueMs = Math.min(lastSeedsDueMs, context.nowMs() + LAST_SEEDS_MS);
+    return !seedPoll.awaitsAny() || context.nowMs() >= lastSeedsDueMs;
   }
 
   private void onSeedFailure(Answer answer, String why) {

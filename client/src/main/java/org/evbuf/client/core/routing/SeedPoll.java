@@ -1,5 +1,6 @@
 package org.evbuf.client.core.routing;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,27 @@ final class SeedPoll {
     int awaited = open.size() - (frozen ? 1 : 0);
     return SeedVote.winner(maps.values().stream().map(index -> index.map).toList(), awaited)
         .flatMap(map -> maps.values().stream().filter(index -> index.map.equals(map)).findFirst());
+  }
+
+  /** Whether a seed has yet to answer, and may still do so soon. */
+  boolean awaitsAny() {
+    return asked.stream()
+        .anyMatch(seed -> !maps.containsKey(seed) && seed.awaited() && !seed.seemsFrozen());
+  }
+
+  Collection<MapIndex> answers() {
+    return maps.values();
+  }
+
+  /** Any call of a later lineage stops a node from serving its own. */
+  void warnThoseBefore(ClusterMap adopted) {
+    maps.forEach(
+        (seed, index) -> {
+          if (index.map.clusterId() == adopted.clusterId()
+              && index.map.lineage().id() < adopted.lineage().id()) {
+            seed.probe();
+          }
+        });
   }
 
   List<NodeConnection> votersFor(long clusterId) {
