@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** That node holds 931,000 such events, not 1.4 million. Events with consecutive numbers pay 2 bytes each.
 
-**Test.** `RoomOfRecordsTest.eventsWithFarApartNumbersAreChargedForTheirPages`.
+**Tests.** `IndexHeapTest` measures the heap, and `RoomOfRecordsTest.eventsWithFarApartNumbersAreChargedForTheirPages` the charge.
