@@ -1,9 +1,15 @@
 # Without direct I/O, an archive's file is read back from memory
 
-Status: limit
+Status: fixed
 
 **Found by** the archive's fixer, a model, from the code.
 
-**How it shows.** On a file system that refuses `O_DIRECT`, the read-back after the sync comes from the page cache. A write that the disk has silently lost then goes unnoticed. The archiver warns of this once.
+**How it showed.** On a file system that refuses `O_DIRECT`, the read-back after the sync came from the page cache, so a write that the disk had silently lost went unnoticed. The archiver only warned.
 
-**Why no fix exists.** Such a file system, as with tmpfs or many that use FUSE, gives a program no read that is sure to pass its caches. Dropping the kernel's pages would only reach the next cache. Refusing to archive there would stop the buffer for a fault that takes a lying disk. ext4, XFS and NFS all have direct I/O.
+**A wrong proof** called this a limit, since dropping the kernel's pages only reaches the next cache. The tester of the fixes, a model, pointed out that the same is true of `O_DIRECT`.
+
+**Fix.** There the archiver first drops the file's pages, with `dd iflag=nocache`.
+
+**Cost.** One process for each file on such a file system, which now needs GNU's `dd`.
+
+**Test.** `DraftTest.withoutDirectIoTheReadBackStillMissesThePageCache`.

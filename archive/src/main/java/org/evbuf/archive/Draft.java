@@ -1,5 +1,6 @@
 package org.evbuf.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,6 @@ final class Draft extends OutputStream {
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
           () -> ByteBuffer.allocateDirect(2 * READ_BYTES - 1).alignedSlice(READ_BYTES));
-  private static final AtomicBoolean WARNED = new AtomicBoolean();
 
   final Path path;
   private final FileChannel channel;
@@ -104,11 +103,20 @@ final class Draft extends OutputStream {
     } catch (IOException | UnsupportedOperationException refusal) {
       LOG.debug("Direct I/O on {} was refused", path, refusal);
     }
-    FileChannel cached = FileChannel.open(path);
-    if (!WARNED.getAndSet(true)) {
-      LOG.warn("The file system of {} has no direct I/O, so files are read back from memory", path);
+    return openUncached(path);
+  }
+
+  /** Of a synced file, whose pages it first drops. Java has no call for that. */
+  static FileChannel openUncached(Path file) throws IOException {
+    Process dd =
+        new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
+            .redirectErrorStream(true)
+            .start();
+    String said = new String(dd.getInputStream().readAllBytes(), UTF_8).strip();
+    if (dd.onExit().join().exitValue() != 0) {
+      throw new IOException("can't read " + file + " back past the page cache: " + said);
     }
-    return cached;
+    return FileChannel.open(file);
   }
 
   @Override

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,5 +58,19 @@ class DraftTest {
         .filter(line -> line.startsWith(counter))
         .mapToLong(line -> Long.parseLong(line.substring(counter.length() + 2)))
         .sum();
+  }
+
+  /** In the build's folder, as the temporary one may have no disk. */
+  @Test
+  void withoutDirectIoTheReadBackStillMissesThePageCache() throws IOException {
+    Path file = Files.createTempFile(Path.of("target"), "draft", "");
+    try {
+      Files.write(file, new byte[BYTES], StandardOpenOption.SYNC);
+      try (FileChannel disk = Draft.openUncached(file)) {
+        assertThat(disk.map(FileChannel.MapMode.READ_ONLY, 0, BYTES).isLoaded()).isFalse();
+      }
+    } finally {
+      Files.delete(file);
+    }
   }
 }
