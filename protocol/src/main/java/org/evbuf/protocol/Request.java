@@ -157,9 +157,11 @@ public sealed interface Request {
    * these. It is answered once each of them has saved the new map.
    *
    * @param newestMap the newest that a survivor has, encoded
+   * @param timeOfDayMs the operator's, since 1970. A node reads the time of day only as it starts
    */
   @Tag(87)
-  record SalvageController(List<Long> voteless, List<ClusterMap.Node> survivors, byte[] newestMap)
+  record SalvageController(
+      List<Long> voteless, List<ClusterMap.Node> survivors, byte[] newestMap, long timeOfDayMs)
       implements Order {}
 
   /**

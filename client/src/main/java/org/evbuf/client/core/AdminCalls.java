@@ -416,7 +416,10 @@ final class AdminCalls implements Admin {
     CompletableFuture<Request.Order> order =
         group == ClusterMap.CONTROLLER
             ? newestMap(address, survey, deadlineMs)
-                .thenApply(map -> new Request.SalvageController(voteless, nodesOf(survey), map))
+                .thenApply(
+                    map ->
+                        new Request.SalvageController(
+                            voteless, nodesOf(survey), map, context.loop.timeOfDayMs()))
             : CompletableFuture.completedFuture(
                 new Request.Salvage(group, voteless, holdersOf(group, survey)));
     return order

@@ -125,7 +125,9 @@ public final class Succession {
           .filter(node -> node.id() != peers.selfId() && !cachedMap.isLost(node.id()))
           .forEach(order.unsaved::add);
       replace(ClusterMap.CONTROLLER, order);
-      replicas.controller().beginLineage(order.heir.generation(), request.survivors());
+      replicas
+          .controller()
+          .beginLineage(order.heir.generation(), request.survivors(), request.timeOfDayMs());
       onBegun(ClusterMap.CONTROLLER, order);
     }
   }

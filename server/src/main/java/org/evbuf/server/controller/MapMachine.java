@@ -349,10 +349,9 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   /** Goes on in a new lineage, with these nodes. It follows {@link #salvage}. */
-  public void beginLineage(Lineage next, List<ClusterMap.Node> nodes) {
+  public void beginLineage(long timeOfDayMs, List<ClusterMap.Node> nodes) {
     // The heir has applied its uncommitted edits, and may have spread them.
-    Lineage lineage =
-        new Lineage(next.id(), next.formerId(), map.version() - VERSIONS_PER_GENERATION);
+    Lineage lineage = map.lineage().next(map.version() - VERSIONS_PER_GENERATION, timeOfDayMs);
     adopt(
         new ClusterMap(
             map.clusterId(),

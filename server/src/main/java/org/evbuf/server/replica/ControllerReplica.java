@@ -3,7 +3,6 @@ package org.evbuf.server.replica;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.PayloadStatus;
@@ -15,14 +14,12 @@ import org.evbuf.server.support.CoverageMark;
 public final class ControllerReplica extends Replica {
   private final ReplicaState<MapMachine> state;
   private final MapMachine cachedMap;
-  private final LongSupplier clockMs;
 
   ControllerReplica(
       ReplicaEnvironment node, ReplicaState<MapMachine> state, RaftReplay<StoredEntry> replayed) {
     super(node, state, replayed);
     this.state = state;
     cachedMap = node.cachedMap();
-    clockMs = node.clockMs();
   }
 
   /** The map as this replica's log has it. The node's cached map may be newer. */
@@ -63,13 +60,9 @@ public final class ControllerReplica extends Replica {
   }
 
   /** Salvages the controller, and shuts out every node but the survivors. */
-  public void beginLineage(long generation, List<ClusterMap.Node> survivors) {
-    ClusterMap former = cachedMap.map();
+  public void beginLineage(long generation, List<ClusterMap.Node> survivors, long timeOfDayMs) {
     salvage(generation, List.of(self));
-    records()
-        .beginLineage(
-            former.lineage().next(former.version(), clockMs.getAsLong()),
-            nodesAfterSalvage(records().map(), survivors));
+    records().beginLineage(timeOfDayMs, nodesAfterSalvage(records().map(), survivors));
   }
 
   /** A survivor may have joined or moved since there was a controller to record that. */

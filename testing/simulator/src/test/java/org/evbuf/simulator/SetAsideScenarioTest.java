@@ -315,14 +315,13 @@ public class SetAsideScenarioTest {
     List.of(heir, late, lost).forEach(SimNode::kill);
     for (SimNode each : heirs) {
       restart(each);
-      each.map().groups().forEach(group -> salvage(scenario, group.id(), each));
-      // The checks would judge this put by the other heir's log, if that ranks higher.
-      var put =
-          scenario
-              .readout
-              .unchecked()
-              .put(Scenario.RUN, KNOWN + heirs.indexOf(each), 0, new byte[1]);
-      assertThat(scenario.await(put).answer()).isEqualTo(Answer.SAVED);
+      // A node's clock dates from its start, and may be far out.
+      each.host().program().shiftClock(each == heirs.get(0) ? 86_400_000 : 0);
+      scenario.pass(5_000);
+      assertThat(each.map().groups())
+          .map(group -> salvage(scenario, group.id(), each))
+          .containsOnly(Answer.OK);
+      scenario.save(KNOWN + heirs.indexOf(each));
       assertThat(scenario.await(scenario.readout.unchecked().admin().map()).lineage())
           .as("though the other heir's map may have a higher version")
           .isEqualTo(each.map().lineage());
