@@ -7,14 +7,16 @@ import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
+import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 
 /**
- * The one repair that takes a person: a node that was rebooted, or whose disk was harmed, waits for
- * one that is gone for good. Once the status has named the same nodes for a while, this declares
- * them lost, as the status says, and first stops any that is half dead. It helps no node whose
- * process merely restarted.
+ * The repairs that take a person. A node that was rebooted, or whose disk was harmed, waits for one
+ * that is gone for good. Once the status has named the same nodes for a while, this declares them
+ * lost, as the status says, and first stops any that is half dead. It helps no node whose process
+ * merely restarted. It also empties a disk that is kept because it has lost both its manifests
+ * while some group has given a witness up.
  */
 final class OperatorOnCall {
   private static final int LOOK_MS = 10_000;
@@ -23,6 +25,7 @@ final class OperatorOnCall {
   private final Cluster cluster;
   private final Set<Long> declared = new HashSet<>();
   private List<Long> named = List.of();
+  private List<SimNode> unlisted = List.of();
 
   /** Call once the faults have ended, so that whatever is down stays so. */
   OperatorOnCall(Simulation simulation) {
@@ -38,14 +41,40 @@ final class OperatorOnCall {
       node.start();
       // Only now is its identity known: a power cut may have undone its change to a new one.
       if (declared.contains(node.report().id())) {
-        node.kill();
-        node.disk().wipe();
-        node.start();
+        startEmpty(node);
       }
     }
   }
 
+  private static void startEmpty(SimNode node) {
+    node.kill();
+    node.disk().wipe();
+    node.start();
+  }
+
+  private void emptyUnlistedDisks() {
+    boolean anyGaveUp =
+        cluster.upNodes().stream()
+            .flatMap(node -> node.replicas().stream())
+            .anyMatch(replica -> replica.log().history().lastSkip(replica.term()).isPresent());
+    List<SimNode> before = unlisted;
+    unlisted = cluster.upNodes().stream().filter(node -> anyGaveUp && isUnlisted(node)).toList();
+    for (SimNode node : unlisted) {
+      if (before.contains(node)) {
+        simulation.timeline().trace("the operator empties %s", node);
+        startEmpty(node);
+      }
+    }
+  }
+
+  /** An untrusted node has no usable room. */
+  private boolean isUnlisted(SimNode node) {
+    return node.report().gauges().usableBytes() == 0
+        && !new StoredGroups(node.disk(), cluster.layout().sizes()).isListed();
+  }
+
   private void look() {
+    emptyUnlistedDisks();
     List<Long> gone = awaitedAndGone();
     if (!gone.isEmpty() && gone.equals(named)) {
       simulation.timeline().trace("the operator declares %s lost", gone);
