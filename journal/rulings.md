@@ -80,6 +80,7 @@ The two errors are not alike: too short a span costs a put one wait, and too lon
 | **Sort a slot's rounds into rising series** | Chosen. Each round continues the nearest series below it |
 
 A series counts its steps a second. It takes each for one round, unless four windows of 250 ms all show longer ones, and it has made 32 since any new series began. Hashed numbers begin new ones all the time, so they never pass.
+Scattered rounds have an allowance, since [a ruling for each](bugs/a-ruling-for-each-scattered-event.md) collapsed a cluster.
 The node's pace stays for runs whose rounds take seconds.
 
 The lead is three times the node's longest ruling of the last few seconds. A fixed one of 2 s did as well on slow nodes, but strands three times as much on all others.

@@ -9,8 +9,8 @@ Status: fixed
 **Cause.** `SpanWidth` doubles for each far-apart row, and without a limit at a home. HOME is then ruled for billions of rounds ahead, and the first ruling stays.
 
 **Fix.** `SpanWidth` is gone. A slot's rounds are sorted into rising series, and a span reaches only as far as its series goes within the lead ([the design](../rulings.md#how-far-to-rule)).
-Long runs of hashed numbers are [a bug of their own](hashed-numbers-wear-out-stand-ins.md).
+Floods and long runs of hashed numbers are [a bug of their own](hashed-numbers-wear-out-stand-ins.md).
 
-**Cost.** A put with a hashed number now waits for a ruling, until the judges' spans merge. So do a sparse series' first 32 ranges in each slot.
+**Cost.** Up to ten puts a second in each slot wait for a ruling if their numbers are scattered.
 
 **Tests.** In `StoppedPartnerScenarioTest`: `aStandInTakesOverAfterABatchOfFarApartNumbers`, `aStandInTakesOverEachOfManySeries` and `aStandInTakesOverAfterAHundredHashedNumbers`.

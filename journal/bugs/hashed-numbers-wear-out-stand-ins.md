@@ -1,23 +1,23 @@
-# A run with hashed event numbers gradually loses its stand-ins
+# A run with many hashed or scattered event numbers loses its stand-ins
 
 Status: open
 
 Harm: stall
 
-Meanwhile: Number events in rising series, at any spacing.
+Meanwhile: Number events in a few rising series, and give a sparse run its `--event-spacing`.
 
 **Found by** the tester of placement, a model, as the third case of [far numbers](far-numbers-end-stand-ins.md).
 
-**How it shows.** Once a group has judged 8,192 events with hashed numbers, a growing share of its slots' new events stays with a stopped home, and is refused. After ten times as many it is most of them.
-That figure is reasoned. The simulator shows it on small nodes, where the bound is 160.
+**How it shows.** A slot gets over 64 scattered numbers at once, or over ten a second. If its home stops later, its new events are refused. Slower runs come to the same by degrees, once a group has judged 8,192 such events.
+Over 64 series that begin together count as scattered too.
 
-**Cause.** No pace foretells a hashed number, so each takes a ruling of its own, and a ruling is kept until its run closes. To bound their memory, a judge with many lets each new one reach back to the one before.
-That gives the numbers in between to the home for good.
+**Cause.** No pace foretells such a number, so each would take a ruling of its own, which is kept until its run closes. To bound the work, a flood shares one wide ruling. To bound the memory, a judge with many lets each reach back to the one before.
+Both give the numbers in between to the home for good.
 
-**The attempt.** Narrow rulings mended short runs, which had lost their stand-ins at once. No policy mends long ones while rulings are kept for good: so many spans that cover far more random numbers must cover nearly all numbers.
+**The attempt.** A ruling for each event mended slow runs, and [collapsed the cluster](a-ruling-for-each-scattered-event.md) under fast ones.
 
-**Left to try.** Forgetting the rulings on ranges that are past their retry window, which needs both holders to agree that they are.
+**Left to try.** Rulings on lists of ranges, which are forgotten after the retry window.
 
 **Of the same cause.** A slot that has 16 spans begins no new stay at its stand-in while a judge has 32,768 in all. Only tens of thousands of changes of holder within open runs lead there.
 
-**Test.** `StoppedPartnerScenarioTest.aStandInTakesOverAfterAnyNumberOfHashedNumbers`.
+**Test.** `StoppedPartnerScenarioTest.aStandInTakesOverAfterAFloodOfHashedNumbers`.

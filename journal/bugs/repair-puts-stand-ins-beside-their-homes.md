@@ -12,6 +12,7 @@ Status: fixed
 It does so from seven nodes up, or eleven with five replicas, and only among nodes with ample room. It is a search, and may miss a solution.
 
 **What failed.** Chains in which each exchange had to clear its group left a pair after 12 of 45 repairs on seven and eight nodes. With any exchange that does no harm, none is left.
+Exchanges between an open run's groups and later ones were undone by the balancer without end, so they now stay within a tier.
 
 **Cost.** On seven nodes, more replicas move after a repair. A search that finds nothing takes the controller about 0.1 s, once for each map.
 

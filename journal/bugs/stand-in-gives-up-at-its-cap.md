@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Each event takes a span of rulings. At the cap, `Judge.rule` rules HOME on all the rest of the largest slot, though its home is stopped. That doesn't lower the count, so the other runs' slots follow.
 
-**Fix.** A stand-in may take a span of any width, since each lasts only for the lead. From a quarter of the cap on, a ruling reaches back to the one before, and merges with it. No slot is ruled for the rest of its run, and one with under 16 spans is not touched.
+**Fix.** A stand-in takes a span of any width from a home that is stopped. From a quarter of the cap on, a ruling reaches back to the one before, and merges with it. No slot is ruled for the rest of its run, and one with under 16 spans is not touched.
 
 **Tests.** `StoppedPartnerScenarioTest.aStandInTakesAnyNumberOfFarApartRanges` and `aStandInTakesAnyNumberOfHashedRanges`.

@@ -14,10 +14,14 @@ The tester of long runs, a model, then showed it on one machine. A process with 
 `DialPacer` also counts for one client, and that process had 1,000. `SeedCheck` and a node's `PeerTable.resetIfSilent` made the same mistake about pauses.
 
 **Fix.** Silence is timed by a clock that leaves the process's own pauses out (`DeadlineTimer.listenedMs`). A process has 64 key exchanges under way, or one for each address, and the newest goes first (`KeyExchangeTurns`).
-Redials wait their turn as first dials do. With 4,000 links, 94% of the puts of the first 10 s were saved and then all, where 22% had been.
+Redials wait their turn as first dials do. A link that waits for its turn is not silent, and seeks no detour.
+With 4,000 links none is now lost, and the last unsaved put ended within about 2 s of the pause's end.
+
+**If the links really are lost,** their handshakes take what they take. After all four nodes were frozen for 4 s, that process saved 27%, 53% and 83% of its puts in three spells of 10 s, on one core of a crowded machine.
+It made 80 to 180 handshakes a second. Before waiting links were excused, detours and new dials crowded those out, and it made no progress.
 
 The gateway's own checks count their runs and not time, so by reading they don't have the mistake. Its links to the nodes are a client's.
 
 **Cost.** A client that is starved notices a dead node later. Beside 16 silent nodes, a redial may wait for half a deadline.
 
-**Tests.** `SlowLinkTest.aClientsOwnPauseIsNoSilence`, `DialPacerTest.aClientThatHasLostAllItsLinksBeginsOnlyAFewHandshakes`, `KeyExchangeTurnsTest` and `PausedNodeScenarioTest`.
+**Tests.** `SlowLinkTest.aClientsOwnPauseIsNoSilence` and `aSlowHandshakeLeadsToADetourUnlessTheClientItselfIsBusy`, `DialPacerTest.aClientThatHasLostAllItsLinksBeginsOnlyAFewHandshakes`, `KeyExchangeTurnsTest` and `PausedNodeScenarioTest`.

@@ -65,6 +65,9 @@ public final class FakeNode {
    */
   public long handshakeMs;
 
+  /** Whether that time goes on the client's other handshakes. */
+  public boolean clientIsBusy;
+
   private long busyUntilMs = Long.MIN_VALUE;
 
   private final FakeCluster cluster;
@@ -226,6 +229,11 @@ public final class FakeNode {
     @Override
     public boolean exchangingKeys() {
       return open && !frozen && cluster.loop.nowMs() < readyMs;
+    }
+
+    @Override
+    public boolean awaitsTurn() {
+      return clientIsBusy && exchangingKeys();
     }
 
     @Override

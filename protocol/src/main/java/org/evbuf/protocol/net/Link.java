@@ -57,6 +57,14 @@ public interface Link {
     return false;
   }
 
+  /**
+   * Whether the other end has answered, and this process has had no time for the key exchange. It
+   * stays true if the link ends so.
+   */
+  default boolean awaitsTurn() {
+    return false;
+  }
+
   /** The role that the dialling end proved, or for which it is a {@link Deputy}. */
   Role role();
 

@@ -57,6 +57,8 @@ final class SocketLink implements Link {
   /** A dialled link's, once the other end has asked for TLS. */
   private KeyExchangeTurns.@Nullable Turn turn;
 
+  private boolean awaitsTurn;
+
   /** What reads the socket, once it has had input. */
   private @Nullable Runnable input;
 
@@ -199,7 +201,12 @@ final class SocketLink implements Link {
 
   @Override
   public boolean exchangingKeys() {
-    return opening() && (turn != null || hasTlsHandler());
+    return opening() && (awaitsTurn || hasTlsHandler());
+  }
+
+  @Override
+  public boolean awaitsTurn() {
+    return awaitsTurn;
   }
 
   private boolean hasTlsHandler() {
@@ -438,6 +445,7 @@ final class SocketLink implements Link {
     @Override
     public void startTls() {
       if (caller == null) {
+        awaitsTurn = true;
         turn = Transport.TURNS.await(address, () -> transport.post(this::addTlsHandler));
       } else {
         addTlsHandler();
@@ -448,6 +456,7 @@ final class SocketLink implements Link {
       if (state == State.CLOSED) {
         return;
       }
+      awaitsTurn = false;
       // Signatures take long enough that a storm of new links would hold up the loop.
       SslHandler tls =
           handshake.sslContext().newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
@@ -550,7 +559,7 @@ final class SocketLink implements Link {
         readSizer.onFrame(frame.readableBytes());
         listener.onFrame(SocketLink.this, frame);
       } else if (state == State.OPENING) {
-        if (turn != null && !hasTlsHandler()) {
+        if (awaitsTurn) {
           throw new MalformedException("a frame in the clear, where TLS was to begin");
         }
         handshake.onFrame(frame);

@@ -16,6 +16,7 @@ import org.evbuf.server.controller.Assignment.Load;
  * together, so it looks for short chains of them, at random.
  */
 final class Parting {
+  private static final int MAX_MOVES = 16;
   private static final int MAX_EXCHANGES = 4;
   private static final int TRIES_PER_CHAIN = 500;
 
@@ -23,6 +24,7 @@ final class Parting {
   private static final int CHAINS = 20;
 
   private final Assignment assignment;
+  private final List<Assignment.Tier> tiers;
   private final Partners partners;
   private final SplittableRandom random;
   private final BitSet movable = new BitSet();
@@ -32,11 +34,12 @@ final class Parting {
 
   Parting(ClusterMap map, Assignment assignment) {
     this.assignment = assignment;
+    tiers = assignment.tiers();
     partners = new Partners(map);
     random = new SplittableRandom(map.version());
   }
 
-  /** Makes one chain of moves, if it finds one that leaves fewer partners too close. */
+  /** Makes the chains of moves that it finds, each of which leaves fewer partners too close. */
   void plan() {
     List<Integer> close = new ArrayList<>();
     for (int id = 1; id < assignment.groupCount(); id++) {
@@ -45,10 +48,13 @@ final class Parting {
         close.add(id);
       }
     }
-    for (int chain = 0; chain < CHAINS && !close.isEmpty(); chain++) {
+    for (int chain = 0;
+        chain < CHAINS && !close.isEmpty() && assignment.changed().size() < MAX_MOVES;
+        chain++) {
       if (findChain(anyOf(close))) {
         trial.forEach((id, target) -> assignment.retarget(assignment.group(id), target));
-        return;
+        trial.keySet().forEach(movable::clear);
+        close.removeIf(id -> !movable.get(id) || tooClose(id) == 0);
       }
       trial.clear();
     }
@@ -61,7 +67,9 @@ final class Parting {
       Load taker = anyOf(assignment.usable);
       int other = taker.groups.isEmpty() ? id : anyOf(taker.groups);
       long leaver = anyOf(targetOf(id));
-      if (!fits(id, leaver, taker.node.id()) || !fits(other, taker.node.id(), leaver)) {
+      if (!shareATier(id, other)
+          || !fits(id, leaver, taker.node.id())
+          || !fits(other, taker.node.id(), leaver)) {
         continue;
       }
       int before = tooClose(id, other);
@@ -83,6 +91,12 @@ final class Parting {
       }
     }
     return false;
+  }
+
+  /** Each tier is balanced by itself, so the balancer would undo any other exchange. */
+  private boolean shareATier(int one, int other) {
+    return tiers.stream()
+        .anyMatch(tier -> tier.has(assignment.group(one)) && tier.has(assignment.group(other)));
   }
 
   /** A group moves once in a chain, so that it changes only one member. */

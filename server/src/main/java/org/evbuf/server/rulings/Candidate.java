@@ -17,6 +17,7 @@ abstract class Candidate extends Party {
 
   private final RulingLead lead;
   private final SlotSeries series = new SlotSeries();
+  private final ScatteredRounds scattered = new ScatteredRounds();
   private long lastSavedRound = -1;
 
   Candidate(RulingHost host, Contacts contacts, Rulings.Slot slot, Part part, RulingLead lead) {
@@ -53,8 +54,18 @@ abstract class Candidate extends Party {
     Optional<Want> sought = wantOf(round);
     if (sought.isPresent()) {
       sought.get().hurry();
-    } else {
+    } else if (!isUnsought(round - 1) || scattered.maySeekAlone(host.nowMs())) {
       want(Rounds.around(round, series.add(round, host.nowMs()).roundsIn(reachMs())), true);
+    } else {
+      scattered.add(round);
+    }
+  }
+
+  /** Seeks one ruling for all the scattered rounds that wait, unless one such is under way. */
+  final void seekScattered() {
+    Rounds span = scattered.take(last -> wantOf(last).isPresent(), host.nowMs());
+    if (span != null) {
+      want(span, true);
     }
   }
 

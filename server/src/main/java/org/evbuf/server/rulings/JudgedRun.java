@@ -102,6 +102,8 @@ final class JudgedRun {
   }
 
   void step() {
+    home.seekScattered();
+    standIn.seekScattered();
     home.step();
     standIn.step();
     refereeToHome.step();

@@ -26,6 +26,11 @@ public record Rounds(long first, long last) {
     return first <= round && round <= last;
   }
 
+  /** Both, and the rounds between them. */
+  Rounds and(Rounds other) {
+    return new Rounds(Math.min(first, other.first), Math.max(last, other.last));
+  }
+
   /** The two must overlap. */
   Rounds within(Rounds other) {
     return new Rounds(Math.max(first, other.first), Math.min(last, other.last));

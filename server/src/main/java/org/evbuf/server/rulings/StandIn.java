@@ -7,6 +7,12 @@ import org.evbuf.server.support.CoverageMark;
 
 /** A slot's stand-in. It takes the next ranges while it is in better condition than their home. */
 final class StandIn extends Candidate {
+  /**
+   * A wider span may be for scattered numbers, and leaves only a home that is stopped: one slow
+   * moment must not send a slot away for the rest of its run.
+   */
+  private static final int MAX_LENT_ROUNDS = 256;
+
   private final Judge judge;
   private final Placement placement;
   private final int home;
@@ -110,7 +116,10 @@ final class StandIn extends Candidate {
 
   /** It stays with a yes, which itself makes its prospect worse. */
   private boolean agrees(Want want) {
-    if (!want.agreed && host.prospect().betterThan(want.weigh(contacts.prospectOf(home)))) {
+    if (!want.agreed
+        && (want.rounds.last() - want.rounds.first() < MAX_LENT_ROUNDS
+            || contacts.prospectOf(home).condition() == Condition.STOPPED)
+        && host.prospect().betterThan(want.weigh(contacts.prospectOf(home)))) {
       want.agreed = true;
       host.awaitGuest();
     }

@@ -46,6 +46,11 @@ public class SingleHolderScenarioTest {
   public void aRefereesLateAwayGivesTheStandInNothing() {
     network.distort(
         new FalseConditions(from -> from.group() == slot.home ? Condition.SLOW : Condition.FIT));
+    // The home takes itself for fit, and would ask the referee first.
+    Host home = slot.ownerOf(slot.home).host();
+    List<Host> referee =
+        scenario.cluster.holdersOf(slot.referee).stream().map(SimNode::host).toList();
+    network.cut((from, to) -> from == home && referee.contains(to));
     Runnable heal = stopCommitsOf(slot.referee);
     saveIn(slot.home, event);
     heal.run();

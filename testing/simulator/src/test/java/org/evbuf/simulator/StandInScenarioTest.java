@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.evbuf.client.PutResult;
@@ -16,7 +18,10 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.replica.EventReplica;
+import org.evbuf.server.rulings.Rounds;
+import org.evbuf.server.rulings.RulingMessage;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
@@ -244,6 +249,44 @@ class StandInScenarioTest {
   }
 
   @Test
+  void hashedNumbersAreSoonAllRuled() {
+    Random random = new Random(1);
+    assertThat(trigger(6_000, 2, random::nextLong)).allMatch(put -> put.answer == Answer.SAVED);
+    long waited = count(CoverageMark.PUT_AWAITED_RULING);
+    assertThat(trigger(1_000, 2, random::nextLong)).allMatch(put -> put.answer == Answer.SAVED);
+    assertThat(count(CoverageMark.PUT_AWAITED_RULING)).isEqualTo(waited);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFloodOfScatteredNumbersTakesFewRulings(boolean rising) {
+    Set<Rounds> asked = new HashSet<>();
+    simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Packet packet) {
+                for (PeerMessage each : packet.messages()) {
+                  if (each instanceof PeerMessage.OfRulings of
+                      && of.message().body() instanceof RulingMessage.Ask ask) {
+                    asked.add(ask.rounds());
+                  }
+                }
+              }
+            });
+    LongStream rounds = new Random(1).longs(1_000, 0, 1L << 50);
+
+    List<Pending<PutResult>> puts =
+        (rising ? rounds.sorted() : rounds)
+            .mapToObj(
+                round -> scenario.readout.put(Scenario.key(slot.event(round), 0), new byte[0]))
+            .toList();
+
+    assertThat(puts).allMatch(put -> simulation.await(put).answer() == Answer.SAVED);
+    assertThat(asked.size()).isLessThan(100);
+  }
+
+  @Test
   void scatteredRulingsStopGrowingAndKeepTheirAways() {
     Runnable restart = slot.stop(slot.home);
     scenario.save(slot.event(0));
@@ -254,8 +297,13 @@ class StandInScenarioTest {
     for (long round : new Random(1).longs(700, 10, 1L << 50).toArray()) {
       mostSpans = Math.max(mostSpans, slot.mostSpans());
       scenario.save(slot.event(round));
+      scenario.pass(100);
     }
     assertThat(mostSpans).as("a quarter of the cap of segments this small").isBetween(155, 165);
+    scenario.save(slot.event((1L << 51) + 1_000_000));
+    long waited = count(CoverageMark.PUT_AWAITED_RULING);
+    scenario.save(slot.event(1L << 51));
+    assertThat(count(CoverageMark.PUT_AWAITED_RULING)).isEqualTo(waited);
 
     scenario.cluster.nodes().forEach(SimNode::kill);
     scenario.cluster.nodes().forEach(SimNode::start);

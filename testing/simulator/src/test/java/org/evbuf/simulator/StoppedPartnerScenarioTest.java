@@ -63,23 +63,23 @@ class StoppedPartnerScenarioTest {
 
   @Test
   void aStandInTakesOverAfterAHundredHashedNumbers() {
-    assertThat(answersOfStoppedHomeAfterHashed(100)).containsOnly(Answer.SAVED);
+    assertThat(answersOfStoppedHomeAfterHashed(100, 2_000)).containsOnly(Answer.SAVED);
   }
 
-  /** A judge on these small nodes begins to merge its rulings at 160 spans. */
   @Test
   @ExpectedToFail(
       value = "journal/bugs/hashed-numbers-wear-out-stand-ins.md",
       withExceptions = AssertionError.class)
-  void aStandInTakesOverAfterAnyNumberOfHashedNumbers() {
-    assertThat(answersOfStoppedHomeAfterHashed(1_500)).containsOnly(Answer.SAVED);
+  void aStandInTakesOverAfterAFloodOfHashedNumbers() {
+    assertThat(answersOfStoppedHomeAfterHashed(200, 0)).containsOnly(Answer.SAVED);
   }
 
-  private static List<Answer> answersOfStoppedHomeAfterHashed(int events) {
+  private static List<Answer> answersOfStoppedHomeAfterHashed(int events, int pauseMs) {
     JudgedSlot slot = new JudgedSlot();
     Random random = new Random(1);
     for (int put = 0; put < events; put += 20) {
       putAll(slot, random.longs(20, 0, 1L << 56));
+      slot.scenario.pass(pauseMs);
     }
     slot.stop(slot.home);
     return putAll(slot, random.longs(20, 0, 1L << 56));

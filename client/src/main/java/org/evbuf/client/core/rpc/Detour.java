@@ -98,13 +98,18 @@ final class Detour implements Link.Listener {
   /** The node has been heard. A change of links loses nothing while it owes no prompt answer. */
   void onHeard(boolean owesAnswers) {
     if (!inUse()) {
-      troubleSinceMs = CoalescingTimer.NEVER;
-      heardSinceMs = CoalescingTimer.NEVER;
+      onNeedless();
     } else if (trial == null && context.nowMs() - triedMs >= TRIAL_MS) {
       tryLink(node.address);
     } else if (trial != null && trialAnswered && !owesAnswers) {
       takeTrial(trial);
     }
+  }
+
+  /** The direct way shows no fault. */
+  void onNeedless() {
+    troubleSinceMs = CoalescingTimer.NEVER;
+    heardSinceMs = CoalescingTimer.NEVER;
   }
 
   private boolean needed() {

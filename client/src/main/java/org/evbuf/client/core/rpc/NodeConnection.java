@@ -372,6 +372,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   @Override
   public void onClosed(Link from, Link.Ending ending, String reason) {
     if (from.equals(link)) {
+      excuseOwnDelay();
       lastHandshakeStalled |= !heardOnLink && quietMs() >= MIN_SILENCE_LIMIT_MS;
       fail(ending, reason);
     }
@@ -380,6 +381,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   @Override
   public boolean sweep(long nowMs) {
     hearPartOfAReply();
+    excuseOwnDelay();
     long quietMs = quietMs();
     if (link != null && link.exchangingKeys()) {
       silenceLimitMs = Math.max(silenceLimitMs, quietMs + MIN_SILENCE_LIMIT_MS);
@@ -395,6 +397,15 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       ping();
     }
     return quietSinceMs != CoalescingTimer.NEVER;
+  }
+
+  /** A detour or a new dial would only add to the handshakes for which the link waits. */
+  private void excuseOwnDelay() {
+    if (link != null && link.awaitsTurn()) {
+      quietSinceMs = quietSinceMs == CoalescingTimer.NEVER ? quietSinceMs : listenedMs();
+      lastHandshakeStalled = false;
+      detour.onNeedless();
+    }
   }
 
   /** On a slow link a large reply takes seconds, and the answers to pings wait behind it. */

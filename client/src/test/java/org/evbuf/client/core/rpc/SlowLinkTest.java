@@ -70,6 +70,25 @@ class SlowLinkTest {
     assertThat(owner.dials).isEqualTo(dials);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowHandshakeLeadsToADetourUnlessTheClientItselfIsBusy(boolean busy) {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    put(client, event, new byte[1]);
+
+    owner.handshakeMs = 3_000;
+    owner.clientIsBusy = busy;
+    owner.breakLinks();
+    cluster.loop.pass(50);
+
+    assertThat(put(client, event + 1, new byte[1])).isEqualTo(Answer.SAVED);
+    assertThat(
+            cluster.nodes.stream().allMatch(node -> node.received(Request.Hears.class).isEmpty()))
+        .isEqualTo(busy);
+  }
+
   @Test
   void claimsWhoseRepliesWaitForTheLinkAreNotMadeAgain() {
     FakeNode owner = cluster.node(1);
