@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Each group's owner makes the same check of marks and take-backs. The tester's other three cases are [a limit](bare-order-has-no-age.md).
 
-**Cost.** A sound bare mark or take-back is refused once, with a hang-up, if its group has changed its owner since the connection opened, or has had 256 others. A tester, a model, saw that in 4 of 600 marks from two connections. To avoid that, the orders' times would have to be replicated.
+**Cost.** Some [sound ones are refused once](sound-bare-orders-are-refused.md).
 
 **Tests.** `LateOrdersTest.aBareMarkThatWasGivenUpAndRepeatedSparesNewerEvents` and `soDoesABareTakeBackTheNextClaim`.

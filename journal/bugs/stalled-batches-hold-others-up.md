@@ -14,6 +14,6 @@ Behind 400 such starts, a batch of 500 was answered in 0.9 s, where 0.14.0 took 
 
 **Not taken.** Holding more of each waiting batch would let 4,096 connections fill the memory. Taking room word by word lets healthy batches wait for each other.
 
-**Cost.** A batch that has paused, and then finds no room for its rest for 2 to 4 s, is closed. Such batches could otherwise hold all memory. Bytes that stalled senders have really sent are [a limit](stalled-senders-hold-what-they-sent.md).
+**Cost.** A batch that has paused, and then finds no room for its rest for 2 to 4 s, is closed. Such batches could otherwise hold all memory. Bytes that stalled senders have really sent are [a bug of their own](stalled-senders-hold-what-they-sent.md).
 
 **Tests.** `OwnTroubleTest.norForBatchesThatStopAfterTheirStart`, and the three on pauses beside it.

@@ -1,9 +1,17 @@
-# Senders that stop after filling a gateway's memory with their bytes delay others until they are closed
+# Senders that stop after filling a gateway's memory with their bytes hold others up until they are closed
 
-Status: limit
+Status: open
 
-**Found by** the fixer of [the case of booked room](stalled-batches-hold-others-up.md), a model, by reasoning.
+Harm: stall
 
-**How it shows.** Each memory's worth of unfinished batches costs the others 2 to 4 s.
+Meanwhile: Let writers resend, as they do by default.
 
-**Why no fix exists.** A batch must do nothing unless it arrives whole, so its start must be kept or its connection closed. Memory is finite, and only waiting tells a sender that has stopped from a slow one.
+**Found by** the fixer of [the case of booked room](stalled-batches-hold-others-up.md), a model.
+
+**How it shows.** Behind 400 batches that lacked only their last bytes, another waited for 4 s. Where the stalled senders' values fill the memory, others' new fragments get `FULL OVERLOADED`. Nothing is lost.
+
+**Cause.** A batch that pauses keeps all that it has sent.
+
+**What was weighed.** This was first taken for a limit, since a batch's start must be kept or its connection closed. A tester, a model, pointed out that its values could be reduced to digests, and then be refused if they are new. That was not built. It would refuse the fragments of a healthy sender that paused, and free nothing of the keys.
+
+**Test.** `OwnTroubleTest.theValuesOfAPausedPutMakeWayForAWholeOne` is expected to fail.

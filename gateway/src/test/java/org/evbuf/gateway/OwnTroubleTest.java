@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that runs out of memory, or loses a thread or a connection, on a real cluster. */
 @Timeout(120)
@@ -160,6 +161,23 @@ class OwnTroubleTest {
       assertThat(paused.read()).isEqualTo("+SAVED");
       assertThat(paused.call("EV.GET", run, 2, 0)).isEqualTo(value);
       awaitHeldBytes(gateway, half);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stalled-senders-hold-what-they-sent.md",
+      withExceptions = AssertionError.class)
+  void theValuesOfAPausedPutMakeWayForAWholeOne() throws Exception {
+    saveEvent(1, 10);
+    String put = Wire.encode("EV.PUT", run, 2, 0, "x".repeat(500_000));
+    try (Gateway gateway = Gateway.start(options);
+        Wire paused = Wire.to(gateway);
+        Wire whole = Wire.to(gateway)) {
+      gateway.memory.take(options.memoryBytes() - 510_000);
+      deliver(gateway, paused, put.substring(0, put.length() - 10));
+      Thread.sleep(500);
+      assertThat(whole.call("EV.PUT", run, 3, 0, "y".repeat(100_000))).isEqualTo("+SAVED");
     }
   }
 

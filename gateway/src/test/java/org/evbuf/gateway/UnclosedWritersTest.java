@@ -60,9 +60,14 @@ class UnclosedWritersTest {
       killed.put("main", 1, List.of(4L));
       killed.awaitOutcome(4);
       InetSocketAddress address = gateway.address();
+      long closedNanos = System.nanoTime();
       gateway.close();
       gateway = site.gateway(Role.READOUT);
-      listed(); // The restart takes longer than a writer has to reconnect.
+      List<UnclosedWriter> whileDown = listed();
+      // They are listed 15 s after their last news, which may have been 4 s old.
+      if (System.nanoTime() - closedNanos < TimeUnit.SECONDS.toNanos(11)) {
+        assertThat(whileDown).isEmpty();
+      }
 
       gateway = site.gateway(site.options(Role.READOUT).withAddress(address));
       // Each has been idle for over a second by now, and so has found its way back.

@@ -9,6 +9,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunChange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecentOrdersTest {
   private static final long TERM_BEGAN_MS = 100;
@@ -66,6 +67,19 @@ class RecentOrdersTest {
     }
     Request.Order first = new Request.MarkIncomplete(1, 1, 0, 0, 0, false);
     assertThat(group.mayHaveOvertaken(bare(first, 600))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/sound-bare-orders-are-refused.md",
+      withExceptions = AssertionError.class)
+  void norDoAnotherConnectionsMarksOfOtherEvents() {
+    RecentOrders group = RecentOrders.ofEvents(TERM_BEGAN_MS);
+    for (int event = 1; event < 1000; event++) {
+      group.onCarriedOut(bare(new Request.MarkIncomplete(1, 1, event, event, event, false), 500));
+    }
+    Request.Order fresh = new Request.MarkIncomplete(1, 1, 0, 0, 0, false);
+    assertThat(group.mayHaveOvertaken(bare(fresh, 600))).isFalse();
   }
 
   private static Request.Order expect(long run, int subdetector) {
