@@ -14,6 +14,9 @@ With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a 
 **What is left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and 37 to 59% over 20 s.
 Slow nodes with many readouts collapse outright. [Less credit](../standing-credit.md) eased that, but did worse in bursts.
 
+**An attempt.** With the node's and the group's window both four times as wide, the model saved 1,653 whole events a second in place of 677, and left 18 puts unsaved in place of 68,495. So the window is the cause there.
+It was not kept: a node's memory and its links' buffers are sized for 24 MB, and a window that is always that wide would hold claims up. It has to follow the time of a commit, within a budget that the node reserves.
+
 **Tests.** `StallScenarioTest.threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow`, marked as expected to fail. With syncs of up to 300 ms, the model saves 600 of 2,000 events a second.
 With quick syncs it saves all, and with up to 150 ms too. The model's disk has slow syncs where the real one lost bandwidth, so the cause may differ.
 `OverloadModelTest` covers quick disks.
