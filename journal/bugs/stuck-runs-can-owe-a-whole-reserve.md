@@ -1,11 +1,17 @@
 # Results that nobody takes can use up the last room for other runs' results
 
-Status: limit
+Status: open
 
-**Found by** reasoning, in [the design](../room-for-results.md).
+Harm: stall
 
-**What it takes.** Half-built events have taken a node into its last reserve. In that state, runs give results to a stage that is not held, and has no workers. Two such runs, or one that was alone in its group, can borrow all of a stage's reserve.
-Other runs' results then wait until those workers come, or anything is deleted or discarded. Nothing is lost.
+Meanwhile: start the missing workers, or hold their stage. Deleting or discarding anything ends it too.
 
-**Why no fix exists.** An absent worker can't be told from one that is about to claim, and it has nothing to claim until a result is accepted. So each run must get its first result in, or a full buffer would not drain.
-For that never to be at another's expense, each group would have to set aside 17 KiB for each stage of 2,048 runs. That is 1.7 GB a stage on a node whose whole capacity may be 128M.
+**Found by** reasoning, in [the design](../room-for-results.md). It was taken for a limit, until a tester, a model, found the gap in the proof.
+
+**How it shows.** Half-built events have taken a node to its last reserve. Runs then give results to a stage that is not held, and has no workers. Two such runs, or one that was alone in its group, can borrow all of a stage's reserve. Other runs' results then wait. Nothing is lost.
+
+**Cause.** An absent worker can't be told from one that is about to claim, so each run must get its first result in. But a group has one reserve for each stage, which all its runs share.
+
+**Not tried.** Each run could have its own. That can't be set aside for all 2,048 runs that may be open, as the old proof said, but `run open` could be refused once the next doesn't fit. It would take 17 KiB for each run, stage and replica.
+
+**Test.** `StuckRunsScenarioTest.theLastReserveHasRoomForEachRunsFirstResult`, which is expected to fail.

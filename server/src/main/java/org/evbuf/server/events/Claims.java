@@ -235,7 +235,9 @@ final class Claims {
 
   private void requeue(Event event) {
     if (event.verdictRefused && !event.isSetAside()) {
+      event.run.count(event, -1);
       event.claimsWithoutRoom++;
+      event.run.count(event, 1);
     }
     endClaim(event);
     if (event.isSpared()) {

@@ -131,7 +131,6 @@ final class EventIndex {
    */
   void moveOn(Event event, int wanted) {
     int stage = event.run.keptSpans.cover(event.number) ? Stages.ARCHIVE : wanted;
-    event.claimsWithoutRoom = 0;
     advance(event, EventState.WAITING, stage);
     event.laterAttempts = 0;
     event.dueMs = 0;
@@ -155,6 +154,7 @@ final class EventIndex {
     snapshot.touch(counters);
     snapshot.touch(event.run);
     place(event, state, stage);
+    event.claimsWithoutRoom = 0;
     listOf(event).addLast(event);
   }
 

@@ -188,11 +188,19 @@ public final class ResultRoom {
   }
 
   /**
-   * Whether a claim may take an event that was set aside. Without room one is tried now and then,
-   * as its filter may give another verdict by now.
+   * Whether a claim may take one more event that was set aside. Other claims don't count, or a
+   * steady stream of them would starve it. Without room one is tried now and then, as its filter
+   * may give another verdict by now.
    */
   boolean offersAside(Run run, int stage) {
-    long claims = (long) run.claimedIn(stage) + index.promised.size;
+    long claims =
+        run.results.claimedAside(stage)
+            + index
+                .promised
+                .lastFirst()
+                .filter(
+                    event -> event.isSetAside() && event.run.equals(run) && event.stage == stage)
+                .count();
     return fits(run, stage, (claims + 1) * run.results.wantedBytes(stage))
         || (claims == 0 && !wasRefusedLately(run, stage));
   }

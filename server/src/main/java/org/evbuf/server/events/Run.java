@@ -486,6 +486,9 @@ final class Run extends Item {
 
   void count(Event event, int change) {
     counts.add(event, change);
+    if (event.isSetAside() && event.state == EventState.CLAIMED) {
+      results.countClaimedAside(event.stage, change);
+    }
     if (event.state == EventState.GONE) {
       gonePassBytes += (long) change * Event.bytesOfPasses(event.passTokens.length);
     } else if (event.stage > 0) {

@@ -11,6 +11,7 @@ final class RunResults {
 
   // The rest is not saved, and is by the stage that gave the verdict.
   private final long[] booked = new long[Stages.MOST_FILTERS];
+  private final int[] claimedAside = new int[Stages.MOST_FILTERS];
   private final int[] wanted = new int[Stages.MOST_FILTERS];
   private final long[] firstRefusedMs = new long[Stages.MOST_FILTERS];
   private final long[] lastRefusedMs = new long[Stages.MOST_FILTERS];
@@ -27,6 +28,15 @@ final class RunResults {
     if (event.lender != Stages.NONE) {
       owedTo[event.lender] += itsBytes;
     }
+  }
+
+  void countClaimedAside(int stage, int change) {
+    claimedAside[stage] += change;
+  }
+
+  /** How many of the stage's events that were set aside are being tried again. */
+  int claimedAside(int stage) {
+    return claimedAside[stage];
   }
 
   long bytes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,12 +20,14 @@ import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.DrainBesideStuckRuns.Cause;
 import org.evbuf.simulator.DrainBesideStuckRuns.Plan;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nobody takes out of the buffer stays within bounds, and holds up nothing else. */
 class StuckRunsScenarioTest {
@@ -189,11 +192,43 @@ class StuckRunsScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stuck-runs-can-owe-a-whole-reserve.md",
+      withExceptions = AssertionError.class)
+  void theLastReserveHasRoomForEachRunsFirstResult() {
+    start(RunSettings.of(9).withRangeWidth(1));
+    for (long run = OTHER; run < OTHER + 30; run++) {
+      buffer.open(run, RunSettings.of(1).withRangeWidth(1).withStages(STAGES));
+      putSmall(run, 12, 1);
+    }
+    buffer.clog(RUN, 0);
+    for (int fillers = 0, before = -1; fillers > before; scenario.pass(5_000)) {
+      before = fillers;
+      while (buffer.put(new Key(RUN, fillers / 7, 1 + fillers % 7), 2_000) == Answer.SAVED) {
+        fillers++;
+      }
+    }
+
+    for (long run = OTHER; run < OTHER + 30; run++) {
+      List<Answer> answers = new ArrayList<>();
+      for (int event = 0; event < 12; event++) {
+        answers.add(pass(claim(run).get(0), 950));
+        scenario.pass(200);
+      }
+      assertThat(answers).as("run %d", run).contains(Answer.OK);
+    }
+  }
+
   /** A worker gives back what is refused. Returns how often, for each event that is left. */
   private Map<Long, Integer> setAside() {
     start(RunSettings.of(1).withStages(STAGES).withHold("b", true).withMaxFillPercent(20));
     buffer.open(OTHER, RunSettings.of(1));
     putSmall(RUN, 400, 1);
+    for (long event = 0; event < 400; event += 20) {
+      // Slow workers hold these throughout.
+      assertThat(scenario.await(client.claim(RUN, event, FILTER))).isPresent();
+    }
     Map<Long, Integer> refusals = new HashMap<>();
     for (List<Claim> claims = claim(RUN); !claims.isEmpty(); claims = claim(RUN)) {
       Claim claim = claims.get(0);
