@@ -19,26 +19,35 @@ public final class HolderSearch {
   private final Router router;
   private final RunPlacement run;
   private final long event;
+  private final long lastEvent;
   private final long deadlineMs;
   private final Set<Integer> asked = new HashSet<>();
   private final CompletableFuture<OptionalInt> result = new CompletableFuture<>();
   private int ended;
   private @Nullable EvbufException failure;
 
-  private HolderSearch(Router router, RunPlacement run, long event, long deadlineMs) {
+  private HolderSearch(
+      Router router, RunPlacement run, long event, long lastEvent, long deadlineMs) {
     this.router = router;
     this.run = run;
     this.event = event;
+    this.lastEvent = lastEvent;
     this.deadlineMs = deadlineMs;
   }
 
   /** Gives nothing if the event had begun in neither group when it was called. */
   public static CompletableFuture<OptionalInt> find(
       Router router, RunPlacement run, long event, long deadlineMs) {
+    return find(router, run, event, event, deadlineMs);
+  }
+
+  /** Likewise for a span within one range. */
+  static CompletableFuture<OptionalInt> find(
+      Router router, RunPlacement run, long event, long lastEvent, long deadlineMs) {
     if (!run.run().judges().exist()) {
       return CompletableFuture.completedFuture(OptionalInt.of(run.homeOf(event)));
     }
-    HolderSearch search = new HolderSearch(router, run, event, deadlineMs);
+    HolderSearch search = new HolderSearch(router, run, event, lastEvent, deadlineMs);
     search.ask(router.holders.likelyGroup(run, run.placement().slotOf(event), event));
     return search.result;
   }
@@ -75,7 +84,7 @@ public final class HolderSearch {
 
     @Override
     public Request request() {
-      return new Request.FindHolder(group, run.run().run(), event);
+      return new Request.FindHolder(group, run.run().run(), event, lastEvent);
     }
 
     @Override

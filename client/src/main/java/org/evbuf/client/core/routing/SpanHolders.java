@@ -13,8 +13,8 @@ import org.evbuf.protocol.Request;
 
 /**
  * Finds the groups that a call about a span needs. Of a slot's two, one will do if it holds all the
- * slot's ranges in the span. Unlike a {@link HolderSearch}, this never waits for a stopped group:
- * it then names both, so that the call has time left for what the others know.
+ * slot's ranges in the span. For several ranges it never waits for a stopped group: it then names
+ * both, so that the call has time left for what the others know.
  */
 public final class SpanHolders {
   private final Router router;
@@ -40,6 +40,15 @@ public final class SpanHolders {
       Router router, RunPlacement run, long firstEvent, long lastEvent, long deadlineMs) {
     if (!run.run().judges().exist() || (firstEvent == 0 && lastEvent == -1L)) {
       return CompletableFuture.completedFuture(run.sharesOf(firstEvent, lastEvent).keySet());
+    } else if (run.placement().inOneRange(firstEvent, lastEvent)) {
+      // One group has all of it. If that is stopped, the other's part would only put a mark in
+      // doubt.
+      return HolderSearch.find(router, run, firstEvent, lastEvent, deadlineMs)
+          .thenApply(
+              found ->
+                  found.isPresent()
+                      ? Set.of(found.getAsInt())
+                      : run.sharesOf(firstEvent, lastEvent).keySet());
     }
     return Futures.all(
             run.slotsOf(firstEvent, lastEvent).values().stream()
