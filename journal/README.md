@@ -66,7 +66,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Cut links](cut-links.md): a group goes to the member that reaches the others.
 - [Room for results](room-for-results.md): backlogs, reserves, and runs that share workers.
 - [What frees a copy](what-frees-a-copy.md): the proof behind each removal in a node.
-- [A fence after a salvage](salvage-fence.md): a plan, not yet built.
+- [A fence after a salvage](salvage-fence.md): lineages, and the nodes that they shut out.
+- [Telling histories apart](telling-histories-apart.md): digests and roll calls.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 
 ## Speed and scale

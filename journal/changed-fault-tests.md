@@ -456,3 +456,24 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `RestartScenarioTest` | The damage to a witness spares its manifest | **Weaker.** The old fault empties the disk, and [that bug's test](bugs/damaged-manifest-hides-a-disk.md) covers only the dump |
 | `FullBufferDrain` | It waits for as long as puts are saved | Justified, but looser: the wait has no bound as a whole |
 | `YoungGroupScenarioTest` | The late founder's disk is stalled, so that it stays empty | Not checked |
+
+## In 0.15.0
+
+The verdicts are by the testers of the fixes, models that didn't write the changes. They read them, and ran few.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `HeadStartRule`, `RestartScenarioTest` | 0.14.0 had weakened them | Restored. The first is that of 0.13.0 again |
+| `StuckRunsScenarioTest` | Its two expected failures pass, with the same ten seeds | Justified |
+| `SalvageScenarioTest`, `SetAsideScenarioTest`, `ForgottenRunScenarioTest`, `SurvivorsScenarioTest`, `SalvageAccountScenarioTest`, `RecoveryIT` | Absent nodes are shut out, so their payloads are demanded from dumps. The controller is salvaged first | Justified. One case had lost its assertions on the salvages' answers, and has them again. Part of the changes for an heir's puts was not read |
+| `LostPayloadScenarioTest` | It fills until five refusals in a row, not one | Justified |
+| `AppendOrderRule`, `FollowerChoiceTest`, `WrongRecordScenarioTest`, `RecoveryTest`, `RescueScenarioTest`, `ReaderTest`, `FullHeirScenarioTest` | Digests, roll calls and a second manifest | As strict or stricter |
+| `StandInScenarioTest.hashedNumbersAreSoonAllRuled` | Removed, as demanding a replaced rule | **Not justified:** it guarded against a collapse that the change brought. Restored |
+| `SingleHolderScenarioTest`, `SignalsLeadScenarioTest`, `BlockTalliesTest` | They demanded replaced rules | Justified |
+| `SpanMergerTest`, `OverfullMovesScenarioTest` | The expected failures of bugs 16 and 11 became tests of what their limits state | Both proofs hold |
+| `HeldLocksTest`, `ConnectionTest`, `NewClusterTest`, `OwnTroubleTest`, `PlannerTest` | They demanded replaced rules | As strict |
+| `UnclosedWritersTest` | It no longer demanded an empty list while the gateway was down | Was weaker. It does again, for a short restart |
+| `OpenStatusBugsTest`, now `DoubtfulBlameTest` | A slow resender's advice may name a leave-out, for the case that it has died | Justified |
+| `QuarantineDoubtTest` | Its expected failures became tests of the limit's two sides | Weaker, but the proof holds |
+| `RoomOfRecordsTest` | It checks the charge for pages, and no longer that for failures | Was weaker. `IndexHeapTest` now measures both |
+| `OperatorOnCall` | It empties a disk that has lost both manifests, without which seed 65 failed | Not checked |

@@ -13,16 +13,40 @@ No program can prevent these. Each file says why.
 | | Bug |
 |--:|---|
 | 33 | [33. Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| 78 | [78. `close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
+| | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
+| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
 | | [A replay fails for events that its run finished long ago, even if filters had them whole](replay-cannot-vouch-for-finished-events.md) |
+| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
+| | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
+| 11 | [11. If a lost node's copies don't fit on the others, new events are refused until they do](11-loss-in-a-full-buffer.md) |
+| 16 | [16. Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) |
+| | [A stock Redis client's bare order acts late if its whole connection was delayed, or if no other order came between](bare-order-has-no-age.md) |
+| | [`--claim-after` is shorter if it is counted from a slow `SAVED`](claim-after-counts-from-arrival.md) |
+| | [C++'s `close` or `flush` can hang in a signal handler](cpp-close-in-a-signal-handler.md) |
+| | [A former majority that reaches no current node saves puts that the cluster never gets](cut-off-majority-serves-after-a-salvage.md) |
+| | [A buffer that is full of half-built events stops if each lacks more than its nodes have left](event-that-outgrows-the-last-reserve.md) |
 | | [A former cluster with most of its nodes, or most of a client's seeds, still serves that client](former-cluster-that-is-mostly-up.md) |
+| | [Whoever has a role's key has all its rights, until the set is replaced](holders-of-a-key-look-alike.md) |
+| | [Once ledgers fill a node, the oldest go before their two hours are over](ledgers-that-fill-a-node-go-early.md) |
 | | [Once finished events' numbers fill a node, a series that lags among them gets `TOO_LATE`](numbers-that-fill-a-node-are-merged.md) |
+| | [Six unusual endings of a Python program lose its writer's unconfirmed fragments](odd-endings-of-python-lose-the-buffer.md) |
 | | [A mover can't tell whether a copier has yet to fill some tables of a file from 0.13.0 or earlier](old-files-have-unchecked-tables.md) |
 | | [A node answers `SAVED` for about a second while its file is being overwritten](overwrite-outruns-any-check.md) |
+| | [Quarantine can't tell a farm that breaks on its last events from events that kill it](quarantine-errs-both-ways.md) |
+| | [The list of unclosed writers has one whose close never arrived, lacks news that was never sent, and names only the latest 2,048](record-of-writers-has-bounds.md) |
+| | [A restart without its marker, beside a dead node, needs an operator](restart-without-a-marker.md) |
+| | [Rot in the last batch and both its superblocks makes a disk look a round older](rot-can-pass-for-a-rollback.md) |
+| | [A salvage can't name a run that no survivor has heard of](salvage-cannot-name-an-unknown-run.md) |
 | | [A `--ship` command that exits with 0 after a failed upload loses its file](ship-command-is-trusted.md) |
 | | [A machine that is restored with its memory serves old data until the other holder returns](snapshot-with-memory-forks-a-group.md) |
-| | [Results that nobody takes can use up the last room for other runs' results](stuck-runs-can-owe-a-whole-reserve.md) |
+| | [A stranger at most of a client's seeds, or at the client's own address, can keep it out](strangers-can-stop-some-clients.md) |
 | | [A terminate handler that is set between the last put and the exception runs first](terminate-handler-after-the-last-put.md) |
+| | [A timeout marks the events of a readout that was waiting for another group](timeouts-cannot-know-why-a-readout-is-late.md) |
+| | [A summary counts a refusal whose answer never reached its readout](unheard-refusals-count.md) |
 | | [An archiver writes beneath an unmounted volume that nothing on its machine lists](volume-that-nothing-lists.md) |
+| | [Past the retry window, a repeat is answered by its event's fate](what-a-full-node-forgets.md) |
+| | [With a wrong clock, an earlier heir of the controller shuts out the later](wrong-clock-picks-the-earlier-heir.md) |
 
 ## Fixed
 
@@ -98,7 +122,6 @@ No program can prevent these. Each file says why.
 | 75 | [75. Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
 | 76 | [76. Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
 | 77 | [77. Writers drop fragments at exit](77-writers-at-exit.md) |
-| 78 | [78. `close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
 | 79 | [79. With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
 | 80 | [80. One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
 | 81 | [81. A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
@@ -156,7 +179,6 @@ No program can prevent these. Each file says why.
 | | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
 | | [`tools/farm` reads three machines as six](farm-misreads-host-lists.md) |
 | | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
-| | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
 | | [A few kept events that no archiver takes stop the last resort](few-kept-events-stop-the-last-resort.md) |
 | | [Filters could claim the events of a span that was already kept](filters-claim-a-kept-span.md) |
@@ -239,7 +261,6 @@ No program can prevent these. Each file says why.
 | | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
 | | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
 | | [A node that can't send data never fetches what it lacks](mute-node-never-fetches.md) |
-| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
 | | [A child's first writer cuts SIGTERM's chain under a native handler](native-handler-over-faulthandler.md) |
 | | [The native hash leaves its folder behind](native-hash-leaves-its-folder.md) |
 | | [A client that repeated orders on a run kept a distant operator's order out](near-orders-starve-a-distant-one.md) |
@@ -340,7 +361,6 @@ No program can prevent these. Each file says why.
 | | [Beside an unreadable fragment, a voter whose reads hang is never replaced](sick-voter-stalls-repair.md) |
 | | [A sign of life ends the trial of a detour](sign-of-life-ends-a-detour.md) |
 | | [The busy signal stayed up beside a fill level of 84%](signal-held-under-85-percent.md) |
-| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
 | | [Terminating a freshly forked helper kills the readout, and a paused child outlives SIGTERM](sigterm-of-a-helper-kills-the-readout.md) |
 | | [A child whose SIGTERM raises `KeyboardInterrupt` lost its writer's fragments](sigterm-taken-for-ctrl-c.md) |
 | | [The status and salvage get no map when most nodes are silent](silent-nodes-hide-the-map.md) |
@@ -386,7 +406,6 @@ No program can prevent these. Each file says why.
 | | [A summary counts more refusals than readouts heard, after a SIGTERM in a flood](terminated-gateway-counts-unanswered-refusals.md) |
 | | [A gateway's SIGTERM drops its last refusal counts](terminated-gateway-drops-counts.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
-| | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
 | | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 | | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
 | | [A put of an unknown subdetector threw in a full group under repair](unknown-subdetector-in-a-full-group.md) |
@@ -410,7 +429,9 @@ No program can prevent these. Each file says why.
 | | [C++ and Python writers redial a gateway that has only stopped reading](writer-redials-a-gateway-that-stops-reading.md) |
 | | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
 | | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |
+| | [A flood of hashed or sparse event numbers collapsed a healthy cluster](a-ruling-for-each-scattered-event.md) |
 | | [A mover and a replay take an absent stream's folder for empty](absent-stream-passes-for-empty.md) |
+| | [A replay or a mover passes over a volume whose mount point has gone too](absent-volume-without-its-mount-point.md) |
 | | [The advice for shrinking a node didn't work under a server](advice-to-shrink-a-node-fails.md) |
 | | [The advice to open a new run left the trigger stopped](advised-new-run-leaves-the-signal-up.md) |
 | | [The alert on failed puts was blind for an hour after a forming anew](alert-is-blind-after-forming-anew.md) |
@@ -426,27 +447,40 @@ No program can prevent these. Each file says why.
 | | [The benchmark charged puts for stopped groups to its load machine](benchmark-blames-its-load-for-stopped-groups.md) |
 | | [A node's read cache erases saved events from a peer](cache-keeps-old-blocks.md) |
 | | [A large loop's claims leave no memory for its verdicts](claims-leave-no-memory-for-verdicts.md) |
+| | [Other claims could starve events that were set aside](claims-starve-set-aside-events.md) |
 | | [The summary doesn't count what a writer's close gives up](close-gives-up-uncounted.md) |
 | | [A run with closed blocks but no block size stops its owners](closed-blocks-without-a-size.md) |
 | | [C++ sends freed memory as a run's stages](cpp-command-outlives-its-words.md) |
+| | [In a nearly full node, ledgers lasted only a minute, however little room they took](crowded-ledgers-last-a-minute.md) |
 | | [A change of controller during a rejoin ended a drain](cut-in-a-rejoin-ends-a-drain.md) |
 | | [One cut link kept the last copy away, and blocked drains and repairs](cut-link-keeps-copies-away.md) |
 | | [One cut link made a healthy group refuse all its new events](cut-link-refuses-a-slot.md) |
+| | [A damaged `capacities.json` and one absent drive stop a whole server](damaged-capacities-stop-a-server.md) |
+| | [Damage to a checkpoint's manifest hid all of a disk's events](damaged-manifest-hides-a-disk.md) |
 | | [One fragment that is never resent makes all later grants last twice as long](dead-readout-prolongs-grants.md) |
+| | [Sixteen dead sectors that were slow to fail held up all of a node's reads](dead-sectors-hold-up-all-reads.md) |
 | | [An archiver with dead storage kept events from a healthy one](dead-storage-never-pauses-an-archiver.md) |
 | | [One dead zone refused all new clients' puts](dead-zone-refuses-new-clients.md) |
 | | [A dense block's ledger doesn't list its one missing event](dense-block-lists-no-missing-event.md) |
+| | [A volume at `.partial` stops all archiving](drafts-folder-on-its-own-volume.md) |
 | | [`drain --undo` of a zone or server skipped the nodes that weren't back yet](drain-undo-skips-late-nodes.md) |
 | | [A dump confirms doubtful keeps, omits marks, and has refused puts](dump-misreads-unapplied-entries.md) |
 | | [`dump` gave nothing from a file that had lost its end](dump-refuses-a-shortened-file.md) |
 | | [One flipped bit drops a whole group from a dump](dump-stops-at-damage.md) |
+| | [The heir of an earlier salvage can displace that of a later one](earlier-heir-displaces-the-later.md) |
+| | [A C++ or Python program that started during a forming anew got `WRONG_CLUSTER`](early-writer-is-tied-to-a-dead-cluster.md) |
 | | [The example readout can't restart after the retry window](example-readout-cannot-restart.md) |
+| | [A broken farm can exhaust the heap of a node whose index is full of tiny events](failed-claims-take-uncounted-heap.md) |
+| | [One archiver that can't write stalls all nodes](failing-archiver-stalls-all-nodes.md) |
+| | [One batch of far-apart event numbers switched a run's stand-ins off](far-numbers-end-stand-ins.md) |
 | | [Final ledgers kept an empty run busy](final-ledgers-fill-a-share.md) |
+| | [A run's first round was ruled at its start, and so stranded long after a failure](first-round-is-ruled-at-the-start.md) |
 | | [A few nodes of a former cluster confirm a new client's puts](former-cluster-confirms-puts.md) |
 | | [An archiver writes beneath a volume that fstab names through a link](fstab-volume-behind-a-link.md) |
 | | [One stream's full volume holds up the others](full-stream-holds-others-up.md) |
 | | [A running gateway serves no new program once its seed is dead](gateway-needs-its-dead-seed.md) |
 | | [After a power cut, groups wait for an identity that their own node has erased](groups-wait-for-an-erased-identity.md) |
+| | [A run lost its head start while its results found no room in a nearly full buffer](head-start-yields-without-room-for-results.md) |
 | | [The history lost a readout's name, and blamed its own server for an outage](history-loses-names-and-causes.md) |
 | | [`inspect` says INTACT of a rotten, saved fragment](inspect-misses-the-last-put.md) |
 | | [An interrupted first `cluster start` erased what had been saved](interrupted-start-erases-saved-data.md) |
@@ -454,28 +488,45 @@ No program can prevent these. Each file says why.
 | | [An item that outgrows a segment stops every node, at every start](item-outgrows-a-segment.md) |
 | | [After an update of Java, a server restarted no node and an archiver shipped nothing](java-update-ends-restarts.md) |
 | | [After a salvage, JavaScript's Redis clients round tokens](javascript-rounds-tokens.md) |
+| | [A kill stalled the puts of seven starved nodes for 14 s](kill-stalls-seven-starved-nodes.md) |
 | | [Large events outlast a worker's timeout, and fail unseen](large-events-outlast-the-timeout.md) |
+| | [A stock Redis client's late mark or take-back acted again after it had been repeated](late-bare-orders-act.md) |
+| | [A block that became final long after its neighbours lost its ledger at once](late-block-loses-its-ledger.md) |
 | | [A late grant goes to a later claim](late-grant-goes-to-a-later-claim.md) |
+| | [One worker's late verdict stretches the next worker's lease past its bound](late-verdict-stretches-anothers-lease.md) |
 | | [A terminate handler that is newer than a C++ writer drops its buffer](later-terminate-handler-drops-the-buffer.md) |
 | | [A block's ledger is dropped before its manifest is written](ledgers-go-before-their-manifests.md) |
+| | [A replica that was moved away frees the last copy after its group has stopped](left-out-replica-frees-the-last-copy.md) |
 | | [Without a locale, files are shipped to a garbled name](letters-lost-without-a-locale.md) |
+| | [Lettuce reported a whole `EV.MPUT` as refused if one of its fragments was](lettuce-sees-one-error-for-a-batch.md) |
+| | [A salvage's list of gaps has no bound on its size](list-of-gaps-has-no-bound.md) |
+| | [A logout makes a running node's next restart count as a reboot](logout-deletes-a-running-nodes-marker.md) |
 | | [One mistaken command freezes or ends a gateway](long-word-freezes-a-gateway.md) |
 | | [A volume's `lost+found` fails a mover and a replay](lost-and-found-fails-the-mover.md) |
 | | [A manifest lists a file that the archiver has removed](manifest-lists-a-removed-file.md) |
 | | [A manifest is shipped without its files](manifest-shipped-without-its-files.md) |
+| | [The manual's Java readout dropped refused fragments](manuals-readout-drops-refusals.md) |
 | | [The map's versions outrun their era](map-versions-outrun-their-era.md) |
 | | [Quarantined events' results wedge a full buffer](moved-results-refill-the-reserve.md) |
 | | [A mover files runs under a link's name](mover-files-under-a-links-name.md) |
+| | [A mover fails on a file whose results don't fit its heap](mover-needs-heap-for-results.md) |
 | | [A mover takes a file that has its length but not its bytes](mover-takes-a-half-filled-file.md) |
+| | [A client that started while only a former cluster's seed was up read and claimed from that cluster](new-client-reads-a-former-cluster.md) |
+| | [A new client that reaches the heir too has its puts saved by a former majority](new-client-takes-a-former-majoritys-map.md) |
 | | [A new run gets `NO_MAJORITY` in a buffer that is 35% full](new-run-waits-for-garbage.md) |
 | | [A new run's ledger lacks its stages](new-runs-ledger-lacks-its-stages.md) |
 | | [A node at 98% refuses new events for a tick, and tells nobody](new-segment-refuses-for-a-tick.md) |
 | | [One cut link made a node without neighbours pass for dead](node-without-neighbours-passes-for-dead.md) |
+| | [Old disks that return after a salvage can overwrite newer puts](old-disks-overwrite-puts-after-a-salvage.md) |
 | | [In a full buffer, an old gap hid the dead readout](old-gap-hides-a-dead-readout.md) |
+| | [A new cluster's ledger makes an old cluster's files complete](old-notes-get-a-new-clusters-ledger.md) |
 | | [A receipt from before a salvage frees the only copies](old-receipt-frees-the-only-copies.md) |
 | | [One lost write erases saved events from healthy nodes](old-record-passes-for-an-entry.md) |
 | | [An old writer's fragments enter a cluster that was formed anew](old-writer-reaches-a-new-cluster.md) |
 | | [One node that couldn't start kept `cluster start` from running the others](one-bad-node-stops-cluster-start.md) |
+| | [One event that stayed in an early block kept all later ledgers for good](one-event-pins-later-ledgers.md) |
+| | [A range got two holders if a judge lost a ruling](one-range-has-two-holders.md) |
+| | [`--move-only` on one run's folder ignores the manifests that it is owed](one-runs-move-ignores-owed-manifests.md) |
 | | [Only copies lie in files that no manifest lists](only-copies-in-no-manifest.md) |
 | | [Workers' pipelines stop a gateway for good](pipelined-reads-stop-a-gateway.md) |
 | | [A power cut emptied new credentials](power-cut-empties-credentials.md) |
@@ -485,7 +536,11 @@ No program can prevent these. Each file says why.
 | | [Python keeps events in the wrong stream](python-misnames-an-enums-stream.md) |
 | | [A busy Python worker misses SIGTERM](python-worker-misses-sigterm.md) |
 | | [A copy is read back from memory, and not from its disk](read-back-never-reaches-the-disk.md) |
+| | [Without direct I/O, an archive's file is read back from memory](read-back-without-direct-io.md) |
+| | [A read timed out at a distant new owner that was still fetching](read-ends-at-a-distant-new-owner.md) |
 | | [A data file that had grown past 4G opened only beside its `capacity` note](recovered-file-needs-its-capacity-note.md) |
+| | [After a node's outage, two dead nodes could stop a group and its stand-in together](repair-puts-stand-ins-beside-their-homes.md) |
+| | [The benchmark let a repeat of a saved put get `FULL`](repeat-in-an-overload-got-full.md) |
 | | [A replay counts events that have no fragment](replay-counts-empty-events.md) |
 | | [A replay exits with 0 for events that it did not put](replay-vouches-by-counts.md) |
 | | [A replay waits for room that its own events hold](replay-waits-for-its-own-events.md) |
@@ -495,14 +550,19 @@ No program can prevent these. Each file says why.
 | | [Results and deleted events take a run far past its share](results-and-deleted-events-pass-a-share.md) |
 | | [A returned event hides its run's older ones](returned-event-hides-older-ones.md) |
 | | [A returning node crashes on a run whose number was used again](returning-node-crashes-on-a-reused-run.md) |
+| | [A returning node stops a salvaged cluster whose heir it knows as lost](returning-node-shuts-the-heir-out.md) |
+| | [Nodes that return with an old map add stopped time to a new run](returning-nodes-invent-dead-time.md) |
 | | [A worker may not count a run, and seven calls outside a role are answered](roles-differ-from-the-manual.md) |
 | | [A lagging series' new events get `TOO_LATE` once the buffer has been 75% full](roomy-buffer-shuts-out-a-lagging-series.md) |
 | | [After root's `dump --release` the node wouldn't start, and `inspect` said INTACT](roots-receipt-stops-a-node.md) |
+| | [The constructor of Java's `RunSettings` took a full-after time of 30 s for never, and a retry window of 5 minutes for the default](run-settings-have-sentinels.md) |
 | | [A final block ledger changes after a salvage, and doesn't say so](salvage-changes-a-final-ledger-unmarked.md) |
+| | [A salvage gives no account of a run that its heir has not heard of](salvage-gives-no-account-of-runs-it-never-heard-of.md) |
 | | [The salvage command leaves out the gaps that lost events](salvage-omits-gaps.md) |
 | | [After very many claims, a salvage issues a token twice](salvage-repeats-tokens-of-a-long-count.md) |
 | | [A salvaged block's manifest is called complete](salvaged-manifest-is-complete.md) |
 | | [A sample misses waiting events, and gives partly freed ones as complete](sample-is-not-the-newest-complete.md) |
+| | [After a salvage, a saved put can be on one disk while other nodes stand by](saved-means-one-disk-after-a-salvage.md) |
 | | [Scans with a wide `WITH` exhaust a gateway's heap](selections-exhaust-a-gateway.md) |
 | | [`evbuf server` counted a disk once for each mount](server-counts-one-disk-twice.md) |
 | | [A replaced drive came back with the capacity from before a resize](server-forgets-a-resize.md) |
@@ -510,21 +570,49 @@ No program can prevent these. Each file says why.
 | | [A seed's shares didn't fill in time for their check](shares-fill-too-slowly-for-their-check.md) |
 | | [One archiver runs several `--ship` commands at once](ship-commands-overlap.md) |
 | | [`--move-only --ship` deletes the only copy of a file behind a link](ship-removes-the-only-copy.md) |
+| | [One readout with a very short deadline paused every trigger](short-deadline-pauses-every-trigger.md) |
+| | [A node that was shut out forgets it at a restart, and saves puts](shut-out-node-forgets-it.md) |
+| | [SIGTERM hides that an archiver's mover left files](sigterm-hides-a-failing-mover.md) |
+| | [A frozen gateway hid the busy signal until puts were refused](silent-gateway-outlasts-the-signals-lead.md) |
+| | [One hung drive keeps a server from restarting its other drives' nodes](slow-drive-blocks-the-server.md) |
 | | [After a machine's snapshot is restored, the intact holder is overwritten unnoticed](snapshot-overwrites-the-intact-holder.md) |
 | | [Archiving small blocks under many kept spans fills the buffer](span-streams-fill-the-tallies.md) |
+| | [Many senders that stopped inside large batches held other batches up](stalled-batches-hold-others-up.md) |
 | | [A stalled log stops shipping](stalled-log-stops-shipping.md) |
 | | [With a stalled log, the libraries don't reconnect](stalled-log-stops-the-libraries.md) |
+| | [A stand-in gave up for good after 32,768 far-apart events](stand-in-gives-up-at-its-cap.md) |
+| | [Starting a recovered disk after a salvage can destroy its events](starting-a-recovered-disk-destroys-its-events.md) |
+| | [A starved machine's readouts didn't recover in a large cluster](starved-readout-does-not-recover.md) |
+| | [The status briefly blames the workers when a disk stalls](status-blames-workers-for-a-disk-stall.md) |
+| | [The status advises leaving out a live readout that resends rarely](status-gives-up-a-slow-resender.md) |
 | | [The status ignored stages, streams, holds and shares](status-ignores-stages-holds-and-shares.md) |
 | | [The status said idle or flowing while puts were lost](status-is-calm-while-puts-are-lost.md) |
+| | [The status doesn't name a worker that fails under a tenth of the claims](status-misses-a-small-hoarder.md) |
+| | [The status misses unsaved puts while the controller is down](status-misses-lost-puts-without-a-controller.md) |
+| | [The status doesn't name a cut link](status-omits-a-cut-link.md) |
 | | [The status omits a declared-lost node that has the only copies](status-omits-a-lost-node-with-the-only-copies.md) |
 | | [A large cluster's status outgrows a frame](status-outgrows-a-frame.md) |
+| | [While a group's stand-in and referee were both stopped, writers' other fragments waited a second](stopped-judges-delay-healthy-groups.md) |
 | | [A stopped mover hid the file that it was shipping](stopped-mover-hides-a-file.md) |
+| | [A stopped stand-in failed ledgers and marks of events that healthy groups held](stopped-stand-in-hides-a-home.md) |
 | | [One run's untaken results stop another run's drain](stuck-results-stop-other-runs.md) |
 | | [A run's summary counts no CONFLICT or FINISHED](summary-omits-refused-puts.md) |
 | | [A passing read error beside a torn write shuts an intact disk out](torn-batch-shuts-a-disk-out.md) |
+| | [A close in a signal handler lost the buffer if the writer's thread needed a lock of the interrupted code](try-close-needs-the-allocator.md) |
+| | [Two archivers ship one manifest at once, and spoil it](two-archivers-ship-one-manifest.md) |
+| | [After a machine was restored with its memory, some second histories overwrote the first unnoticed](two-histories-go-unnoticed.md) |
 | | [Two shipping movers in one folder lost a file](two-movers-spoil-a-shipped-file.md) |
+| | [In a full buffer, runs whose results nobody took could stop another](two-stuck-runs-stop-a-third.md) |
+| | [A salvaged group refuses puts, and nothing says why](uncopied-heir-refuses-puts-unexplained.md) |
+| | [The status doesn't miss a stopped node whose drain was undone](undone-node-is-never-missed.md) |
 | | [An untrusted disk is emptied though it has the only copy](untrusted-disk-is-emptied-unread.md) |
+| | [An upload outlives its mover, and removes what the next mover has stored](upload-outlives-its-mover.md) |
+| | [A mover takes a file that has vanished for moved](vanished-files-count-as-moved.md) |
+| | [`cluster wait SERVER` waits for a node that was drained and stopped](wait-awaits-a-drained-node.md) |
 | | [`cluster wait SERVER` waited for a node that was declared lost](wait-awaits-a-lost-node.md) |
 | | [`cluster wait SERVER` returned before all the server's nodes had joined](wait-ends-before-a-server-has-joined.md) |
 | | [A burst of batches stops a gateway's puts for good](waiting-batches-stop-a-gateway.md) |
 | | [A leave-out or `--full-after` waits for events that nobody takes](waits-count-on-untaken-events.md) |
+| | [Nodes that return after a salvage confirm puts that the cluster never gets](woken-nodes-save-puts-after-a-salvage.md) |
+| | [A writer that died together with its gateway was not listed as unclosed](writer-that-dies-with-its-gateway.md) |
+| | [Of two dead readouts, the status may call the wrong one replaced](wrong-readout-is-called-replaced.md) |
