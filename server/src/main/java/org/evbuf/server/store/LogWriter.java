@@ -157,6 +157,8 @@ public final class LogWriter {
     }
     Invariant.check(replayable, "the log is written before a start's first checkpoint");
     int end = BatchHeader.padded(offset);
+    // The memory is reused, and its old payloads must not be stored again.
+    bytes.setZero(offset, end - offset);
     new BatchHeader(sealed.lsn(), durable.lsn(), sequence, next.slot, offset - batchStart, chain)
         .write(bytes, batchStart, salt);
     LogPosition position = new LogPosition(sealed.lsn() + end - batchStart, sequence);

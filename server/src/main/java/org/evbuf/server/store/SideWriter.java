@@ -89,7 +89,9 @@ final class SideWriter {
 
   /** Pads to a block, since a synced block is never written again. */
   void flush() {
-    offset = BatchHeader.padded(offset);
+    int end = BatchHeader.padded(offset);
+    bytes.setZero(offset, end - offset);
+    offset = end;
     flushWholeBlocks();
   }
 
