@@ -10,6 +10,8 @@ A client took its first map once most seeds agreed on the cluster, and ignored t
 - It then calls the seeds that gave the former map.
 - Such a call proves a salvage, so the node serves nobody until it has the new map or is shut out.
 
+At first such a node only refused calls, and a tester, a model, showed that the signal, the status and the log all stayed calm. It now logs the cause and leaves its groups, which so count as stopped.
+
 A client that has heard no current node is [a limit](cut-off-majority-serves-after-a-salvage.md).
 
 `ReturnScenarioTest.aNewClientThatReachesBothSidesTakesTheNewMapAndStopsTheFormerMajority` shows it.

@@ -11,6 +11,8 @@ import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node that has been away asks the others before it serves, as a salvage may have gone on without
@@ -21,6 +23,8 @@ import org.evbuf.server.replica.Replicas;
  * minority that has died. journal/salvage-fence.md has the proof.
  */
 public final class ReturnCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(ReturnCheck.class);
+
   /** A salvage is refused while some node has heard the absent more lately than this. */
   private static final long AWAY_MS = 2_000;
 
@@ -81,7 +85,7 @@ public final class ReturnCheck {
       begin();
     }
     awakeMs = nowMs;
-    return open || clientsLineage > cachedMap.map().lineage().id();
+    return open || knowsOfLaterLineage();
   }
 
   /** A cut may be of any length, so the node asks as the cut ends. */
@@ -102,7 +106,17 @@ public final class ReturnCheck {
 
   /** That proves a salvage, so no patience ends the wait: only the new map, or being shut out. */
   public void onClientOfLaterLineage(long lineage) {
-    clientsLineage = Math.max(clientsLineage, lineage);
+    if (lineage > clientsLineage) {
+      clientsLineage = lineage;
+      LOG.warn(
+          "A client knows of a salvage of the controller, so this node takes part in no group until"
+              + " it hears a node that does too. If none is left, restart the clients and then this node");
+    }
+  }
+
+  /** It then leaves its groups, so that the busy signal and the status show them as stopped. */
+  public boolean knowsOfLaterLineage() {
+    return clientsLineage > cachedMap.map().lineage().id();
   }
 
   private void begin() {

@@ -75,7 +75,9 @@ final class MessageDispatcher {
     } else if (cachedMap.map().clusterId() == 0) {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {
-      onGroupMessage(from, ofGroup);
+      if (!returnCheck.knowsOfLaterLineage()) {
+        onGroupMessage(from, ofGroup);
+      }
     } else if (message instanceof PeerMessage.StateAnswer answer) {
       transfers.onAnswer(answer);
     } else if (message instanceof PeerMessage.WantPayloads want) {

@@ -10,7 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
@@ -138,6 +140,11 @@ class ReturnScenarioTest {
     assertThat(LongStream.range(1, 9))
         .allMatch(event -> small.await(fresh.get(RUN, event, 0)).isPresent());
     assertThat(small.await(put(stale, 9))).as("saved by the former majority").isFalse();
+    small.pass(5_000);
+    assertThat(small.await(stale.busy()).cause()).isEqualTo(BusySignal.Cause.STOPPED);
+    assertThat(absent)
+        .flatMap(node -> node.report().replicas())
+        .noneMatch(NodeReport.Replica::owner);
   }
 
   @Test
