@@ -44,8 +44,11 @@ public final class Succession {
 
   private static final long RESEND_MS = 100;
 
-  /** How long an order waits for the controller, or for the other survivors. */
+  /** How long an order waits for the controller to name the heir. */
   private static final long PATIENCE_MS = 3_000;
+
+  /** And then to be recorded. Only the caller's own deadline should end that sooner. */
+  private static final long RECORDING_MS = 120_000;
 
   private static final Reply NO_CONTROLLER =
       new Reply.Busy(
@@ -68,7 +71,7 @@ public final class Succession {
   private final class Order {
     final ClusterMap.Heir heir;
     final List<Long> survivors;
-    final long untilMs = clockMs.getAsLong() + PATIENCE_MS;
+    long untilMs = clockMs.getAsLong() + PATIENCE_MS;
 
     /** For the controller: the other survivors that have yet to save the new map. */
     final List<ClusterMap.Node> unsaved = new ArrayList<>();
@@ -224,6 +227,7 @@ public final class Succession {
     LOG.warn("giving up the lost replicas of group {}, on an operator's order", group);
     replicas.relist();
     order.begun = true;
+    order.untilMs = clockMs.getAsLong() + RECORDING_MS;
     checkpointer.request(() -> order.durable = true);
   }
 

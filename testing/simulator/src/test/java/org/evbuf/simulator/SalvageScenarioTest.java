@@ -43,6 +43,22 @@ class SalvageScenarioTest {
   private static final long SECOND = 200;
 
   @Test
+  void aSalvageThatASlowDiskHoldsUpSucceedsWithinItsCallersDeadline() {
+    Scenario scenario = new Scenario(5, RunSettings.of(1));
+    scenario.save(0);
+    SimNode survivor = scenario.cluster.holdersOf(ClusterMap.CONTROLLER).get(1);
+    killOtherHolders(scenario, ClusterMap.CONTROLLER, survivor);
+    SimNode slow =
+        scenario.cluster.upNodes().stream()
+            .filter(node -> node != survivor)
+            .findFirst()
+            .orElseThrow();
+    scenario.simulation.timeline().afterMs(4_000, slow.disk().stall());
+
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
+  }
+
+  @Test
   void survivorKeepsWhatItHasAndFencesOldTokens() {
     Scenario scenario = new Scenario(5, RunSettings.of(1));
     scenario.save(0);
