@@ -467,7 +467,7 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `StuckRunsScenarioTest` | Its two expected failures pass, with the same ten seeds | Justified |
 | `SalvageScenarioTest`, `SetAsideScenarioTest`, `ForgottenRunScenarioTest`, `SurvivorsScenarioTest`, `SalvageAccountScenarioTest`, `RecoveryIT` | Absent nodes are shut out, so their payloads are demanded from dumps. The controller is salvaged first | Justified. One case had lost its assertions on the salvages' answers, and has them again. Part of the changes for an heir's puts was not read |
 | `LostPayloadScenarioTest` | It fills until five refusals in a row, not one | Justified |
-| `AppendOrderRule`, `FollowerChoiceTest`, `WrongRecordScenarioTest`, `RecoveryTest`, `RescueScenarioTest`, `ReaderTest`, `FullHeirScenarioTest` | Digests, roll calls and a second manifest | As strict or stricter |
+| `AppendOrderRule`, `FollowerChoiceTest`, `WrongRecordScenarioTest`, `RecoveryTest`, `RescueScenarioTest`, `ReaderTest` | Digests, roll calls and a second manifest | As strict or stricter |
 | `StandInScenarioTest.hashedNumbersAreSoonAllRuled` | Removed, as demanding a replaced rule | **Not justified:** it guarded against a collapse that the change brought. Restored |
 | `SingleHolderScenarioTest`, `SignalsLeadScenarioTest`, `BlockTalliesTest` | They demanded replaced rules | Justified |
 | `SpanMergerTest`, `OverfullMovesScenarioTest` | The expected failures of bugs 16 and 11 became tests of what their limits state | Both proofs hold |
@@ -476,4 +476,9 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `OpenStatusBugsTest`, now `DoubtfulBlameTest` | A slow resender's advice may name a leave-out, for the case that it has died | Justified |
 | `QuarantineDoubtTest` | Its expected failures became tests of the limit's two sides | Weaker, but the proof holds |
 | `RoomOfRecordsTest` | It checks the charge for pages, and no longer that for failures | Was weaker. `IndexHeapTest` now measures both |
-| `OperatorOnCall` | It empties a disk that has lost both manifests, without which seed 65 failed | Not checked |
+| `OperatorOnCall` | It empties a disk that has lost both manifests, without which seed 65 failed | Demands less, but narrowly; justified. It skips the dump that the manual asks for |
+| `FullHeirScenarioTest` | The heir fetches nothing until its puts are saved | Justified, with the same final demands. It no longer covers puts that compete with the fetching |
+| `RandomSalvageScenarioTest` | It grows the cluster, salvages twice and puts afterwards | Stricter |
+| `StandInScenarioTest`'s scattered rulings | Random rounds, and a tighter bound | Justified |
+| `StoppedPartnerScenarioTest`'s hundred hashed numbers | It pauses for 2 s after each 20 puts | Weaker. The lost case is [an open bug](bugs/hashed-numbers-wear-out-stand-ins.md) |
+| `OverloadModelTest` | One seed of eight began to fail, and is now expected to | It is [an open bug](bugs/overload-sometimes-finishes-less.md) |

@@ -558,6 +558,7 @@ No program can prevent these. Each file says why.
 | | [The constructor of Java's `RunSettings` took a full-after time of 30 s for never, and a retry window of 5 minutes for the default](run-settings-have-sentinels.md) |
 | | [A final block ledger changes after a salvage, and doesn't say so](salvage-changes-a-final-ledger-unmarked.md) |
 | | [A salvage gives no account of a run that its heir has not heard of](salvage-gives-no-account-of-runs-it-never-heard-of.md) |
+| | [A salvage ends in doubt after 3 s, whatever its timeout](salvage-gives-up-before-its-timeout.md) |
 | | [The salvage command leaves out the gaps that lost events](salvage-omits-gaps.md) |
 | | [After very many claims, a salvage issues a token twice](salvage-repeats-tokens-of-a-long-count.md) |
 | | [A salvaged block's manifest is called complete](salvaged-manifest-is-complete.md) |

@@ -245,9 +245,13 @@ public class LostPayloadScenarioTest {
   void aVoterWhoseReadsHangIsReplacedAndKeepsItsCopy() {
     saveEventsOnDiskOnly(5);
     SimNode hung = scenario.followersOf(0).get(0);
+    // While they are down, or they would mend each other from what their scrubbers have cached.
+    List<SimNode> holders = holders();
+    holders.forEach(SimNode::kill);
     hung.disk().stallReads();
     scenario.cluster.allowTwoHistories();
-    holders().stream().filter(node -> node != hung).forEach(node -> node.disk().rot(VALUE));
+    holders.stream().filter(node -> node != hung).forEach(node -> node.disk().rot(VALUE));
+    holders.forEach(SimNode::start);
     scenario.scanAll();
     scenario.pass(120_000);
 

@@ -188,6 +188,10 @@ public class StoppedBufferScenarioTest {
 
     Simulation simulation = buffer.scenario.simulation;
     simulation.insist(() -> simulation.operator().markIncomplete(RUN, 100, -1));
+    // A claim takes one group's, and a round of 39 refused readouts lasts for 8 s.
+    for (int group = 0; group < 3; group++) {
+      buffer.filter();
+    }
     buffer.goOnUntilAllAreDone();
     assertThat(buffer.whole).hasSize(3);
   }
