@@ -481,4 +481,6 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `RandomSalvageScenarioTest` | It grows the cluster, salvages twice and puts afterwards | Stricter |
 | `StandInScenarioTest`'s scattered rulings | Random rounds, and a tighter bound | Justified |
 | `StoppedPartnerScenarioTest`'s hundred hashed numbers | It pauses for 2 s after each 20 puts | Weaker. The lost case is [an open bug](bugs/hashed-numbers-wear-out-stand-ins.md) |
-| `OverloadModelTest` | One seed of eight began to fail, and is now expected to | It is [an open bug](bugs/overload-sometimes-finishes-less.md) |
+| `OverloadModelTest` | One seed of eight began to fail, and is now expected to | The test is right, and shows [an open bug](bugs/overload-sometimes-finishes-less.md). At the checker's demand, that seed still has a floor |
+| `LostPayloadScenarioTest.aVoterWhoseReadsHang...` | The rot comes while the holders are down, as they had mended each other from their caches | The test was wrong, and its assertions stay. It no longer covers reads that begin to hang in a running voter |
+| `StoppedBufferScenarioTest.eventsThatEachLackMore...` | Its farm took one group's events in each round of 8 s, which came to 25.5 s against a limit of 25 | Probably wrong. A first change claimed before the clock started, and was weaker. The farm now claims until empty within each timed round, as the checker asked |

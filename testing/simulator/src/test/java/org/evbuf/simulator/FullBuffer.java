@@ -46,6 +46,9 @@ final class FullBuffer {
   final List<EventId> incomplete = new ArrayList<>();
   final List<Readout> readouts = new ArrayList<>();
 
+  /** Otherwise it makes one claim, of one group's events, however long the readouts take. */
+  boolean farmTakesAllInEachRound;
+
   /** It can hold only so many fragments that are refused. */
   final class Readout {
     final Deque<Key> unsent = new ArrayDeque<>();
@@ -171,7 +174,11 @@ final class FullBuffer {
     for (long endMs = nowMs() + durationMs; nowMs() < endMs; scenario.pass(roundMs)) {
       readouts.forEach(Readout::send);
 
-      filter();
+      int before;
+      do {
+        before = whole.size() + incomplete.size();
+        filter();
+      } while (farmTakesAllInEachRound && whole.size() + incomplete.size() > before);
     }
   }
 

@@ -12,9 +12,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Counts and simulated times, which don't depend on the machine. */
 @Tag("slow")
 class OverloadModelTest {
-  /** The limits leave some room, since any change to the nodes deals the seeds anew. */
+  /**
+   * The limits leave some room, since any change to the nodes deals the seeds anew. The last is a
+   * floor for the seed that fails below.
+   */
   @ParameterizedTest
-  @CsvSource({"twice, 1, 6, 82", "slight, 2, 2, 88"})
+  @CsvSource({"twice, 1, 6, 82", "slight, 2, 2, 88", "slight, 1, 1, 80"})
   void everySeedFinishesWholeEventsAtNearlyTheCapacity(
       String load, int first, int last, int percent) {
     demandNearlyTheCapacity(load, first, last, percent);

@@ -188,10 +188,7 @@ public class StoppedBufferScenarioTest {
 
     Simulation simulation = buffer.scenario.simulation;
     simulation.insist(() -> simulation.operator().markIncomplete(RUN, 100, -1));
-    // A claim takes one group's, and a round of 39 refused readouts lasts for 8 s.
-    for (int group = 0; group < 3; group++) {
-      buffer.filter();
-    }
+    buffer.farmTakesAllInEachRound = true;
     buffer.goOnUntilAllAreDone();
     assertThat(buffer.whole).hasSize(3);
   }
