@@ -166,3 +166,23 @@ On one 32-core AMD EPYC, alternating `2b8c9901` and `e9a727b4`, which has each e
 | Repair, s | 10.4, 10.3, 10.3 | 10.2, 10.9, 10.9 |
 
 By the medians the nodes take 5 to 6% more CPU, and a put 0.6 to 1.8 ms more at p99. The ranges overlap. No fix was timed alone.
+
+The same again with `5088eb9b`, which has all of 0.15.0's fixes. Every run was `ok`, with no false election. Other tenants took by far the most CPU during the fixes' third run.
+
+| `steady.json` | 0.13.0 | `5088eb9b` |
+|---|---|---|
+| Server CPU, ms an event | 1.632, 1.675, 1.709 | 1.680, 1.805, 1.744 |
+| Client CPU, ms an event | 1.064, 1.095, 1.133 | 1.075, 1.149, 1.095 |
+| Put wait p99, ms | 9.2, 9.7, 9.8 | 9.9, 10.6, 10.0 |
+| Longest put, ms | 16, 19, 20 | 22, 25, 18 |
+| Ready to claim p99, ms | 8.1, 8.7, 8.6 | 8.5, 9.2, 8.7 |
+
+| `main.json` | 0.13.0 | `5088eb9b` |
+|---|---|---|
+| Server CPU, ms an event | 2.670, 2.770, 2.855 | 2.622, 2.934, 3.092 |
+| Client CPU, ms an event | 1.611, 1.680, 1.730 | 1.534, 1.734, 1.807 |
+| Put wait p99, ms | 15.3, 16.3, 17.5 | 15.2, 17.2, 22.3 |
+| Longest put, ms | 126, 135, 129 | 107, 123, 84 |
+| Repair, s | 10.4, 10.4, 10.4 | 10.5, 10.4, 11.1 |
+
+By those medians the nodes take 4 and 6% more CPU. Neither workload has stand-ins or a gateway, so the changes to rulings, to the gateway and to the C++ writer are not timed.
