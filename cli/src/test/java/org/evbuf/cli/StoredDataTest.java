@@ -50,7 +50,8 @@ class StoredDataTest {
     "8, 815056790883",
     "9, 564185848613",
     "10, 886695919618",
-    "11, 403985007539"
+    "11, 403985007539",
+    "12, 882706901033"
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
