@@ -1,15 +1,18 @@
 # When one stream's volume hangs, an archiver's other streams wait for about 30 s
 
-Status: open
-
-Harm: stall
-
-Meanwhile: give a stream on an unreliable volume its own archiver, with `--stream`.
+Status: fixed
 
 **Found by** the archive's fixer, a model, by reading the code.
 
-**Cause.** An archiver writes one file at a time, which bounds its memory. A file counts as hung only after two leases, and the time that a slow disk would take for it.
+**Cause.** An archiver wrote one file at a time, and made its claims wait for that file. A file counts as hung only after two leases. A volume that was merely slow held the others up for good.
 
-**What was done.** The wait used to last as long as the hang. Now the archiver tries its folder's own disk, and if that works it leaves the one stream out and goes on. It can do so while the hung files fit into a quarter of its heap. To end the first wait too, each volume needs a writer and a share of the heap.
+**Fix.** Each stream has one file at a time, and others wait for it for a second at most. Once a stream has a whole file waiting, claims pass over its events, which stay in the buffer.
+Slow streams share a quarter of the heap with the rest, whose files get smaller meanwhile. Very large events follow the same rule.
 
-**Tests.** In `BatchWriterTest`, `noStreamWaitsUntilAnothersFileCountsAsHung` is expected to fail, and `aStreamWhoseVolumeHangsIsLeftOutWhileOthersGoOn` passes.
+**Wrong guesses.** Giving the slow stream's events back would need no new kind of claim. But they are the oldest, so the archiver would read them again and again, also when its only disk is just slow. And those in two streams would be repeated without any fault.
+
+**Cost.** A claim names the streams to pass over, which changes the client protocol. An event that is in a slow stream and a healthy one waits with the slow one, until that counts as hung.
+
+**A like case** is [a limit](ship-command-runs-alone.md).
+
+**Tests.** `BatchWriterTest.noStreamWaitsUntilAnothersFileCountsAsHung` failed before. So do `ArchiverTest.aStreamWhoseVolumeHangsHoldsNoOtherUpAndIsNotRepeated` and `norDoesItsGiantHoldUpAnothers`, if no file ever counts as slow.

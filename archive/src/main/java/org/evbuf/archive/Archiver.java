@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
@@ -19,6 +20,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +82,9 @@ public final class Archiver {
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
 
+  /** The streams that claims pass over, so that a slow one holds no other up. */
+  private List<Runs.Stream> shunned = List.of();
+
   /** Until fragments come with a claim, and again once one fails, it makes a lone small claim. */
   private boolean flowing;
 
@@ -96,6 +101,10 @@ public final class Archiver {
    * @throws IOException if the folder can't be made
    */
   public Archiver(EvbufClient client, ArchiveOptions options) throws IOException {
+    this(client, options, ArchiveFolder::force);
+  }
+
+  Archiver(EvbufClient client, ArchiveOptions options, ArchiveFolder.Sync sync) throws IOException {
     this.client = client;
     this.options = options.within(Runtime.getRuntime().maxMemory());
     if (this.options.fileBytes() < options.fileBytes()) {
@@ -106,14 +115,15 @@ public final class Archiver {
     claimOptions =
         usual
             .withLongestHold(usual.longestHold().plus(options.shipTime().multipliedBy(2)))
-            .withLease(Duration.ofMillis(options.leaseMs()))
-            .withRuns(options.runs());
-    ArchiveFolder folder = new ArchiveFolder(options.out());
+            .withLease(Duration.ofMillis(options.leaseMs()));
+    ArchiveFolder folder = new ArchiveFolder(options.out(), sync);
     options.shipper().ifPresent(folder::shipWith);
     files = new BlockFiles(client.admin(), folder);
     StoredStreams stored = new StoredStreams();
-    writer = new BatchWriter(files, stored, counts, options, () -> {});
-    giantsWriter = new BatchWriter(files, stored, counts, options, answered::release);
+    writer =
+        new BatchWriter(
+            files, stored, counts, options, this.options.fileBytes(), answered::release);
+    giantsWriter = new BatchWriter(files, stored, counts, options, 0, answered::release);
     giants = new Giants(giantsWriter);
     reader = new EventReader(client, answered::release, this::take);
   }
@@ -180,12 +190,24 @@ public final class Archiver {
       pausedUntilMs = nowMs() + PAUSE_MS;
       claiming.forEach(call -> call.cancel(false));
     }
+    List<Runs.Stream> behind =
+        Stream.concat(writer.streamsBehind(), giants.streamsBehind())
+            .distinct()
+            .map(key -> new Runs.Stream(key.run(), key.stream()))
+            .toList();
+    if (!behind.containsAll(shunned)) {
+      claiming.forEach(call -> call.cancel(false));
+    }
+    shunned = behind;
     while (claiming.size() < (flowing ? MOST_CALLS : 1)
         && nowMs() >= pausedUntilMs
         && !reader.isBehind()
-        && !giants.isBehind()) {
+        && shunned.size() <= Runs.MAX_STREAMS) {
       CompletableFuture<List<Claim>> call =
-          client.claim(claimOptions.withMax(flowing ? MOST_EVENTS : MOST_EVENTS / 4));
+          client.claim(
+              claimOptions
+                  .withRuns(options.runs().shunning(shunned))
+                  .withMax(flowing ? MOST_EVENTS : MOST_EVENTS / 4));
       claiming.add(call);
       var unused = call.whenComplete((done, failure) -> answered.release());
     }
@@ -254,11 +276,15 @@ public final class Archiver {
           .add(event);
     }
     // One limit for all streams together bounds the memory, however many there are.
-    while (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {
+    while (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= mostBytes()) {
       batches.values().stream()
           .max(Comparator.comparingLong(Batch::weightBytes))
           .ifPresent(this::write);
     }
+  }
+
+  private long mostBytes() {
+    return Math.max(1, Math.min(options.fileBytes(), writer.roomBytes()));
   }
 
   /** A full buffer may have room for no further event until those in hand are deleted. */

@@ -19,6 +19,8 @@ final class Batch {
     }
   }
 
+  private static final long PAGE_BYTES = 4 << 20;
+
   private final Key key;
   private final long dueMs;
   private final NavigableMap<Long, Event> events = new TreeMap<>(Long::compareUnsigned);
@@ -45,6 +47,16 @@ final class Batch {
 
   long weightBytes() {
     return weightBytes;
+  }
+
+  /** Of giants, what has been read so far. */
+  long payloadBytes() {
+    return events.values().stream().mapToLong(Event::payloadBytes).sum();
+  }
+
+  /** The heap that writing it takes. A giant is read meanwhile, a page at a time. */
+  long heldBytes() {
+    return weightBytes + (events.firstEntry().getValue().isGiant() ? PAGE_BYTES : 0);
   }
 
   List<Event> events() {

@@ -4,163 +4,200 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Outcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores one batch at a time on a thread of its own, and then deletes those of its events that are
- * in all their streams, or gives them back if it could not be stored. Only the archiver's thread
- * may call it.
+ * Stores batches on threads of its own, and then deletes those of their events that are in all
+ * their streams, or gives them back if they could not be stored. It begins a file once the others
+ * have ended or are slow, and each stream has one at a time. Only the archiver's thread may call
+ * it.
  */
 final class BatchWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
-  /**
-   * A file hangs after so many leases, and the time that the slowest useful disk would take. That
-   * counts from the last page that was read for it, as a slow link is no fault of the disk.
-   */
+  /** A file hangs after so many leases, and the time that the slowest useful disk would take. */
   private static final int LEASES_PER_FILE = 2;
 
-  private static final long MOST_SET_ASIDE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final int MOST_SLOW_FILES = 64;
+  private static final long LEAST_ROOM_BYTES = 4 << 20;
   private static final long POLL_MS = 100;
 
   private final BlockFiles files;
   private final long leastMs;
+
+  /** The command runs for one file at a time, so no file could overtake another. */
+  private final boolean ships;
+
+  /** For the file that fills, the one that is written, and those of slow streams. */
+  private final long mostHeldBytes;
+
   private final StoredStreams stored;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-archive-writer", true));
   private final Queue<CompletableFuture<?>> unanswered = new ConcurrentLinkedQueue<>();
   private final FileCounts counts;
   private final Runnable onFileEnded;
-  private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
-  private Optional<Batch> beingWritten = Optional.empty();
+  private final Map<Batch.Key, FileInWriting> writing = new HashMap<>();
+
+  /** Each waits for its stream's slow file. */
+  private final List<Batch> queued = new ArrayList<>();
+
   private CompletableFuture<Boolean> diskWorks = CompletableFuture.completedFuture(false);
-
-  /** The files that hang though the folder's disk works. Their streams are left out meanwhile. */
-  private final Map<Batch.Key, Batch> setAside = new ConcurrentHashMap<>();
-
-  private long beganNanos;
+  private long probedNanos;
   private volatile boolean hung;
 
-  /** {@code onFileEnded} is called on the writer's thread. */
+  /**
+   * @param batchBytes the most that the caller gathers for a file
+   * @param onFileEnded is called on the file's thread
+   */
   BatchWriter(
       BlockFiles files,
       StoredStreams stored,
       FileCounts counts,
       ArchiveOptions options,
+      long batchBytes,
       Runnable onFileEnded) {
     this.counts = counts;
     this.onFileEnded = onFileEnded;
     leastMs = (long) LEASES_PER_FILE * options.leaseMs() + options.shipTime().toMillis();
+    ships = options.shipper().isPresent();
+    mostHeldBytes = 2 * batchBytes + Runtime.getRuntime().maxMemory() / 4;
     this.files = files;
     this.stored = stored;
   }
 
   /**
-   * Waits for the batch before, which is what holds claims back when the disk is slow. If that
-   * hangs, this one's events go back too.
+   * Waits until it {@link #takesMore}. If it {@link #hangs}, or the stream's own file does, the
+   * events go back.
    */
   void write(Batch batch) {
-    if (!awaitFile()) {
+    await(() -> takesMore() || hangs());
+    if (hangs()) {
       release(batch.events());
-      return;
-    } else if (setAside.containsKey(batch.key())) {
-      var unused = settle(batch.events(), false);
-      return;
+    } else {
+      queued.add(batch);
+      advance();
     }
-    beingWritten = Optional.of(batch);
-    beganNanos = System.nanoTime();
-    writing = CompletableFuture.runAsync(() -> store(batch), threads);
-    var unused = writing.whenComplete((done, failure) -> onFileEnded.run());
   }
 
-  boolean isIdle() {
-    return writing.isDone();
+  /** Whether all its files are slow, and the heap has room for another. */
+  boolean takesMore() {
+    advance();
+    return writing.values().stream().allMatch(file -> file.slow) && hasRoom();
+  }
+
+  private boolean hasRoom() {
+    return writing.size() < MOST_SLOW_FILES && roomBytes() >= LEAST_ROOM_BYTES;
+  }
+
+  /** How large the next files may be, beside those of slow streams. */
+  long roomBytes() {
+    Stream<Batch> slow =
+        writing.values().stream().filter(file -> file.slow).map(file -> file.batch);
+    return (mostHeldBytes - Stream.concat(slow, queued.stream()).mapToLong(Batch::heldBytes).sum())
+        / 2;
   }
 
   /**
-   * Whether the present file has taken too long, and no other can be expected to fare better. Its
-   * events go back either way, for other archivers.
+   * The streams that have a whole file waiting, so that more of their events would only pile up.
    */
+  Stream<Batch.Key> streamsBehind() {
+    return queued.stream().map(Batch::key);
+  }
+
+  /** Whether a batch of the stream would have to wait. */
+  boolean isWriting(Batch.Key stream) {
+    FileInWriting file = writing.get(stream);
+    return file != null && !file.hung;
+  }
+
+  /** Whether a file has taken too long, and no other can be expected to fare better. */
   boolean hangs() {
-    if (hung && diskWorks.getNow(false)) {
-      beingWritten.ifPresent(this::setAside);
-    }
-    if (writing.isDone()) {
-      beingWritten = Optional.empty();
-      hung = false;
-    } else if (!hung && beingWritten.filter(this::isOverdue).isPresent()) {
-      Batch batch = beingWritten.orElseThrow();
-      LOG.error(
-          "A file of the stream {} of run {} has hung; its {} events stay in the buffer",
-          batch.key().stream(),
-          batch.key().run(),
-          batch.events().size());
-      hung = true;
-      release(batch.events());
-      diskWorks = CompletableFuture.supplyAsync(files::diskWorks, threads);
-    }
-    return hung;
+    advance();
+    long probeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probedNanos);
+    return hung && !(diskWorks.getNow(probeMs < FileInWriting.PATIENCE_MS) && hasRoom());
   }
 
-  private boolean isOverdue(Batch batch) {
-    long nowNanos = System.nanoTime();
-    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - beganNanos) <= leastMs) {
-      return false;
+  private void advance() {
+    writing.values().removeIf(file -> file.ended.isDone());
+    long diskMs =
+        writing.values().stream().mapToLong(file -> file.hung ? 0 : file.batch.payloadBytes()).sum()
+            / HangWatch.SLOWEST_BYTES_PER_MS;
+    for (FileInWriting file : writing.values()) {
+      if (!file.hung && file.isIdleFor(leastMs + diskMs)) {
+        onHung(file);
+      }
+      file.slow = file.slow || file.hung || (!ships && file.keepsOthersWaiting());
     }
-    long idleNanos =
-        batch.events().stream()
-            .mapToLong(event -> nowNanos - event.lastReadNanos())
-            .reduce(nowNanos - beganNanos, Math::min);
-    return TimeUnit.NANOSECONDS.toMillis(idleNanos) - leastMs
-        > bytesOf(batch.events()) / HangWatch.SLOWEST_BYTES_PER_MS;
-  }
-
-  /** Leaves the file to its thread, if the heap has room for its events. */
-  private void setAside(Batch batch) {
-    long heldBytes = setAside.values().stream().mapToLong(Batch::weightBytes).sum();
-    if (heldBytes + batch.weightBytes() <= MOST_SET_ASIDE_BYTES) {
-      setAside.put(batch.key(), batch);
-      var unused = writing.whenComplete((done, failure) -> setAside.remove(batch.key()));
-      writing = CompletableFuture.completedFuture(null);
-    }
-  }
-
-  /** Returns false if it hangs. */
-  private boolean awaitFile() {
-    while (!hangs()) {
-      writing.copy().completeOnTimeout(null, POLL_MS, TimeUnit.MILLISECONDS).join();
-      if (writing.isDone()) {
-        writing.join();
-        return true;
+    hung = writing.values().stream().anyMatch(file -> file.hung);
+    for (Iterator<Batch> batches = queued.iterator(); batches.hasNext(); ) {
+      Batch batch = batches.next();
+      if (!isWriting(batch.key())) {
+        batches.remove();
+        begin(batch);
       }
     }
-    return false;
+  }
+
+  /** Its events go back, for other archivers. */
+  private void onHung(FileInWriting file) {
+    Batch batch = file.batch;
+    LOG.error(
+        "A file of the stream {} of run {} has hung; its {} events stay in the buffer",
+        batch.key().stream(),
+        batch.key().run(),
+        batch.events().size());
+    file.hung = true;
+    release(batch.events());
+    if (diskWorks.isDone()) {
+      probedNanos = System.nanoTime();
+      diskWorks = CompletableFuture.supplyAsync(files::diskWorks, threads);
+    }
+  }
+
+  private void begin(Batch batch) {
+    if (writing.containsKey(batch.key())) {
+      var unused = settle(batch.events(), false);
+      return;
+    }
+    CompletableFuture<Void> ended = CompletableFuture.runAsync(() -> store(batch), threads);
+    writing.put(batch.key(), new FileInWriting(batch, ended));
+    var unused = ended.whenComplete((done, failure) -> onFileEnded.run());
+  }
+
+  private void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      CompletableFuture.anyOf(
+              writing.values().stream()
+                  .map(file -> file.ended)
+                  .toArray(CompletableFuture<?>[]::new))
+          .completeOnTimeout(null, POLL_MS, TimeUnit.MILLISECONDS)
+          .join();
+    }
   }
 
   private void release(List<Event> events) {
     events.forEach(event -> track(event.claim().release()));
   }
 
-  private static long bytesOf(List<Event> events) {
-    return events.stream().mapToLong(Event::payloadBytes).sum();
-  }
-
   /** Whether any file hangs. Any thread may ask. */
   boolean hung() {
-    return hung || !setAside.isEmpty();
+    return hung;
   }
 
   /** For an event that all its streams have. */
@@ -212,7 +249,7 @@ final class BatchWriter implements AutoCloseable {
     List<Event> events = lacking.events();
     if (!events.isEmpty()) {
       Path file = files.store(lacking);
-      counts.onStored(batch.key(), events.size(), bytesOf(events));
+      counts.onStored(batch.key(), events.size(), lacking.payloadBytes());
       LOG.info("Wrote {} with {} events", file, events.size());
       for (Event event : events) {
         stored.add(batch.key(), event);
@@ -264,10 +301,14 @@ final class BatchWriter implements AutoCloseable {
     unanswered.add(call);
   }
 
-  /** Waits for the last file, unless it hangs, and for the answers to its deletes. */
+  /** Waits for the files that don't hang, and for the answers to their deletes. */
   @Override
   public void close() {
-    awaitFile();
+    await(
+        () -> {
+          advance();
+          return writing.values().stream().allMatch(file -> file.hung);
+        });
     threads.shutdown();
     unanswered.forEach(CompletableFuture::join);
   }

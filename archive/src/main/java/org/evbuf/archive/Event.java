@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.evbuf.client.Claim;
@@ -24,6 +25,7 @@ final class Event implements Row {
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private final AtomicLong payloadBytes = new AtomicLong();
+  private final AtomicInteger pagesAwaited = new AtomicInteger();
   private volatile long lastReadNanos = System.nanoTime();
   private volatile OptionalLong contentHash = OptionalLong.empty();
   private OptionalLong block = OptionalLong.empty();
@@ -75,6 +77,11 @@ final class Event implements Row {
     return lastReadNanos;
   }
 
+  /** Any thread may ask. */
+  boolean awaitsPage() {
+    return pagesAwaited.get() > 0;
+  }
+
   void setBlock(OptionalLong number) {
     block = number;
   }
@@ -109,9 +116,9 @@ final class Event implements Row {
 
   @Override
   public void writeTo(Sink sink) throws IOException {
-    payloadBytes.set(bytesOf(held.fragments()));
     try {
       int count = 0;
+      long bytes = 0;
       HashStream64 hash = FragmentHasher.stream();
       hash.putInt(grant().subdetectors()).putByteArray(grant().result());
       for (FragmentPage page = held; page != null; page = after(page)) {
@@ -120,6 +127,8 @@ final class Event implements Row {
           hash.putInt(fragment.subdetector()).putByteArray(fragment.value());
           count++;
         }
+        bytes += bytesOf(page.fragments());
+        payloadBytes.accumulateAndGet(bytes, Math::max);
       }
       checkWhole(count);
       contentHash = OptionalLong.of(hash.getAsLong());
@@ -139,10 +148,13 @@ final class Event implements Row {
     if (pageFrom == null || !page.more()) {
       return null;
     }
-    FragmentPage next = pageFrom.apply(page.fragments().isEmpty() ? 0 : page.nextSubdetector());
-    lastReadNanos = System.nanoTime();
-    payloadBytes.addAndGet(bytesOf(next.fragments()));
-    return next;
+    pagesAwaited.incrementAndGet();
+    try {
+      return pageFrom.apply(page.fragments().isEmpty() ? 0 : page.nextSubdetector());
+    } finally {
+      lastReadNanos = System.nanoTime();
+      pagesAwaited.decrementAndGet();
+    }
   }
 
   /** The event is deleted once the file is durable, so the file must hold all of it. */

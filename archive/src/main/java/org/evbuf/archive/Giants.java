@@ -2,6 +2,8 @@ package org.evbuf.archive;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The events that are too large to hold. They are read as they are written, which may take minutes
@@ -15,7 +17,7 @@ final class Giants implements AutoCloseable {
   private final BatchWriter writer;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
-  /** The files that the event which has been begun has yet to get. */
+  /** The files that the events which have been begun have yet to get. */
   private final Deque<Batch> files = new ArrayDeque<>();
 
   Giants(BatchWriter writer) {
@@ -31,23 +33,37 @@ final class Giants implements AutoCloseable {
     return waiting.isEmpty();
   }
 
-  /** Whether more claims would only wait. */
-  boolean isBehind() {
-    return waiting.size() >= MOST_WAITING;
+  /** The streams of which more claims would only wait. */
+  Stream<Batch.Key> streamsBehind() {
+    return waiting.size() < MOST_WAITING
+        ? Stream.empty()
+        : waiting.stream().flatMap(each -> each.event.files().stream());
   }
 
-  /** Starts the next file, if the last has ended. It never waits. */
+  /** Starts the files that the writer can take. It never waits. */
   void advance(long nowMs, Runnable beforeEvent) {
-    while (writer.isIdle() || writer.hangs()) {
-      if (!files.isEmpty()) {
-        writer.write(files.remove());
-      } else if (waiting.size() > 1 || (!waiting.isEmpty() && waiting.element().dueMs <= nowMs)) {
+    while (writer.takesMore() || writer.hangs()) {
+      Optional<Batch> file = files.stream().filter(each -> isFree(each.key())).findFirst();
+      Optional<Waiting> next =
+          waiting.stream()
+              .filter(each -> waiting.size() > 1 || each.dueMs <= nowMs)
+              .filter(each -> each.event.files().stream().allMatch(this::isFree))
+              .findFirst();
+      if (file.isPresent()) {
+        files.remove(file.get());
+        writer.write(file.get());
+      } else if (next.isPresent()) {
         beforeEvent.run();
-        begin(waiting.remove());
+        waiting.remove(next.get());
+        begin(next.get());
       } else {
         return;
       }
     }
+  }
+
+  private boolean isFree(Batch.Key stream) {
+    return !writer.isWriting(stream);
   }
 
   private void begin(Waiting next) {
@@ -58,7 +74,7 @@ final class Giants implements AutoCloseable {
     }
   }
 
-  /** Finishes the event that has been begun, and gives the others back. */
+  /** Finishes the events that have been begun, and gives the others back. */
   @Override
   public void close() {
     try (writer) {

@@ -3,6 +3,7 @@ package org.evbuf.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -491,6 +492,60 @@ class ArchiverTest {
     } finally {
       thaw.complete(null);
     }
+  }
+
+  /** The hung stream's backlog is older, and many times what the archiver gathers for a file. */
+  @Test
+  void aStreamWhoseVolumeHangsHoldsNoOtherUpAndIsNotRepeated() throws Exception {
+    keepEvents(400, event -> event - Long.MAX_VALUE < 100 ? "jets" : "muons");
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    Archiver archiver = startHangingForJets(ArchiveOptions.of(out).withFileBytes(8 << 10), thaw);
+    try {
+      await().atMost(Duration.ofSeconds(60)).until(() -> ledger().archived() == 100);
+    } finally {
+      thaw.complete(null);
+    }
+    expectAllArchived(400);
+    assertThat(archiver.totals().events()).isEqualTo(400);
+  }
+
+  @Test
+  void norDoesItsGiantHoldUpAnothers() throws Exception {
+    run = ++lastRun;
+    client.admin().openRun(run, RunSettings.of(GIANT_SUBDETECTORS)).join();
+    for (long event = 0; event < 3; event++) {
+      String stream = event < 2 ? "jets" : "muons";
+      for (int subdetector = 0; subdetector < GIANT_SUBDETECTORS; subdetector++) {
+        put(stream, event, subdetector, Limits.MAX_FRAGMENT_BYTES);
+        awaitPuts();
+      }
+      keep(1, any -> stream);
+    }
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    startHangingForJets(ArchiveOptions.of(out), thaw);
+    try {
+      await().atMost(Duration.ofSeconds(60)).until(() -> ledger().archived() == 1);
+    } finally {
+      thaw.complete(null);
+    }
+    expectAllArchived(3);
+  }
+
+  /** With leases so long that no file counts as hung within the test. */
+  private Archiver startHangingForJets(ArchiveOptions options, CompletableFuture<Void> thaw)
+      throws Exception {
+    Archiver archiver =
+        new Archiver(
+            client,
+            options.withFileMs(50).withLeaseMs(60_000),
+            folder -> {
+              if (folder.endsWith("jets")) {
+                thaw.join();
+              }
+            });
+    archivers.add(archiver);
+    running.add(threads.submit(() -> archiver.run()));
+    return archiver;
   }
 
   /** It takes longer than a file may, or than the client renews its claim. */

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever goes wrong with a file, its events go back, and other streams go on. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -72,7 +71,7 @@ class BatchWriterTest {
   private BatchWriter writer(ArchiveFolder.Sync sync, int leaseMs) throws IOException {
     BlockFiles files = new BlockFiles(client.admin(), new ArchiveFolder(out, sync));
     return new BatchWriter(
-        files, stored, counts, ArchiveOptions.of(out).withLeaseMs(leaseMs), () -> {});
+        files, stored, counts, ArchiveOptions.of(out).withLeaseMs(leaseMs), 0, () -> {});
   }
 
   @Test
@@ -110,9 +109,6 @@ class BatchWriterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hung-stream-delays-the-others.md",
-      withExceptions = AssertionError.class)
   void noStreamWaitsUntilAnothersFileCountsAsHung() throws IOException {
     CompletableFuture<Void> thaw = new CompletableFuture<>();
     boolean waited;

@@ -8,31 +8,47 @@ import java.util.List;
  * @param streams if there are any, only kept events that are in one of them; {@link
  *     #nameOfNoStream} gives two more names
  * @param stage the filter stage to take events of, in the runs that have it; empty for the first
+ * @param shunned no kept event that is in one of these, whose files an archiver is behind with
  */
-public record Runs(long first, long last, List<String> streams, String stage) {
+public record Runs(
+    long first, long last, List<String> streams, String stage, List<Stream> shunned) {
   public static final Runs ALL = new Runs(0, Limits.MAX_RUN);
 
-  private static final int MAX_STREAMS = 256;
+  public static final int MAX_STREAMS = 256;
+
+  /** One run's stream. */
+  public record Stream(long run, String name) {
+    public Stream {
+      checkStream(name);
+    }
+  }
 
   public Runs {
     if (!stage.isEmpty()) {
       Stages.checkName(stage);
     }
     streams = streams.stream().distinct().sorted().toList();
-    if (streams.size() > MAX_STREAMS) {
+    shunned = List.copyOf(shunned);
+    if (Math.max(streams.size(), shunned.size()) > MAX_STREAMS) {
       throw new IllegalArgumentException("a claim may name up to " + MAX_STREAMS + " streams");
     }
-    for (String name : streams) {
-      if (!name.matches(Limits.STREAM_PATTERN)
-          && !name.equals(nameOfNoStream(true))
-          && !name.equals(nameOfNoStream(false))) {
-        throw new IllegalArgumentException("'" + name + "' can't be a stream's name");
-      }
-    }
+    streams.forEach(Runs::checkStream);
     if (first < 0 || first > last || last > Limits.MAX_RUN) {
       throw new IllegalArgumentException(
           "runs go upward from 0 to " + Limits.MAX_RUN + ", not from " + first + " to " + last);
     }
+  }
+
+  private static void checkStream(String name) {
+    if (!name.matches(Limits.STREAM_PATTERN)
+        && !name.equals(nameOfNoStream(true))
+        && !name.equals(nameOfNoStream(false))) {
+      throw new IllegalArgumentException("'" + name + "' can't be a stream's name");
+    }
+  }
+
+  public Runs(long first, long last, List<String> streams, String stage) {
+    this(first, last, streams, stage, List.of());
   }
 
   public Runs(long first, long last, List<String> streams) {
@@ -67,27 +83,40 @@ public record Runs(long first, long last, List<String> streams, String stage) {
   }
 
   public Runs withStreams(List<String> names) {
-    return new Runs(first, last, names, stage);
+    return new Runs(first, last, names, stage, shunned);
   }
 
   public Runs withStage(String name) {
-    return new Runs(first, last, streams, name);
+    return new Runs(first, last, streams, name, shunned);
   }
 
   public Runs withNumbers(long from, long to) {
-    return new Runs(from, to, streams, stage);
+    return new Runs(from, to, streams, stage, shunned);
+  }
+
+  public Runs shunning(List<Stream> behind) {
+    return new Runs(first, last, streams, stage, behind);
+  }
+
+  public boolean choosesStreams() {
+    return !streams.isEmpty() || !shunned.isEmpty();
   }
 
   /** Takes an event's streams as in {@link Decision#stream}. */
-  public boolean includesStreams(String kept, boolean quarantined) {
-    if (streams.isEmpty()) {
+  public boolean includesStreams(long run, String kept, boolean quarantined) {
+    if (!choosesStreams()) {
       return true;
     }
-    for (String name : kept.split(",", -1)) {
-      if (streams.contains(name.isEmpty() ? nameOfNoStream(quarantined) : name)) {
-        return true;
+    boolean wanted = streams.isEmpty();
+    for (String given : kept.split(",", -1)) {
+      String name = given.isEmpty() ? nameOfNoStream(quarantined) : given;
+      for (Stream stream : shunned) {
+        if (stream.run == run && stream.name.equals(name)) {
+          return false;
+        }
       }
+      wanted |= streams.contains(name);
     }
-    return false;
+    return wanted;
   }
 }

@@ -90,7 +90,7 @@ final class EventList {
   }
 
   static boolean isInStreamsOf(Runs wanted, Event event) {
-    return wanted.includesStreams(event.streams(), event.quarantined);
+    return wanted.includesStreams(event.run.number, event.streams(), event.quarantined);
   }
 
   /** A copy, so that the caller may move the events. */

@@ -83,7 +83,7 @@ final class EventQueue {
 
   private @Nullable Event firstOf(EventList list, Optional<Runs> wanted, boolean suspects) {
     Event first =
-        queue == Queue.KEPT && wanted.isPresent() && !wanted.get().streams().isEmpty()
+        queue == Queue.KEPT && wanted.isPresent() && wanted.get().choosesStreams()
             ? list.firstInStreamsOf(wanted.get())
             : list.first;
     while (!suspects
