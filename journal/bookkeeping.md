@@ -33,5 +33,5 @@ A mark or a take-back says what it did even if a reply was lost. If over 512 of 
 While a group is stopped, `run show` and `run ledger` fail. The message names the groups, and gives the others' counts.
 JSON has both under `partial_ledger`, and Java in `EvbufException.partialLedger()`.
 
-A whole run's count is always exact. A span's is exact while the buffer remembers its events one by one, or if no event number was skipped and no group yielded to its stand-in over 64 times.
+A whole run's count is always exact. A span's is exact while the buffer remembers its events one by one, or if no event number was skipped.
 The buffer [keeps only totals](../docs/promises.md#memory) of a long-drained run and of merged spans. `uncertain` then says how many more events may be finished.

@@ -29,6 +29,6 @@ These are the details as of 0.12.0. The manual gives their outline.
 
 | Limit | What follows |
 |---|---|
-| A closed and empty run keeps only its totals, once its retry window is over | If its numbers had gaps, or a group yielded to its stand-in over 64 times, a put between its first and last events may get `TOO_LATE` instead of `FINISHED` or `RUN_CLOSED`. |
+| A closed and empty run keeps only its totals, once its retry window is over | If its numbers had gaps, a put between its first and last events may get `TOO_LATE` instead of `FINISHED` or `RUN_CLOSED`. |
 | Once one of its nodes is 75% full, a group remembers a run's finished events one by one in only 256 KiB | That is about 25,000 if their numbers are far apart, and 2 million if dense. The oldest are merged into spans, where a put gets `TOO_LATE`, whether its event finished or never came. No span covers a gap of over 64 times the usual one. So a series with a range of its own, such as a trigger type in the high bits, may rest for any time. One that lags among another's numbers may not. Each such gap keeps about 100 bytes of index, or the numbers around it, until the run is closed. |
 | Event numbers that come in no order, such as hashes | They are never merged. Each takes 10 to 14 bytes of index until its run is closed, so a long run ends in `FULL`. |

@@ -1,17 +1,19 @@
-# A late repeat of a saved put gets `TOO_LATE` in a drained run that often used stand-ins
+# A late repeat of a saved put got `TOO_LATE` in a drained run that often used stand-ins
 
-Status: open
-
-Harm: misleading
-
-Meanwhile: the whole run's ledger stays exact. Give a retry window that outlasts the readouts' repeats.
+Status: fixed
 
 **Found by** a tester of the known issues, a model, on 0.13.0.
 
-**How it shows.** One slot's ranges went to its home and its stand-in by turns, 80 times. Once the run was closed, drained and past its retry window, 636 of 640 repeats got `TOO_LATE` in place of `FINISHED`. A span's ledger had 190 uncertain events.
+**How it showed.** One slot's ranges went to its home and its stand-in by turns, 80 times. Once the run was closed, drained and past its retry window, 636 of 640 repeats got `TOO_LATE` in place of `FINISHED`. A span's ledger had 190 uncertain events.
 
-**Cause.** A retired run keeps [at most 64 holes](guests-make-a-dense-run-uncertain.md) for each slot (`Share.MAX_HOLES`).
+**Cause.** A retired run keeps [at most 64 holes](guests-make-a-dense-run-uncertain.md) for each slot. Beyond that, neither group can tell the other's ranges from numbers that never came.
 
-**Not tried.** A higher cap only moves the limit, and a retired run's record stays for good. Which ranges a group held is an arbitrary set, so no record of a fixed size names them. But a slot's two groups could compare their totals as they retire. If together they have every number, each could answer `FINISHED` for all.
+**Fix.** No event begins in both groups. So if their two counts add up to all the slot's numbers from the lowest to the highest, each of those began.
+The client asks for the totals before it answers `TOO_LATE`, or gives a span's ledger with uncertain events (`ClosedTotals`). It works for runs that were retired by older versions too.
 
-**Test.** `GuestsTest.aRetiredRunKnowsItsEventsHoweverManyRangesWentToItsStandIn`, which is expected to fail.
+**Not chosen.** Keeping every hole would make a record that stays for good grow with its run. If the groups compared totals themselves, a span's events would have to pass from one group's count to the other's in one step.
+The 64 holes stay, since they answer for a slot that skipped whole ranges, or whose other group is stopped.
+
+**Cost.** One more round trip for such a put, and two for such a ledger.
+
+**Tests.** `StandInEdgesScenarioTest.soDoesOneWhoseSlotChangedHandsMoreOftenThanItsGroupsRemember` and `aNumberThatSuchARunSkippedIsNotCalledFinished`.

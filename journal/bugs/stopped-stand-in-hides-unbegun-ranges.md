@@ -1,18 +1,19 @@
-# A stopped stand-in fails the ledger or mark of a span that has ranges which have not begun
+# A stopped stand-in failed the ledger or mark of an open run's span that had ranges which had not begun
 
-Status: open
-
-Harm: stall
-
-Meanwhile: End the span at the run's newest event.
+Status: fixed
 
 **Found by** a model, while it fixed [the case of begun ranges](stopped-stand-in-hides-a-home.md).
 
-**How it shows.** With a group stopped, a span gets `NO_MAJORITY` if that group is the stand-in of a range in it whose home has neither an event of it nor a ruling on it. That takes two dead nodes.
-So does a span of over 4,096 rounds, or of over 16 ranges in a slot whose first numbers were skipped, at a home that has a new owner or has closed the run.
+**How it showed.** With a group stopped, a span got `NO_MAJORITY` if that group was the stand-in of a range in it whose home had neither an event of it nor a ruling on it.
+So did a span of over 4,096 rounds, or of over 16 ranges in a slot whose first numbers were skipped, at a home that had a new owner. A stopped home did the same to ranges that nobody had been given.
 
 **Cause.** The home can't tell such a range from one that the stand-in holds.
 
-**Left to try.** The referee knows: where it has not ruled AWAY, the stand-in has nothing yet. That would do for a ledger or a mark. It would not for a block's ledger, which must stay true, nor in a closed run, whose rulings are gone.
+**Fix.** The client asks the judges (`SpanHolders`). A stand-in has nothing where the referee has not ruled AWAY, and a home nothing where neither judge has ruled HOME. The question makes no ruling, so a wide span costs a run none of its stand-ins.
+The judges and the serving group each say for how many rounds they can answer, and take turns until the span ends. A judge that may have lost rulings answers for none.
 
-**Test.** `StoppedPartnerScenarioTest.aHomeCountsARangeThatHasNotBegunWithoutItsStandIn`.
+Closed runs and blocks' ledgers are [a bug of their own](stopped-stand-in-hides-skipped-ranges.md).
+
+**Cost.** A span within one range that has not begun takes two more round trips.
+
+**Tests.** In `StoppedPartnerScenarioTest`: `aHomeCountsARangeThatHasNotBegunWithoutItsStandIn`, `soDoesAStandInWithoutItsHome`, and the three after them, in which the stopped group is needed.

@@ -31,6 +31,17 @@ public record Placement(long run, long rangeWidth, int slots) {
     return first + Math.floorMod(slot - slotOfRange(first), slots);
   }
 
+  /** The first event of the slot's range in that round. */
+  public long firstEventOf(int slot, long round) {
+    return rangeOfSlot(slot, round) * rangeWidth;
+  }
+
+  /** The last round in which the slot's range starts at or below the event, which may be any. */
+  public long lastRoundOf(int slot, long event) {
+    long round = roundOf(event);
+    return Long.compareUnsigned(rangeOfSlot(slot, round), rangeOf(event)) > 0 ? round - 1 : round;
+  }
+
   /** Whether the slot has an event of the span. It looks at two rounds at most. */
   public boolean slotHasAny(int slot, long firstEvent, long lastEvent) {
     long lastRange = rangeOf(lastEvent);

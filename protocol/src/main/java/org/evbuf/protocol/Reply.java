@@ -190,6 +190,10 @@ public sealed interface Reply {
   @Tag(12)
   record Counted(Ledger ledger) implements Reply {}
 
+  /** One for each of the group's slots that has events, or none while the run is open there. */
+  @Tag(48)
+  record Totals(boolean closed, List<SlotTotal> slots) implements Reply {}
+
   @Tag(106)
   record Gaps(List<Gap> gaps) implements Reply {}
 

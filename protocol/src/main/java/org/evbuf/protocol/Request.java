@@ -27,10 +27,13 @@ public sealed interface Request {
       return role == Role.WORKER || role == Role.OPERATOR;
     } else if (this instanceof Read
         || this instanceof FindHolder
+        || this instanceof FindUngiven
         || this instanceof CountBlock
         || this instanceof FindGaps
         || this instanceof CountEvents) {
       return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
+    } else if (this instanceof CountTotals) {
+      return role != Role.NODE;
     } else if (this instanceof Status
         || this instanceof Describe
         || this instanceof DescribeDelays
@@ -464,9 +467,9 @@ public sealed interface Request {
   record FindClaim(int group, long run, long event) implements Bookkeeping {}
 
   /**
-   * Whether the group knows the event's range to be its own, as it does once an event of it has
-   * begun there, and likewise the slot's later ranges up to {@code lastEvent}: {@link Reply.Count},
-   * 1 if so and otherwise 0.
+   * How many of the slot's ranges in a row the group knows to be its own, from the event's up to
+   * {@code lastEvent}: {@link Reply.Count}. It knows that once an event of a range has begun there.
+   * The count of a long span may stop early.
    */
   @Tag(46)
   record FindHolder(int group, long run, long event, long lastEvent) implements ToOwner {
@@ -474,6 +477,18 @@ public sealed interface Request {
       this(group, run, event, event);
     }
   }
+
+  /**
+   * Likewise, how many the group has not given to the slot's stand-in, or else to its home, as one
+   * of their judges. It is 0 if the group has dropped its rulings, or may have lost some.
+   */
+  @Tag(47)
+  record FindUngiven(int group, long run, long event, long lastEvent, boolean toStandIn)
+      implements ToOwner {}
+
+  /** What has begun in the group, once it has closed the run: {@link Reply.Totals}. */
+  @Tag(48)
+  record CountTotals(int group, long run) implements Bookkeeping {}
 
   /** Claims one event if it is waiting in the queue: {@link Reply.Claimed}, with it or without. */
   @Tag(43)

@@ -45,6 +45,21 @@ public record SpanLedger(
         Stream.concat(reached.stream(), other.reached.stream()).max(Long::compareUnsigned));
   }
 
+  /** Given that exactly so many have begun. Those that are not held have finished. */
+  public SpanLedger withBegun(long events) {
+    return new SpanLedger(
+        firstEvent,
+        filling,
+        ready,
+        claimed,
+        kept,
+        quarantined,
+        finished + events - begun(),
+        0,
+        firstUnfinished,
+        reached);
+  }
+
   /** Up to {@link #uncertain} more may have begun. */
   public long begun() {
     return filling + ready + claimed + kept + quarantined + finished;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -15,11 +16,13 @@ import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Sample;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.ClosedTotals;
 import org.evbuf.client.core.routing.HolderSearch;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunPlacement;
 import org.evbuf.client.core.routing.RunResolver;
 import org.evbuf.client.core.routing.SpanHolders;
+import org.evbuf.client.core.routing.SpanHolders.Events;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
@@ -79,6 +82,7 @@ final class Bookkeeping {
             runs.findUnendorsed(run, deadlineMs),
             0,
             -1L,
+            Events.BEGUN,
             deadlineMs,
             group ->
                 router.ask(
@@ -163,6 +167,35 @@ final class Bookkeeping {
 
   CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
     long deadlineMs = context.deadlineMs();
+    return count(run, firstEvent, lastEvent, deadlineMs)
+        .thenCompose(
+            span ->
+                span.uncertain() == 0
+                    ? CompletableFuture.completedFuture(span)
+                    : runs.find(run, deadlineMs)
+                        .thenCompose(placement -> settle(placement, span, lastEvent, deadlineMs)));
+  }
+
+  /** It counts again, since events may have begun after the first count and before the close. */
+  private CompletableFuture<SpanLedger> settle(
+      RunPlacement run, SpanLedger unsure, long lastEvent, long deadlineMs) {
+    if (!run.run().judges().exist()) {
+      return CompletableFuture.completedFuture(unsure);
+    }
+    long firstEvent = unsure.firstEvent();
+    return ClosedTotals.ask(router, run, firstEvent, lastEvent, deadlineMs)
+        .thenCompose(
+            totals -> {
+              OptionalLong begun = totals.begunIn(firstEvent, lastEvent);
+              return begun.isEmpty()
+                  ? CompletableFuture.completedFuture(unsure)
+                  : count(run.run().run(), firstEvent, lastEvent, deadlineMs)
+                      .thenApply(span -> span.withBegun(begun.getAsLong()));
+            });
+  }
+
+  private CompletableFuture<SpanLedger> count(
+      long run, long firstEvent, long lastEvent, long deadlineMs) {
     IntFunction<CompletableFuture<SpanLedger>> count =
         group ->
             router.ask(
@@ -171,7 +204,13 @@ final class Bookkeeping {
                     new Request.CountSpan(group, run, firstEvent, lastEvent),
                     deadlineMs,
                     reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger()));
-    return byGroup(runs.findUnendorsed(run, deadlineMs), firstEvent, lastEvent, deadlineMs, count)
+    return byGroup(
+            runs.findUnendorsed(run, deadlineMs),
+            firstEvent,
+            lastEvent,
+            Events.BEGUN,
+            deadlineMs,
+            count)
         .thenCompose(shares -> LedgerShares.sumOfSpan(firstEvent, shares))
         .thenCompose(span -> runs.find(run, deadlineMs).thenApply(endorsed -> span))
         .thenCompose(
@@ -181,7 +220,7 @@ final class Bookkeeping {
                 return CompletableFuture.completedFuture(span);
               }
               // The run may have skipped the span's end, and gone on in other groups.
-              return byGroup(runs.find(run, deadlineMs), 0, -1L, deadlineMs, count)
+              return byGroup(runs.find(run, deadlineMs), 0, -1L, Events.BEGUN, deadlineMs, count)
                   .thenCompose(shares -> LedgerShares.sumOfSpan(firstEvent, shares))
                   .exceptionally(someGroupIsStopped -> span);
             });
@@ -194,6 +233,7 @@ final class Bookkeeping {
             run,
             firstEvent,
             lastEvent,
+            Events.BEGUN,
             deadlineMs,
             group ->
                 new ReceiptedOrder(orders, group, deadlineMs)
@@ -371,16 +411,22 @@ final class Bookkeeping {
   private <T> CompletableFuture<Stream<CompletableFuture<T>>> callGroups(
       long run, long firstEvent, long lastEvent, long deadlineMs, IntFunction<SingleCall<T>> call) {
     return inGroups(
-        run, firstEvent, lastEvent, deadlineMs, group -> router.ask(group, call.apply(group)));
+        run,
+        firstEvent,
+        lastEvent,
+        Events.ALL,
+        deadlineMs,
+        group -> router.ask(group, call.apply(group)));
   }
 
   private <T> CompletableFuture<Stream<CompletableFuture<T>>> inGroups(
       long run,
       long firstEvent,
       long lastEvent,
+      Events events,
       long deadlineMs,
       IntFunction<CompletableFuture<T>> start) {
-    return byGroup(runs.find(run, deadlineMs), firstEvent, lastEvent, deadlineMs, start)
+    return byGroup(runs.find(run, deadlineMs), firstEvent, lastEvent, events, deadlineMs, start)
         .thenApply(calls -> calls.values().stream());
   }
 
@@ -388,11 +434,13 @@ final class Bookkeeping {
       CompletableFuture<RunPlacement> run,
       long firstEvent,
       long lastEvent,
+      Events events,
       long deadlineMs,
       IntFunction<CompletableFuture<T>> start) {
     Reads.checkOrder(firstEvent, lastEvent);
     return run.thenCompose(
-            placement -> SpanHolders.find(router, placement, firstEvent, lastEvent, deadlineMs))
+            placement ->
+                SpanHolders.find(router, placement, firstEvent, lastEvent, events, deadlineMs))
         .thenApply(
             groups -> {
               meter.take((long) groups.size() * CALL_BYTES);

@@ -246,6 +246,9 @@ class StandInsTest {
   private static void answer(FakeNode node, LongFunction<Byte> codeOfEvent) {
     node.script =
         request -> {
+          if (request instanceof Request.CountTotals) {
+            return new Reply.Totals(true, List.of());
+          }
           FragmentTable rows =
               request instanceof Request.Put put
                   ? put.fragments().rows()

@@ -19,6 +19,7 @@ import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SlotTotal;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.support.CoverageMark;
@@ -271,6 +272,18 @@ public final class Queries {
     return found == null
         ? SpanLedger.empty(firstEvent)
         : SpanCounter.count(found, firstEvent, lastEvent);
+  }
+
+  public Reply.Totals totals(long run) {
+    Run found = closed(run) ? index.runs.get(run) : null;
+    return found == null
+        ? new Reply.Totals(false, List.of())
+        : new Reply.Totals(
+            true,
+            found.shares().stream()
+                .filter(share -> share.begun > 0)
+                .map(share -> new SlotTotal(share.begun, share.lowest, share.highest))
+                .toList());
   }
 
   /** The group's share of one of the run's blocks, unless it has forgotten that. */

@@ -31,6 +31,8 @@ final class BookkeepingHandler {
           : new Reply.Gaps(state.gaps(find.run(), find.firstEvent(), find.lastEvent()));
     } else if (request instanceof Request.CountBlock count) {
       return countBlock(state, count);
+    } else if (request instanceof Request.CountTotals) {
+      return state.totals(request.run());
     } else if (request instanceof Request.FindClaim find) {
       return new Reply.Listed(state.listings().claimed(find.run(), find.event()));
     }

@@ -14,6 +14,7 @@ import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.rulings.Holder;
+import org.evbuf.server.rulings.Ruling;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Refusals;
@@ -46,37 +47,41 @@ public final class ReadHandler {
   }
 
   static Reply findHolder(OwnerState owner, Request.FindHolder find) {
-    return new Reply.Count(holdsAll(owner, find) ? 1 : 0);
+    return new Reply.Count(roundsHeld(owner, find));
+  }
+
+  static Reply findUngiven(OwnerState owner, Request.FindUngiven find) {
+    Ruling ruling = find.toStandIn() ? Ruling.AWAY : Ruling.HOME;
+    return new Reply.Count(
+        owner.holders.roundsWithout(ruling, find.run(), find.event(), find.lastEvent()));
   }
 
   /** A new owner of a home has heard no rulings, and a closed run has none, but its events show. */
-  private static boolean holdsAll(OwnerState owner, Request.FindHolder find) {
+  private static long roundsHeld(OwnerState owner, Request.FindHolder find) {
     long run = find.run();
     RunConfig config = owner.loggedOrMappedConfig(run);
     if (config == null || !config.judged() || find.event() == find.lastEvent()) {
-      return holds(owner, run, find.event());
+      return holds(owner, run, find.event()) ? 1 : 0;
     }
     Placement placement = config.placement();
     int slot = placement.slotOf(find.event());
-    long lastRange = placement.rangeOf(find.lastEvent());
-    long lastRound = placement.roundOf(find.lastEvent());
-    lastRound -=
-        Long.compareUnsigned(placement.rangeOfSlot(slot, lastRound), lastRange) > 0 ? 1 : 0;
-    long round = placement.roundOf(find.event());
+    long lastRound = placement.lastRoundOf(slot, find.lastEvent());
+    long firstRound = placement.roundOf(find.event());
+    long round = firstRound;
     for (int looks = 0; round <= lastRound && looks < MAX_LOOKS; looks++) {
-      long first = placement.rangeOfSlot(slot, round) * placement.rangeWidth();
+      long first = placement.firstEventOf(slot, round);
       long held = owner.holders.roundsHeldFrom(run, first);
       long last = first + placement.rangeWidth() - 1;
       last = Long.compareUnsigned(last, first) < 0 ? -1L : last;
       if (held == 0 && !owner.queries().begun(run, first)) {
         looks += LOOKS_PER_LEDGER;
         if (owner.queries().ledger(run, first, last).begun() == 0) {
-          return false;
+          break;
         }
       }
       round += Math.max(1, held);
     }
-    return round > lastRound;
+    return Math.max(0, Math.min(round, lastRound + 1) - firstRound);
   }
 
   private static boolean holds(OwnerState owner, long run, long event) {

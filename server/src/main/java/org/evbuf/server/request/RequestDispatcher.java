@@ -318,6 +318,7 @@ public final class RequestDispatcher {
         || request instanceof Request.AskIfOutNeeded
         || request instanceof Request.Read
         || request instanceof Request.FindHolder
+        || request instanceof Request.FindUngiven
         || request instanceof Request.Bookkeeping
         || request instanceof Request.Discard
         || request instanceof Request.ClaimEvent;
@@ -351,6 +352,8 @@ public final class RequestDispatcher {
         reads.read(session, owner, read, caller);
       } else if (request instanceof Request.FindHolder find) {
         caller.accept(ReadHandler.findHolder(owner, find));
+      } else if (request instanceof Request.FindUngiven find) {
+        caller.accept(ReadHandler.findUngiven(owner, find));
       } else if (request instanceof Request.ClaimEvent claim) {
         claims.claimEvent(session, owner, claim, caller);
       } else if (request instanceof Request.Discard discard) {

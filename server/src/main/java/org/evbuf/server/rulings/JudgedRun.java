@@ -38,6 +38,29 @@ final class JudgedRun {
     return seat.placement().roundOf(event);
   }
 
+  long roundsWithout(Ruling ruling, long event, long lastEvent) {
+    Placement placement = seat.placement();
+    int slot = placement.slotOf(event);
+    long first = roundOf(event);
+    long last = placement.lastRoundOf(slot, lastEvent);
+    boolean judgesSlot = slot == seat.refereedSlot() || slot == seat.guest().slot();
+    if (!judgesSlot || !hasAllRulings() || last < first) {
+      return 0;
+    }
+    return judge
+        .stored(new Rulings.Slot(placement.run(), slot))
+        .overlapping(new Rounds(first, last))
+        .stream()
+        .filter(span -> span.ruling() == ruling)
+        .findFirst()
+        .map(span -> Math.max(0, span.rounds().first() - first))
+        .orElse(last - first + 1);
+  }
+
+  private boolean hasAllRulings() {
+    return !judge.isSilenced() && !host.mayHaveLostRulings(seat.placement().run());
+  }
+
   void onMessage(RulingMessage message, boolean passedOn) {
     Party party =
         switch (message.to()) {
@@ -59,7 +82,7 @@ final class JudgedRun {
     return switch (part) {
       case HOME -> true;
       case STAND_IN -> !judge.isSilenced();
-      case REFEREE -> !judge.isSilenced() && !host.mayHaveLostRulings(seat.placement().run());
+      case REFEREE -> hasAllRulings();
     };
   }
 

@@ -53,6 +53,15 @@ public final class RangeHolders {
         : candidate.roundsHeldFrom(judged.roundOf(event));
   }
 
+  /**
+   * On how many of its slot's ranges in a row, from the event's up to the last event, the group has
+   * surely not made this ruling as a judge.
+   */
+  public long roundsWithout(Ruling ruling, long run, long event, long lastEvent) {
+    JudgedRun judged = host.rulings().isClosed(run) ? null : judged(run);
+    return judged == null ? 0 : judged.roundsWithout(ruling, event, lastEvent);
+  }
+
   /** Seeks a ruling for a put, and says whether it is worth waiting for. */
   public boolean seek(long run, long event) {
     JudgedRun judged = judged(run);

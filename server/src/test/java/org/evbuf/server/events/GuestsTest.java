@@ -3,7 +3,6 @@ package org.evbuf.server.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -15,7 +14,6 @@ import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Queue;
 import org.evbuf.server.store.Recovery;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group that holds events of two slots, whose ordinals are the same. */
 class GuestsTest extends GroupFixture {
@@ -66,23 +64,6 @@ class GuestsTest extends GroupFixture {
     assertThat(put(own + 6, 0)).isEqualTo(Answer.RUN_CLOSED);
     assertThat(put(guest + 1, 0)).isEqualTo(Answer.RUN_CLOSED);
     assertThat(put(guest + 6, 0)).isEqualTo(Answer.TOO_LATE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/many-yields-make-repeats-too-late.md",
-      withExceptions = AssertionError.class)
-  void aRetiredRunKnowsItsEventsHoweverManyRangesWentToItsStandIn() {
-    long[] ranges =
-        LongStream.range(0, 70)
-            .map(round -> config.placement().rangeOfSlot(0, 2 * round))
-            .toArray();
-    Arrays.stream(ranges)
-        .flatMap(range -> LongStream.range(64 * range, 64 * range + 64))
-        .forEach(this::finish);
-    propose(new Command.Configure(judged(3, true)));
-
-    assertThat(put(64 * ranges[1], 0)).isEqualTo(Answer.FINISHED);
   }
 
   @Test

@@ -29,11 +29,19 @@ final class JudgedSlot {
   private final RunConfig config;
 
   JudgedSlot() {
-    this(new Simulation(1, Layout.of(12, 1), null));
+    this(SETTINGS);
+  }
+
+  JudgedSlot(RunSettings settings) {
+    this(new Simulation(1, Layout.of(12, 1), null), settings);
   }
 
   JudgedSlot(Simulation simulation) {
-    scenario = new Scenario(simulation, SETTINGS);
+    this(simulation, SETTINGS);
+  }
+
+  private JudgedSlot(Simulation simulation, RunSettings settings) {
+    scenario = new Scenario(simulation, settings);
     scenario.pass(12_000);
     ClusterMap map = scenario.cluster.map();
     int[] groups = scenario.cluster.groupsOf(RUN);

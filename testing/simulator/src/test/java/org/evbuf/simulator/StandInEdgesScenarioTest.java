@@ -73,4 +73,64 @@ class StandInEdgesScenarioTest {
     assertThat(List.of(half.finished(), half.uncertain())).containsExactly(next / 2, 0L);
     assertThat(slot.put(slot.event(8))).isEqualTo(Answer.FINISHED);
   }
+
+  @Test
+  void soDoesOneWhoseSlotChangedHandsMoreOftenThanItsGroupsRemember() {
+    JudgedSlot slot = drainedAfterManyYields(-1);
+    Simulation simulation = slot.scenario.simulation;
+    long first = slot.event(3) + 1;
+    long last = slot.event(300);
+
+    SpanLedger span = simulation.await(simulation.operator().ledger(RUN, first, last)).value();
+    assertThat(List.of(span.finished(), span.uncertain())).containsExactly(2L * (300 - 3), 0L);
+    assertThat(LongStream.range(100, 116).map(slot::event).mapToObj(slot::put))
+        .containsOnly(Answer.FINISHED);
+  }
+
+  @Test
+  void aNumberThatSuchARunSkippedIsNotCalledFinished() {
+    JudgedSlot slot = drainedAfterManyYields(104);
+    Simulation simulation = slot.scenario.simulation;
+    long skipped = slot.event(104);
+
+    assertThat(slot.put(skipped)).isEqualTo(Answer.TOO_LATE);
+    assertThat(simulation.await(simulation.operator().ledger(RUN, skipped, skipped)).value())
+        .returns(0L, SpanLedger::finished);
+  }
+
+  /** The slot's ranges go to its two groups by turns. One may lack its first event. */
+  private static JudgedSlot drainedAfterManyYields(long roundWithGap) {
+    int turns = 70;
+    int roundsPerTurn = 8;
+    JudgedSlot slot = new JudgedSlot(JudgedSlot.SETTINGS.withRetryWindowMs(10_000));
+    Scenario scenario = slot.scenario;
+    long skipped = roundWithGap < 0 ? -1 : slot.event(roundWithGap);
+    for (int turn = turns - 1; turn >= 0; turn--) {
+      scenario.save(slot.event((long) turn * roundsPerTurn) + 1);
+      scenario.pass(300);
+    }
+    Runnable restart = slot.stop(slot.home);
+    for (int turn = turns - 1; turn >= 0; turn--) {
+      long guest = slot.event((long) turn * roundsPerTurn + 5);
+      scenario.save(guest);
+      assertThat(scenario.groupOf(guest)).isEqualTo(slot.standIn);
+      scenario.pass(300);
+    }
+    restart.run();
+    scenario.pass(15_000);
+    LongStream.range(0, (long) turns * roundsPerTurn)
+        .flatMap(round -> LongStream.of(slot.event(round), slot.event(round) + 1))
+        .filter(event -> event != skipped)
+        .mapToObj(
+            event ->
+                scenario.readout.put(
+                    Scenario.key(event, 0), Scenario.bytes("the fragment of event " + event)))
+        .toList()
+        .forEach(
+            put -> assertThat(scenario.simulation.await(put).answer()).isEqualTo(Answer.SAVED));
+    scenario.drain();
+    scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
+    scenario.pass(20_000);
+    return slot;
+  }
 }

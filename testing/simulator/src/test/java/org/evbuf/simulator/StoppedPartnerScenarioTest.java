@@ -18,7 +18,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A slot must do without any one of its three groups. Each case has a control. */
 @Tag("slow")
@@ -136,16 +135,75 @@ class StoppedPartnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stopped-stand-in-hides-unbegun-ranges.md",
-      withExceptions = AssertionFailedError.class)
   void aHomeCountsARangeThatHasNotBegunWithoutItsStandIn() {
     JudgedSlot slot = new JudgedSlot();
     slot.stop(slot.standIn);
+    assertThat(ledgerAndMark(slot, 10)).containsOnly(Answer.OK);
+  }
+
+  @Test
+  void soDoesAStandInWithoutItsHome() {
+    JudgedSlot slot = new JudgedSlot();
+    slot.stop(slot.home);
+    assertThat(ledgerAndMark(slot, 10)).containsOnly(Answer.OK);
+  }
+
+  @Test
+  void aStoppedStandInIsNeededForTheRangesThatItHolds() {
+    JudgedSlot slot = new JudgedSlot();
+    Runnable restart = slot.stop(slot.home);
+    assertThat(slot.put(slot.event(10))).isEqualTo(Answer.SAVED);
+    restart.run();
+    slot.stop(slot.standIn);
+
+    assertThat(ledgerAndMark(slot, 10)).doesNotContain(Answer.OK);
+    assertThat(ledgerAndMark(slot, 1_000)).containsOnly(Answer.OK);
+  }
+
+  @Test
+  void soIsAStoppedHome() {
+    JudgedSlot slot = new JudgedSlot();
+    assertThat(slot.put(slot.event(10))).isEqualTo(Answer.SAVED);
+    slot.stop(slot.home);
+
+    assertThat(ledgerAndMark(slot, 10)).doesNotContain(Answer.OK);
+  }
+
+  @Test
+  void aRefereeThatHasClosedTheRunDoesNotSpeakForTheStandIn() {
+    JudgedSlot slot = new JudgedSlot();
+    Runnable restart = slot.stop(slot.home);
+    assertThat(slot.put(slot.event(10))).isEqualTo(Answer.SAVED);
+    restart.run();
+    close(slot);
+    slot.stop(slot.standIn);
+
+    assertThat(ledgerAndMark(slot, 10)).doesNotContain(Answer.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stopped-stand-in-hides-skipped-ranges.md",
+      withExceptions = AssertionError.class)
+  void aHomeCountsARangeThatAClosedRunSkippedWithoutItsStandIn() {
+    JudgedSlot slot = new JudgedSlot();
+    close(slot);
+    slot.stop(slot.standIn);
+    assertThat(ledgerAndMark(slot, 10)).containsOnly(Answer.OK);
+  }
+
+  private static void close(JudgedSlot slot) {
     Simulation simulation = slot.scenario.simulation;
-    long first = slot.event(10);
-    assertThat(simulation.await(simulation.operator().ledger(RUN, first, first + 1)).answer())
-        .isEqualTo(Answer.OK);
+    simulation.insist(() -> simulation.operator().closeRun(RUN));
+  }
+
+  /** Of the slot's range in that round. */
+  private static List<Answer> ledgerAndMark(JudgedSlot slot, long round) {
+    Simulation simulation = slot.scenario.simulation;
+    long first = slot.event(round);
+    return List.of(
+        simulation.await(simulation.operator().ledger(RUN, first, first + 1)).answer(),
+        simulation.await(simulation.operator().markIncomplete(RUN, first, first + 1)).answer());
   }
 
   private static Answer ledgerWithoutStandIn(int ranges) {

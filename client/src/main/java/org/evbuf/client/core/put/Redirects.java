@@ -8,7 +8,9 @@ import static org.evbuf.protocol.Reply.Answers.UNRULED;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Outage;
+import org.evbuf.client.core.routing.ClosedTotals;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -31,6 +33,7 @@ final class Redirects {
   private final Route route;
   private boolean engaged;
   private @Nullable Inquiry inquiry;
+  private @Nullable CompletableFuture<ClosedTotals> totals;
 
   Redirects(PutBatch batch, Route route) {
     this.batch = batch;
@@ -124,9 +127,11 @@ final class Redirects {
     List<PendingPut> moved = new ArrayList<>();
     for (PendingPut put : puts) {
       boolean tooLate = put.ownCode == TOO_LATE_HERE || put.othersCode == TOO_LATE_HERE;
-      boolean closed = tooLate || put.ownCode == CLOSED_HERE || put.othersCode == CLOSED_HERE;
-      if (closed && bothRefuse(put)) {
-        put.refuse(tooLate ? Answer.TOO_LATE : Answer.RUN_CLOSED, "");
+      boolean closed = put.ownCode == CLOSED_HERE || put.othersCode == CLOSED_HERE;
+      if (tooLate && bothRefuse(put)) {
+        refuseByTotals(put);
+      } else if (closed && bothRefuse(put)) {
+        put.refuse(Answer.RUN_CLOSED, "");
       } else if (put.ownCode == ELSEWHERE && put.othersCode != ELSEWHERE) {
         other.learnThatItHolds(put.event);
         if (!put.answered()) {
@@ -137,6 +142,18 @@ final class Redirects {
     if (!moved.isEmpty()) {
       batch.passOn(moved, other);
     }
+  }
+
+  /** Neither group has the event any more, so it has finished if it ever began. */
+  private void refuseByTotals(PendingPut put) {
+    if (totals == null) {
+      totals =
+          ClosedTotals.ask(
+              route.router(), route.placement(), put.event, put.event, batch.deadlineMs);
+      totals.thenRun(() -> route.sender().context.loop.schedule(0, route.sender()::dropNeedless));
+    }
+    totals.thenAccept(
+        both -> put.refuse(both.includes(put.event) ? Answer.FINISHED : Answer.TOO_LATE, ""));
   }
 
   private static boolean bothRefuse(PendingPut put) {

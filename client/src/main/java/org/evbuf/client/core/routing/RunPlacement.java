@@ -26,6 +26,11 @@ public record RunPlacement(
     return groups[placement.slotOf(event)];
   }
 
+  /** The run must have judges. */
+  int refereeOf(int slot) {
+    return groups[run.judges().unpack(groups.length).referees()[slot]];
+  }
+
   /** Of the event's two groups, the one that is not this. */
   public int otherOf(int group, long event) {
     int slot = placement.slotOf(event);

@@ -40,6 +40,7 @@ class SecuredClusterTest {
           "AwaitOwner",
           "AwaitBusy",
           "Summarise",
+          "CountTotals",
           "Probe",
           "Hears",
           "Forward");
@@ -54,6 +55,7 @@ class SecuredClusterTest {
                   "Act",
                   "Read",
                   "FindHolder",
+                  "FindUngiven",
                   "CountBlock",
                   "CountEvents",
                   "FindGaps"),
@@ -70,6 +72,7 @@ class SecuredClusterTest {
                   "ListEvents",
                   "FindClaim",
                   "FindHolder",
+                  "FindUngiven",
                   "Read"));
 
   @TempDir static Path folder;
