@@ -150,10 +150,11 @@ final class Redirects {
       totals =
           ClosedTotals.ask(
               route.router(), route.placement(), put.event, put.event, batch.deadlineMs);
-      totals.thenRun(() -> route.sender().context.loop.schedule(0, route.sender()::dropNeedless));
     }
-    totals.thenAccept(
-        both -> put.refuse(both.includes(put.event) ? Answer.FINISHED : Answer.TOO_LATE, ""));
+    // It can't fail: the totals never do, and a put catches what its callback throws.
+    var unused =
+        totals.thenAccept(
+            both -> put.refuse(both.includes(put.event) ? Answer.FINISHED : Answer.TOO_LATE, ""));
   }
 
   private static boolean bothRefuse(PendingPut put) {
