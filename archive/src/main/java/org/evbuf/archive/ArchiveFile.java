@@ -12,6 +12,8 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
@@ -49,6 +51,7 @@ final class ArchiveFile implements AutoCloseable {
     length = table("length");
     crc32 = table("crc32");
     checkRows();
+    checkTables(List.of("event", "state", "offset", "length", "crc32"));
   }
 
   /** What the layout itself rules out is checked in files without CRCs of their rows too. */
@@ -79,6 +82,10 @@ final class ArchiveFile implements AutoCloseable {
             "the event number or the states of row %d are damaged in %s".formatted(row, path));
       }
     }
+    // Tables that read as zeros would pass for those of empty fragments.
+    if (Math.max(1, dataBytes) != dataset("data").getSize()) {
+      throw new IOException("the fragments' lengths are damaged in " + path);
+    }
   }
 
   static ArchiveFile open(Path path) throws IOException {
@@ -105,7 +112,7 @@ final class ArchiveFile implements AutoCloseable {
   static Batch.Key requireIntact(Path path) throws IOException {
     // That channel can't be mapped. A mapping would keep a removed file's room until a collection.
     try (ArchiveFile file = open(path, FileChannelFromSeekableByteChannel::new)) {
-      file.checkTables();
+      file.checkTables(file.file.getChildren().keySet());
       file.checkValues();
       return new Batch.Key(file.run, (String) file.file.getAttribute("stream").getData());
     } catch (RuntimeException e) {
@@ -114,8 +121,9 @@ final class ArchiveFile implements AutoCloseable {
   }
 
   /** Values have CRCs of their own. Files of 0.13.0 and earlier have none of whole datasets. */
-  private void checkTables() throws IOException {
-    for (Node dataset : file.getChildren().values()) {
+  private void checkTables(Collection<String> names) throws IOException {
+    for (String name : names) {
+      Node dataset = file.getChild(name);
       Attribute check = dataset.getAttribute(Hdf5Writer.DATASET_CHECK);
       if (check != null && !VALUES.contains(dataset.getName())) {
         CRC32 found = new CRC32();
@@ -162,7 +170,7 @@ final class ArchiveFile implements AutoCloseable {
     return found;
   }
 
-  int crc32(int row, int subdetector) {
+  private int crc32(int row, int subdetector) {
     return crc32.getInt((row * subdetectors + subdetector) * Integer.BYTES);
   }
 

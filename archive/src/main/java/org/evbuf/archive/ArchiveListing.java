@@ -10,6 +10,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +23,14 @@ import java.util.TreeMap;
  * @param files for each file of events and each manifest, all the paths that lead to it. Some may
  *     be {@link Leaving}
  * @param unread the places that may hold more
+ * @param folders all that were searched
  */
-record ArchiveListing(Collection<List<Path>> files, Map<Path, IOException> unread) {
+record ArchiveListing(
+    Collection<List<Path>> files, Map<Path, IOException> unread, Set<Path> folders) {
   static ArchiveListing of(Path root, Volumes.Mounts mounts) throws IOException {
     Walk walk = new Walk(mounts);
     Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, walk);
-    return new ArchiveListing(walk.files.values(), walk.unread);
+    return new ArchiveListing(walk.files.values(), walk.unread, walk.folders);
   }
 
   private record Identity(Object folder, Path name) {
@@ -47,6 +50,7 @@ record ArchiveListing(Collection<List<Path>> files, Map<Path, IOException> unrea
 
     final Map<Identity, List<Path>> files = new LinkedHashMap<>();
     final Map<Path, IOException> unread = new TreeMap<>();
+    final Set<Path> folders = new HashSet<>();
     private final Volumes.Mounts mounts;
 
     Walk(Volumes.Mounts mounts) {
@@ -58,7 +62,11 @@ record ArchiveListing(Collection<List<Path>> files, Map<Path, IOException> unrea
       try {
         mounts.require(folder);
         mounts.vanishedBelow(folder).forEach(this::missVolume);
-        return isSkipped(folder) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+        if (isSkipped(folder)) {
+          return FileVisitResult.SKIP_SUBTREE;
+        }
+        folders.add(folder);
+        return FileVisitResult.CONTINUE;
       } catch (IOException failure) {
         visitFileFailed(folder, failure);
         return FileVisitResult.SKIP_SUBTREE;

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -65,7 +65,7 @@ public final class Archiver {
   }
 
   /** Which events share a file. */
-  private record Place(Batch.Key stream, OptionalLong block) {}
+  private record Place(Batch.Key stream, Optional<BlockFiles.Block> block) {}
 
   private final EvbufClient client;
   private final BlockFiles files;
@@ -249,7 +249,7 @@ public final class Archiver {
   private void take(Event event) {
     quietSinceMs = nowMs();
     Claim claim = event.claim();
-    OptionalLong block;
+    Optional<BlockFiles.Block> block;
     try {
       block = files.blockOf(claim.grant());
     } catch (CompletionException failure) {

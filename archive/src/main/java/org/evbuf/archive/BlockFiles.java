@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -22,6 +21,7 @@ import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.RunRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +34,16 @@ final class BlockFiles implements AutoCloseable {
   private static final long PAUSE_MS = 1_000;
   private static final long LAST_PASS_MS = 10_000;
 
+  /** It is learnt as an event is taken, so that writing its file needs no cluster. */
+  record Block(long number, String origin) {}
+
   private final Admin admin;
   private final ArchiveFolder folder;
   private final BlockNotes notes;
   private final Map<Long, Blocks> blocksByRun = new HashMap<>();
+  private @Nullable String origin;
   private final HangWatch watch;
   private boolean passFailed;
-
-  /** Of the last pass, if that had notes to attend to. */
-  private volatile Optional<String> origin = Optional.empty();
 
   private volatile boolean failed;
   private final ScheduledExecutorService thread =
@@ -67,24 +68,29 @@ final class BlockFiles implements AutoCloseable {
    *
    * @throws CompletionException if none answers
    */
-  OptionalLong blockOf(Grant event) {
+  Optional<Block> blockOf(Grant event) {
     Blocks blocks =
         blocksByRun.computeIfAbsent(event.run(), run -> new Blocks(admin.blockSize(run).join(), 0));
-    return blocks.exist() ? OptionalLong.of(blocks.of(event.event())) : OptionalLong.empty();
+    if (!blocks.exist()) {
+      return Optional.empty();
+    } else if (origin == null) {
+      origin = FileNote.originOf(admin.knownMap().join());
+    }
+    return Optional.of(new Block(blocks.of(event.event()), origin));
   }
 
   /** After a salvage, a run's number may be opened again with other blocks. */
   void forgetRuns() {
     blocksByRun.clear();
+    origin = null;
   }
 
   /** As {@link ArchiveFolder#store(Batch)}, for events of one block. */
   Path store(Batch batch) throws IOException {
-    OptionalLong block = batch.events().get(0).block();
+    Optional<Block> block = batch.events().get(0).block();
     if (block.isEmpty()) {
       return folder.store(batch);
     }
-    String own = origin.orElseGet(() -> FileNote.originOf(admin.map().join()));
     return folder.store(
         batch.key(),
         batch.events(),
@@ -92,7 +98,9 @@ final class BlockFiles implements AutoCloseable {
         (name, draft) ->
             List.of(
                 notes.noteOf(
-                    batch.key().run(), block.getAsLong(), FileNote.of(name, batch, draft, own))));
+                    batch.key().run(),
+                    block.get().number,
+                    FileNote.of(name, batch, draft, block.get().origin))));
   }
 
   /** Whether the folder's own disk takes a write. It hangs if that does. */
@@ -120,7 +128,6 @@ final class BlockFiles implements AutoCloseable {
         notes.attend();
         map = admin.map().join();
       }
-      origin = pending.isEmpty() ? Optional.empty() : Optional.of(FileNote.originOf(map));
       for (BlockNotes.Pending block : pending) {
         if (isClosed(block, map)) {
           watch.begin("A manifest of run " + block.run(), 0);

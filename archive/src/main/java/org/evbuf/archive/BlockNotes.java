@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,7 +36,6 @@ final class BlockNotes {
 
   private static final int POLL_MS = 100;
   private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)(-[-0-9a-f]+)?");
-  private static final Pattern RUN_FOLDER = Pattern.compile("run-(\\d+)");
   private static final String LOCK = "lock";
   private static final String DONE = ".done";
 
@@ -63,32 +62,14 @@ final class BlockNotes {
     Files.delete(Files.createTempFile(all, "attended", ""));
   }
 
-  /**
-   * The blocks that have notes, if no archiver attends to them for some seconds.
-   *
-   * @param folder an archive's, or that of one of its runs or streams
-   */
-  static List<String> unattended(Path folder) throws IOException, InterruptedException {
-    Path whole = folder.toAbsolutePath().normalize();
-    for (Path runFolder : List.of(whole, whole.resolve("..").normalize())) {
-      Matcher run = RUN_FOLDER.matcher(String.valueOf(runFolder.getFileName()));
-      if (run.matches() && Files.notExists(whole.resolve(FOLDER))) {
-        return unattended(runFolder.resolveSibling(FOLDER), run.group(1)::equals);
-      }
-    }
-    return unattended(whole.resolve(FOLDER), run -> true);
-  }
-
-  private static List<String> unattended(Path all, Predicate<String> runs)
+  /** The blocks that have notes, if no archiver attends to them for some seconds. */
+  static List<String> unattended(Path all, LongPredicate runs)
       throws IOException, InterruptedException {
-    if (Files.notExists(all)) {
-      return List.of();
-    }
     FileTime before = Files.getLastModifiedTime(all);
     List<String> blocks =
         list(all).stream()
             .map(each -> NAME.matcher(String.valueOf(each.getFileName())))
-            .filter(name -> name.matches() && runs.test(name.group(1)))
+            .filter(name -> name.matches() && runs.test(Long.parseLong(name.group(1))))
             .map(name -> "block %s of run %s".formatted(name.group(2), name.group(1)))
             .distinct()
             .sorted()

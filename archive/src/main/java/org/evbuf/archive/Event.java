@@ -3,6 +3,7 @@ package org.evbuf.archive;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +29,7 @@ final class Event implements Row {
   private final AtomicInteger pagesAwaited = new AtomicInteger();
   private volatile long lastReadNanos = System.nanoTime();
   private volatile OptionalLong contentHash = OptionalLong.empty();
-  private OptionalLong block = OptionalLong.empty();
+  private Optional<BlockFiles.Block> block = Optional.empty();
   private final List<Batch.Key> files;
   private int filesEnded;
   private int filesStored;
@@ -82,12 +83,12 @@ final class Event implements Row {
     return pagesAwaited.get() > 0;
   }
 
-  void setBlock(OptionalLong number) {
-    block = number;
+  void setBlock(Optional<BlockFiles.Block> its) {
+    block = its;
   }
 
   /** Nothing if its run has no blocks. */
-  OptionalLong block() {
+  Optional<BlockFiles.Block> block() {
     return block;
   }
 

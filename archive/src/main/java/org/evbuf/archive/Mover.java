@@ -116,7 +116,7 @@ public final class Mover {
    * seconds.
    */
   public void requireNoManifestsOwed() throws IOException, InterruptedException {
-    List<String> blocks = BlockNotes.unattended(from);
+    List<String> blocks = OwedManifests.of(from, volumes.mounts());
     if (!blocks.isEmpty()) {
       throw new IOException(
           "%s has yet to get the manifest of %s%s. Keep the archive's folder, and run an archiver in it until that is final. If the run's cluster is gone, remove the block's folder in .blocks instead"

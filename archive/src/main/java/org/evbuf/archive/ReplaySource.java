@@ -105,7 +105,7 @@ final class ReplaySource implements AutoCloseable {
           found
               .computeIfAbsent(
                   file.event(row), event -> new ArchivedEvent(event, file.subdetectors))
-              .add(file, row);
+              .add(file, row, this);
         }
       }
     }
@@ -116,7 +116,7 @@ final class ReplaySource implements AutoCloseable {
         .toList();
   }
 
-  /** The file stays open until the next call, at least. */
+  /** The file stays open until several others have been asked for. */
   ArchiveFile open(Path path) throws IOException {
     ArchiveFile file = opened.remove(path);
     if (file == null) {

@@ -108,8 +108,21 @@ class ManifestTest {
   @ValueSource(strings = {"run-7", "run-7/muons"})
   void aRunsOrStreamsFolderOwesItsRunsManifests(String part) throws Exception {
     storeWithNote(new ArchiveFolder(out));
-    assertThat(BlockNotes.unattended(out.resolve(part))).containsExactly("block 0 of run 7");
-    assertThat(BlockNotes.unattended(out.resolve(part.replace('7', '8')))).isEmpty();
+    assertThat(owedIn(out.resolve(part))).containsExactly("block 0 of run 7");
+    assertThat(owedIn(Files.createDirectories(out.resolve(part.replace('7', '8'))))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "kept/latest", "elsewhere"})
+  void soDoALinkToItAndAFolderAboveItsArchive(String part) throws Exception {
+    storeWithNote(new ArchiveFolder(out.resolve("kept")));
+    Files.createSymbolicLink(out.resolve("kept/latest"), Path.of("run-7"));
+    Files.createSymbolicLink(out.resolve("elsewhere"), Path.of("kept/run-7/muons"));
+    assertThat(owedIn(out.resolve(part))).containsExactly("block 0 of run 7");
+  }
+
+  private static List<String> owedIn(Path folder) throws IOException, InterruptedException {
+    return OwedManifests.of(folder, Volumes.local().mounts());
   }
 
   @Test
@@ -167,7 +180,7 @@ class ManifestTest {
     Mover mover = Mover.between(out, tape);
     assertThatThrownBy(mover::requireNoManifestsOwed).hasMessageContaining("block 0 of run 7");
 
-    FutureTask<List<String>> owed = new FutureTask<>(() -> BlockNotes.unattended(out));
+    FutureTask<List<String>> owed = new FutureTask<>(() -> owedIn(out));
     new Thread(owed).start();
     while (!owed.isDone()) {
       new BlockNotes(folder).attend();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.stream.LongStream;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Fragment;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Incomplete;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replay puts every archived event as it was, or fails and says which it didn't. */
 class ReplayTest {
@@ -203,6 +207,41 @@ class ReplayTest {
     assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
         .hasMessageContaining("subdetector 1 of event 3 has one value in");
     assertThat(client.admin().ledger(run).join().begun()).isZero();
+  }
+
+  @Test
+  void alsoIfEachEndsInItsOwnCrc() throws Exception {
+    for (byte value = 1; value <= 2; value++) {
+      ByteBuffer framed = ByteBuffer.allocate(5).order(ByteOrder.LITTLE_ENDIAN).put(value);
+      framed.putInt((int) Hdf5Layout.crc32Of(new byte[] {value}));
+      Batch batch = new Batch(new Batch.Key(7, "jets"), 0);
+      batch.add(
+          Events.event(
+              Events.whole(3, 2),
+              List.of(new Fragment(3, 0, framed.array()), new Fragment(3, 1, new byte[1]))));
+      new ArchiveFolder(out).store(batch);
+    }
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("subdetector 0 of event 3 has one value in");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tablesThatReadAsZerosAreNoEmptyFragments(boolean ofAnOldFile) throws Exception {
+    H5py.require();
+    Path file = Events.store(out, "jets", LongStream.range(1, 4), 2);
+    H5py.run(
+        out,
+        """
+        with h5py.File(next(folder.rglob('*.h5')), 'r+') as f:
+            for name in ('offset', 'length', 'crc32'):
+                f[name][...] = 0
+                if %s: del f[name].attrs['crc32']
+        """
+            .formatted(ofAnOldFile ? "True" : "False"));
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("damaged in " + file);
+    assertThatThrownBy(() -> H5py.fragments(out)).hasMessageContaining("damaged");
   }
 
   /** So no replay of event 1 can succeed in the one run and fail in the other. */

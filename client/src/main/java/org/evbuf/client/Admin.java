@@ -179,6 +179,9 @@ public interface Admin {
   /** The controller's map or, if it is down, the newest that a node has. */
   CompletableFuture<ClusterMap> map();
 
+  /** The map that this client goes by, which may be old. It asks a node only if it has none. */
+  CompletableFuture<ClusterMap> knownMap();
+
   /**
    * Asks the node at {@code host:port}, which need not be in a cluster. Like {@link #form} and
    * {@link #salvage}, it fails at once with {@code NO_MAJORITY} if nothing listens there.

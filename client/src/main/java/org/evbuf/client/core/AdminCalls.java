@@ -293,6 +293,11 @@ final class AdminCalls implements Admin {
     return context.call(() -> mapBy(context.deadlineMs()));
   }
 
+  @Override
+  public CompletableFuture<ClusterMap> knownMap() {
+    return context.call(() -> maps.known(context.deadlineMs()).thenApply(index -> index.map));
+  }
+
   private CompletableFuture<ClusterMap> mapBy(long deadlineMs) {
     return withFallback(
             deadlineMs,
