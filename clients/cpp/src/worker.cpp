@@ -35,7 +35,8 @@ struct Hold {
   Event event;
   std::optional<Action> verdict = std::nullopt;
   bool answered = false;
-  bool surplus = false;  // It found no slot, so the program hears nothing of it.
+  bool surplus = false;                    // It found no slot, so the program hears nothing of it.
+  Clock::time_point since = Clock::now();  // Its arrival, and then its handler's end.
 };
 
 // What the gateway is told: a word, a verdict, the token of a claim that is done with, or a stall.
@@ -198,7 +199,9 @@ class Worker::Loop {
     note_stall();
     if (Clock::now() - stalled_at_ < kStallsRemembered * stall_) tell(stall_);
     for (const auto& [token, hold] : holds_) {
-      commands += Command("EV.HOLDS", hold.run, hold.event, token).encoded();
+      const auto age = (Clock::now() - hold.since) / 1ms;
+      const char* const phase = hold.verdict ? "DECIDED" : "HELD";
+      commands += Command("EV.HOLDS", hold.run, hold.event, token, phase, age).encoded();
       // One that was refused must never act, and the program may have heard so already.
       if (hold.verdict && !hold.answered) tell(*hold.verdict);
     }
@@ -258,6 +261,7 @@ class Worker::Loop {
     if (verdict) {
       tell(*verdict);
       holds_.at(claim.token).verdict = std::move(verdict);
+      holds_.at(claim.token).since = Clock::now();
       give_up_at_ = deadline_in(news_link_.options().timeout);
       if (ended_) give_up(claim.token);
     } else {

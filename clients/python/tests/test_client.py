@@ -3,9 +3,11 @@
 The tests of the gateway module start one, and run these from the built wheel.
 """
 
+import gc
 import itertools
 import multiprocessing
 import os
+import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +42,32 @@ class ClientTest(unittest.TestCase):
     def put_event(self, event: int) -> None:
         self.client.put(self.run_number, event, 0, EVERY_BYTE)
         self.client.put(self.run_number, event, 1, b"")
+
+    def test_a_close_saves_the_buffer_while_a_finalizer_holds_the_writers_thread(self) -> None:
+        stuck, freed = threading.Event(), threading.Event()
+
+        class Garbage:
+            def __init__(self) -> None:
+                self.cycle = self
+
+            def __del__(self) -> None:
+                if threading.current_thread().name == "evbuf-writer":
+                    stuck.set()
+                    freed.wait()
+                elif not freed.is_set():
+                    Garbage()
+
+        writer = self.client.writer(self.run_number)
+        self.addCleanup(gc.set_threshold, *gc.get_threshold())
+        self.addCleanup(freed.set)
+        gc.set_threshold(1)
+        while not stuck.is_set():
+            Garbage()
+            stuck.wait(0.1)
+        for event in range(100):
+            writer.put(event, 0, b"")
+        writer.close()
+        self.assertEqual(self.client.ledger(self.run_number).begun, 100)
 
     def test_the_last_event_is_kept_in_a_stream_byte_for_byte(self) -> None:
         self.put_event(LAST_EVENT)

@@ -94,6 +94,7 @@ class Sender:
         self.reporting: list[tuple[Entry, Outcome]] = []
         self.progress = Wakeup()
 
+        self._arriving: list[Entry] = []
         self._held: OrderedDict[Entry, int] = OrderedDict()
         self._taken = 0
         self._unsent: deque[Entry] = deque()
@@ -124,16 +125,17 @@ class Sender:
             self._end()
 
     def rescue(self, give_up_at: float) -> None:
-        """Sends what has no outcome from the caller's thread, while `on_outcome` holds this one."""
+        """Sends what has no outcome from the caller's thread, while this one is held up."""
         self.has_rescuer = True
-        reporting = self.reporting
-        waiting = [*self._held, *self.inbox]
-        if not reporting or self.reporting is not reporting:
-            self.has_rescuer = False  # It has gone on, so the lists may have changed.
-            return
-        known = {entry for entry, _ in reporting}
+        # In the order of their way, so that none is missed if the thread goes on meanwhile.
+        inbox, arriving, held = list(self.inbox), list(self._arriving), list(self._held)
+        waiting = dict.fromkeys(held + arriving + inbox)
+        # Only this writer's thread may call `on_outcome`.
+        reports = self._on_outcome is None
+        known = set() if reports else {entry for entry, _ in self.reporting}
+        on_outcome = None if reports else lambda *_: None
         link = self._link.another(self._link.timeout_s / 3)
-        rescuer = Sender(link, self._run, lambda *_: None, self._failures, lambda: 0, self._log)
+        rescuer = Sender(link, self._run, on_outcome, self._failures, lambda: 0, self._log)
         rescuer._link.cluster = self._link.cluster
         rescuer._writer, rescuer._connections = self._writer, _RESCUERS_CONNECTION
         rescuer._given_up, self._given_up = self._given_up, 0
@@ -141,6 +143,7 @@ class Sender:
         rescuer.inbox += (replace(each, in_doubt=True) for each in waiting if each not in known)
         rescuer.give_up_at = give_up_at
         rescuer.run(puts_wait=False)
+        self.ended |= reports
 
     def _exchange(self, batch: list[Entry]) -> None:
         try:
@@ -221,11 +224,13 @@ class Sender:
 
     def _empty_inbox(self) -> None:
         with contextlib.suppress(IndexError):  # A put that meets a close takes its entry back.
-            for _ in range(len(self.inbox)):
-                entry = self.inbox.popleft()
-                self._held[entry] = self._taken
-                self._taken += 1
-                self._unsent.append(entry)
+            # In one step, so that a rescuer finds each entry wherever a finalizer stops this one.
+            self._arriving.extend(itertools.islice(iter(self.inbox.popleft, None), len(self.inbox)))
+        for entry in self._arriving:
+            self._held[entry] = self._taken
+            self._taken += 1
+            self._unsent.append(entry)
+        self._arriving = []
 
     def _take_batch(self) -> list[Entry]:
         batch = [self._unsent.popleft()]
@@ -336,7 +341,7 @@ class Sender:
                     self._on_outcome(entry.fragment, outcome)
                 except BaseException as error:
                     self._failures.add(entry.account, error)
-            elif outcome.answer is not Answer.SAVED:
+            elif outcome.answer is not Answer.SAVED and not self.ended:
                 self._failures.add(entry.account, Loss(*entry.fragment[:2], outcome))
             del self._held[entry]
             freed_bytes += entry.cost

@@ -2,12 +2,23 @@
 
 from __future__ import annotations
 
+import gc
 import sys
 import threading
+from collections import OrderedDict
 from collections.abc import Callable
 
 _SIGNAL_CHECK_S = 0.1
 _LONGEST_SLEEP_S = 3600
+
+# The collector's latest phase comes last. A callback in Python would swallow a Ctrl-C.
+_phases: OrderedDict[str, None] = OrderedDict(start=None, stop=None)
+gc.callbacks.append(_phases.move_to_end)  # type: ignore[arg-type]
+
+
+def finalizer_waits() -> bool:
+    """Any thread may be the one that collects garbage, and others run only if that has to wait."""
+    return list(_phases)[-1] == "start"
 
 
 def start_daemon(name: str, task: Callable[[], object]) -> threading.Thread:

@@ -9,7 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from evbuf._link import Link, checked
@@ -41,6 +41,12 @@ class _Hold:
     answered: bool = False
     surplus: bool = False
     """It found no slot, so the program hears nothing of it."""
+    since: float = field(default_factory=time.monotonic)
+    """Its arrival, and then its handler's end."""
+
+    def command(self) -> Command:
+        age = ("DECIDED" if self.verdict else "HELD", int((time.monotonic() - self.since) * 1000))
+        return ("EV.HOLDS", self.run, self.event, self.token, *age)
 
 
 def log_refusal(verdict: Action, outcome: Outcome) -> None:
@@ -196,7 +202,7 @@ class Worker:
     def _open(self) -> None:
         """Has the gateway take over all that is held, which an earlier loop may have claimed."""
         with self._lock:
-            held = [("EV.HOLDS", h.run, h.event, h.token) for h in self._holds.values()]
+            held = [hold.command() for hold in self._holds.values()]
             self._note_stall()
             recent = time.monotonic() - self._stalled_at < _STALLS_REMEMBERED * self._stall_s
             self._untold = [("STALLED", int(self._stall_s * 1000))] if recent else []
@@ -296,7 +302,8 @@ class Worker:
             if verdict is None:
                 self._forget(claim.token)
                 return True
-            self._holds[claim.token].verdict = verdict
+            hold = self._holds[claim.token]
+            hold.verdict, hold.since = verdict, time.monotonic()
             self._give_up_at = time.monotonic() + self._timeout_s
             self._tell(verdict.words)
             if self._ended:

@@ -17,7 +17,7 @@ from evbuf._failures import Failures
 from evbuf._link import Link
 from evbuf._log import LOG, BackgroundLog
 from evbuf._sender import Entry, OnOutcome, Sender
-from evbuf._threads import start_daemon
+from evbuf._threads import finalizer_waits, start_daemon
 from evbuf._values import Answer, Fragment, RefusedError
 
 if TYPE_CHECKING:
@@ -121,8 +121,8 @@ class Writer:
     def close(self) -> None:
         """Keeps trying until the timeout. Fragments that are left then end in `UNKNOWN`.
 
-        If `on_outcome` holds the writer's thread up, this one sends the rest. If that lasts past
-        the timeout, it raises `RefusedError`, as `on_outcome` has not heard of them.
+        If `on_outcome` or a finalizer holds the writer's thread up, this one sends the rest. If
+        `on_outcome` has not heard of them by the timeout, it raises `RefusedError`.
         """
         if self._process != os.getpid():
             return  # The fragments are the parent's to send.
@@ -135,7 +135,7 @@ class Writer:
         while not sender.progress.wait_for(lambda: sender.ended, _HELD_UP_S):
             if sender.settled > settled:
                 settled = sender.settled
-            elif sender.reporting and not sender.has_rescuer:
+            elif (sender.reporting or finalizer_waits()) and not sender.has_rescuer:
                 sender.rescue(max(give_up_at, time.monotonic() + _HELD_UP_S))
             elif time.monotonic() >= give_up_at + _HELD_UP_S or sys.is_finalizing():
                 self._raise_held_up()

@@ -36,8 +36,13 @@ public interface RemoteLoop {
   /** How often the worker must be heard. */
   Duration heartbeat();
 
-  /** Holds a claim that the worker got through an earlier loop. Do so before it is first heard. */
-  CompletableFuture<Void> adopt(long run, long event, long token);
+  /**
+   * Holds a claim that the worker got through an earlier loop. Do so before it is first heard.
+   *
+   * @param age since the claim came, or since its verdict if it is {@code decided}. The longest
+   *     hold counts from then
+   */
+  CompletableFuture<Void> adopt(long run, long event, long token, Duration age, boolean decided);
 
   /** The worker has just shown that it lives. The renewals that are due go out. */
   void heard();

@@ -3,6 +3,7 @@ package org.evbuf.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufException;
@@ -73,11 +74,16 @@ final class LoopCommands {
     long run = arguments.run();
     long event = arguments.event("event");
     long token = arguments.token();
+    String phase = arguments.remaining() > 0 ? arguments.keyword() : "";
+    if (!List.of("", "HELD", "DECIDED").contains(phase)) {
+      throw new EvbufException(Answer.INVALID, "HELD or DECIDED must follow the token");
+    }
+    Duration age = phase.isEmpty() ? Duration.ZERO : duration(phase, arguments);
     arguments.end();
     RelayedLoop relayed = session.loop();
     return relayed
         .loop
-        .adopt(run, event, token)
+        .adopt(run, event, token, age, phase.equals("DECIDED"))
         .thenApply(
             held -> {
               relayed.count(token, ClaimedEvents.CLAIM_BYTES);

@@ -126,7 +126,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               CLAIM,
               Overlap.NONE,
               LoopCommands::work),
-          of("EV.HOLDS run event token", ACT, Overlap.RENEWALS, LoopCommands::holds),
+          of(
+              "EV.HOLDS run event token [HELD|DECIDED ms]",
+              ACT,
+              Overlap.RENEWALS,
+              LoopCommands::holds),
           of("EV.NEXT", CLAIM, Overlap.NONE, LoopCommands::next),
           of(
               "EV.TELL loop ALIVE|STOP|STALLED ms|DONE token|command run event token"

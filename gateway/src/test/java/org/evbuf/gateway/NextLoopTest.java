@@ -39,7 +39,9 @@ class NextLoopTest {
       gateway.hearUntil("EV.TELL 2 EV.GIVEBACK 1 2 2");
       gateway.endLoop();
       assertThat(gateway.hearUntil("EV.TELL 3 ALIVE"))
-          .contains("EV.HOLDS 1 2 2", "EV.TELL 3 EV.GIVEBACK 1 2 2");
+          .contains("EV.TELL 3 EV.GIVEBACK 1 2 2")
+          .anyMatch(told -> told.matches("EV.HOLDS 1 1 1 HELD [1-9]\\d*"))
+          .anyMatch(told -> told.matches("EV.HOLDS 1 2 2 DECIDED \\d+"));
       gateway.answer(2, "+OK");
       gateway.hearUntil("EV.TELL 3 DONE 2");
       assertThat(worker.lines("outcome")).isEmpty();

@@ -46,8 +46,6 @@ final class PendingVerdict {
 
   /** The future completes after the lease's last renewal has been answered. */
   CompletableFuture<Answered> send(boolean awaited) {
-    // The longest hold is there for a handler that hangs, and this one has ended.
-    shared.leases.holdFrom(lease, shared.context.nowMs());
     sendOnce(awaited);
     return answered;
   }

@@ -35,6 +35,10 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
     boolean adopted;
     boolean begun;
     boolean decided;
+
+    /** Known only if the verdict went to an earlier loop. */
+    long decidedMs = Long.MAX_VALUE;
+
     @Nullable Outcome rejection;
 
     Hold(Lease lease) {
@@ -77,23 +81,30 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   }
 
   @Override
-  public CompletableFuture<Void> adopt(long run, long event, long token) {
+  public CompletableFuture<Void> adopt(
+      long run, long event, long token, Duration age, boolean decided) {
     return context.call(
         () ->
             shared
                 .runs
                 .find(run, context.deadlineMs())
                 .thenAccept(
-                    placement -> adopt(placement.groupOf(event, token), bare(run, event, token))));
+                    placement ->
+                        adopt(
+                            placement.groupOf(event, token),
+                            bare(run, event, token),
+                            context.nowMs() - PendingClaim.ms(age),
+                            decided)));
   }
 
-  private void adopt(int group, Grant grant) {
+  private void adopt(int group, Grant grant, long sinceMs, boolean decided) {
     if (slots.isFull()) {
       throw ClientContext.invalid("a loop holds three claims a slot at most");
     } else if (!abandoned && !holds.containsKey(grant.token())) {
       int leaseMs = (int) slots.leaseLength.at(context.nowMs()).toMillis();
       Lease lease = shared.leases.adopt(group, grant, leaseMs);
-      slots.adopt(lease);
+      slots.adopt(lease, sinceMs);
+      holdOf(lease).decidedMs = decided ? sinceMs : Long.MAX_VALUE;
       holdOf(lease).adopted = true;
       holdOf(lease).begun = true;
     }
@@ -189,7 +200,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   private void decide(Hold hold, Verdict verdict) {
     if (!hold.decided) {
       hold.decided = true;
-      slots.decide(hold.lease, verdict, hold.adopted);
+      slots.decide(hold.lease, verdict, hold.adopted, Math.min(hold.decidedMs, context.nowMs()));
     }
   }
 

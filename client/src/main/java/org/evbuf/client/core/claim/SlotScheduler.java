@@ -191,18 +191,24 @@ final class SlotScheduler {
     }
   }
 
-  /** Holds a claim whose handler has begun already. */
-  void adopt(Lease lease) {
+  /** Holds a claim whose handler has begun already, and whose longest hold counts from then. */
+  void adopt(Lease lease, long sinceMs) {
     noteSuspect(lease);
     hold(lease);
     slots.take(lease, context.nowMs());
-    shared.leases.hold(lease, PendingClaim.ms(options.longestHold()));
+    lease.longestHoldMs = PendingClaim.ms(options.longestHold());
+    shared.leases.holdFrom(lease, sinceMs);
+  }
+
+  void decide(Lease lease, Verdict verdict, boolean inDoubt) {
+    decide(lease, verdict, inDoubt, context.nowMs());
   }
 
   /**
    * @param inDoubt whether it may have been sent before
+   * @param sinceMs when the handler ended
    */
-  void decide(Lease lease, Verdict verdict, boolean inDoubt) {
+  void decide(Lease lease, Verdict verdict, boolean inDoubt, long sinceMs) {
     lease.dropFragments();
     OptionalLong tookMs = slots.vacate(lease, context.nowMs());
     if (tookMs.isEmpty()) {
@@ -218,7 +224,8 @@ final class SlotScheduler {
       letGo(lease);
       return;
     }
-    long sinceMs = context.nowMs();
+    // The longest hold is there for a handler that hangs, and this one has ended.
+    shared.leases.holdFrom(lease, sinceMs);
     PendingVerdict pending =
         new PendingVerdict(
             shared,

@@ -118,9 +118,27 @@ class RemoteLoopTest implements RemoteLoop.Relay {
   }
 
   @Test
+  void anAdoptedClaimIsRenewedOnlyForTheRestOfItsLongestHold() {
+    Duration age = WorkOptions.of(Queue.READY, 4).longestHold().minusSeconds(1);
+    cluster.loop.await(loop.adopt(FakeCluster.RUN, 0, 99, age, false));
+    heardFor(1_500);
+    assertThat(cluster.actions).extracting(Action::kind).containsOnly(Action.Kind.RENEW);
+    cluster.actions.clear();
+    heardFor(2 * LEASE_MS);
+    assertThat(cluster.actions).isEmpty();
+  }
+
+  private void heardFor(int ms) {
+    for (int passed = 0; passed < ms; passed += STEP_MS) {
+      loop.heard();
+      cluster.loop.pass(STEP_MS);
+    }
+  }
+
+  @Test
   void aSuspectWaitsUntilTheAdoptedClaimsHaveEnded() {
     cluster.suspects.add(1L);
-    cluster.loop.await(loop.adopt(FakeCluster.RUN, 0, 99));
+    cluster.loop.await(loop.adopt(FakeCluster.RUN, 0, 99, Duration.ZERO, false));
     loop.heard();
     cluster.node(1).offer(1);
     cluster.loop.pass(3_000);
