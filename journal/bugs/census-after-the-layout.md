@@ -10,8 +10,8 @@ Status: fixed
 
 **Fix.** The question goes ahead of each report, in the same packet, and has no timer of its own. The controller counts as the question arrives, and sends that count once a round has confirmed it.
 
-**What is left.** If that answer is lost, the next counts the new group too. The node then waits as before, which is safe, and the status names the dead node.
+At first a lost answer was followed by one that counted the new group too. The controller's owner now repeats its first count. [A new owner can't](census-dies-with-the-controllers-owner.md).
 
 **Cost.** None.
 
-**Tests.** `YoungGroupScenarioTest.aRebootedNodeWaitsForNobodyInAGroupThatItsOwnReportBroughtAbout`.
+**Tests.** `YoungGroupScenarioTest.aRebootedNodeWaitsForNobodyInAGroupThatItsOwnReportBroughtAbout` and `norDoesOneThatMissedTheControllersFirstAnswers`.

@@ -1,6 +1,8 @@
 package org.evbuf.server.cluster;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.server.peer.PeerMessage;
@@ -20,6 +22,9 @@ public final class GroupCensus {
   private final PeerTable peers;
   private final Restart restart;
   private final Replicas replicas;
+
+  /** By node: the first confirmed count of its last start, since an answer may be lost. */
+  private final Map<Long, PeerMessage.GroupCount> given = new HashMap<>();
 
   public GroupCensus(long boot, PeerTable peers, Restart restart, Replicas replicas) {
     this.boot = boot;
@@ -45,7 +50,11 @@ public final class GroupCensus {
   }
 
   public void onAsk(long from, PeerMessage.CountGroups ask) {
-    answerIfController(ask.boot(), count -> peers.send(from, count));
+    answerIfController(ask.boot(), count -> peers.send(from, firstFor(from, count)));
+  }
+
+  private PeerMessage.GroupCount firstFor(long node, PeerMessage.GroupCount count) {
+    return given.merge(node, count, (first, later) -> first.boot() == later.boot() ? first : later);
   }
 
   public void onCount(PeerMessage.GroupCount count) {

@@ -9,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
@@ -18,6 +19,7 @@ import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that hit a group just as it is laid out for a node that has joined. */
 class YoungGroupScenarioTest {
@@ -147,6 +149,58 @@ class YoungGroupScenarioTest {
   @ValueSource(ints = {0, 125, 250, 375})
   void aRebootedNodeWaitsForNobodyInAGroupThatItsOwnReportBroughtAbout(int laterMs) {
     start(1);
+    layOutOnTheReportOfARebootedNode(laterMs);
+    nodeOf(record().target().get(1)).kill();
+
+    scenario.awaitThat("the group has an owner", () -> scenario.cluster.ownerOf(group).isPresent());
+  }
+
+  @Test
+  void norDoesOneThatMissedTheControllersFirstAnswers() {
+    start(1);
+    Runnable mend = dropCounts();
+    layOutOnTheReportOfARebootedNode(0);
+    SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    SimNode second = nodeOf(record().target().get(1));
+    (second == controller ? nodeOf(record().target().get(2)) : second).kill();
+    scenario.pass(1_000);
+    mend.run();
+
+    scenario.awaitThat("the group has an owner", () -> scenario.cluster.ownerOf(group).isPresent());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/census-dies-with-the-controllers-owner.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatMissedThemUntilTheControllersOwnerRestarted() {
+    start(1);
+    Runnable mend = dropCounts();
+    layOutOnTheReportOfARebootedNode(0);
+    nodeOf(record().target().get(1)).kill();
+    List<SimNode> voters =
+        scenario.cluster.holdersOf(ClusterMap.CONTROLLER).stream().filter(SimNode::up).toList();
+    voters.forEach(SimNode::kill);
+    mend.run();
+    voters.forEach(SimNode::start);
+    scenario.pass(30_000);
+
+    assertThat(scenario.awaited()).isEmpty();
+  }
+
+  private Runnable dropCounts() {
+    return scenario
+        .simulation
+        .network()
+        .distort(
+            packet ->
+                packet.with(
+                    packet.messages().stream()
+                        .filter(message -> !(message instanceof PeerMessage.GroupCount))
+                        .toList()));
+  }
+
+  private void layOutOnTheReportOfARebootedNode(int laterMs) {
     SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
     List<SimNode> voters = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
     voters.stream().filter(node -> node != controller).forEach(SimNode::kill);
@@ -162,9 +216,6 @@ class YoungGroupScenarioTest {
     voters.forEach(SimNode::start);
     passUntil(() -> scenario.cluster.map().groups().size() > group);
     assertThat(nodeOf(record().target().get(0))).isEqualTo(added);
-    nodeOf(record().target().get(1)).kill();
-
-    scenario.awaitThat("the group has an owner", () -> scenario.cluster.ownerOf(group).isPresent());
   }
 
   /** Two nodes that have just joined, and hold nothing else, lose their disks. */
