@@ -9,10 +9,8 @@ The group's events were in no ledger, and no gap said so.
 
 **Cause.** Gaps were taken once, from the heir's log and its map.
 
-**Fix.** The owner adds a gap for each run that turns up, open or closed, until a map shows the salvage.
+**First fix.** The owner added a gap for each run that turned up, until a map showed the salvage. So a run that was opened just after the salvage got a needless gap.
 
-**What is left.** A run that is opened just after the salvage gets a needless gap, if the owner hears of it no later than of that map.
+**Fix.** An heir [is named in the controller's map first](salvage-gives-no-account-of-runs-it-never-heard-of.md), and the naming ends the group's earlier generations. So the map that it starts from has every run that can have lost events, and the first rule is gone.
 
-**Since then,** an heir [gets the controller's map first](salvage-gives-no-account-of-runs-it-never-heard-of.md).
-
-**Test.** `ForgottenRunScenarioTest.anHeirThatNeverHeardOfARunHasAGapInIt`.
+**Tests.** `ForgottenRunScenarioTest.anHeirThatNeverHeardOfARunHasAGapInIt` and `aRunThatIsOpenedJustAfterTheNamingHasNoGap`.

@@ -12,8 +12,8 @@ and the status showed a repair that never ended. [The fix of drains](drain-leave
 **Fix.** The owner counts a voter that lacks only what all lack, as it already did for handovers. The status and the metrics take that count as it is. `cluster wait` ends, and names the events, since a restart keeps damaged copies.
 It still fails while a node that keeps one is being drained.
 
-**Left.** The bytes that a repair has to go still include the unreadable ones.
+At first the bytes that a repair has to go still included the unreadable ones, so the nodes were shown as repairing for good. They no longer do.
 
 **Cost.** None found.
 
-**Tests.** `NodeCommandsTest.nodesMayBeRestartedInTurnBesideAnUnreadableFragment` failed before.
+**Tests.** `NodeCommandsTest.nodesMayBeRestartedInTurnBesideAnUnreadableFragment` and `LostPayloadScenarioTest.itIsNotCountedAmongTheBytesToRepair` failed before.

@@ -24,6 +24,7 @@ final class Findings {
         facts.runs().stream().filter(run -> !readouts.isHeldUp(run)).toList();
     boolean groupsStopped = facts.groups().stoppedShare() > 0;
     cluster.histories();
+    salvage.supersededNodes();
     cluster.majorities();
     salvage.silentSurvivors();
     salvage.runsLackingJudges();

@@ -56,6 +56,23 @@ final class SalvageFindings {
             .toList();
   }
 
+  void supersededNodes() {
+    List<String> nodes = nodesOf(where(state -> state.stage() == Stage.SUPERSEDED));
+    if (!nodes.isEmpty()) {
+      found.add(
+          Finding.acute(
+                  "superseded",
+                  nodes.size(),
+                  "%s %s stopped serving, as a client knows of a salvage of the controller that %s missed"
+                      .formatted(
+                          named("node", nodes),
+                          verb(nodes.size(), "has", "have"),
+                          verb(nodes.size(), "it", "they")),
+                  "Don't salvage again. Mend the links to the survivors of that salvage, or start them. If none is left, restart the clients and then these nodes.")
+              .about(nodes));
+    }
+  }
+
   void silentSurvivors() {
     List<Replica> heirs = where(state -> !state.silent().isEmpty());
     List<String> nodes =

@@ -29,6 +29,14 @@ class SalvageFindingsTest {
   }
 
   @Test
+  void soIsANodeThatAClientOfALaterSalvageHasStopped() {
+    assertFinding(
+        findings(Stage.SUPERSEDED),
+        "node buffer3:7400 has stopped serving, as a client knows of a salvage",
+        "Don't salvage again");
+  }
+
+  @Test
   void aDiskThatIsKeptIsToBeDumped() {
     ModelCluster cluster = new ModelCluster(5);
     cluster.unheard.add(

@@ -26,7 +26,9 @@ public record SalvageState(Stage stage, List<Long> silent, long logTimeMs) {
     /** It keeps them until they are dumped, as the group may lack some. */
     SET_ASIDE,
     /** It is the heir, and refuses puts until other nodes have copied it. */
-    UNCOPIED
+    UNCOPIED,
+    /** A client has told its node of a salvage of the controller, so it takes no part. */
+    SUPERSEDED
   }
 
   /** Whether the replica has events, though its log is blank. */

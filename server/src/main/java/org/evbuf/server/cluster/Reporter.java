@@ -263,7 +263,7 @@ public final class Reporter {
         putDelay.longestMs(),
         longestWaitMs(owned, Queue.READY),
         longestWaitMs(owned, Queue.KEPT),
-        payloads(true).mapToLong(Payloads::lackingBytes).sum(),
+        payloads(true).mapToLong(Payloads::pendingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
         settings.warming().getAsBoolean(),

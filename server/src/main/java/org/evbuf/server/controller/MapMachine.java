@@ -105,13 +105,6 @@ public final class MapMachine extends Item implements StateMachine {
     return map.node(node).filter(ClusterMap.Node::missedSalvage).isPresent();
   }
 
-  /** For a node's own record in its cache, once it will never pass that on again. */
-  public void shutOut(ClusterMap.Node self) {
-    MapEdit edit = MapEdit.of(map);
-    edit.nodes().add(self.shutOut());
-    edit(MapEdit.CODEC.encode(edit));
-  }
-
   public boolean isOut(long node) {
     return out.contains(node);
   }

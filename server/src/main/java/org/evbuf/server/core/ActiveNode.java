@@ -119,7 +119,6 @@ final class ActiveNode implements NodeState {
   /** Its identity and the start of its log are durable, so it may speak and append. */
   private boolean started;
 
-  private boolean shutOutRecorded;
   private long ticks;
   private long seenSyncs;
   private long wroteAtTick;
@@ -387,7 +386,7 @@ final class ActiveNode implements NodeState {
     transfers.tick();
     repair.tick();
     succession.tick();
-    salvages.tick();
+    salvages.tick(returnCheck.knowsOfLaterLineage());
     scrubber.tick();
     rereader.tick();
     if (surveyDue) {
@@ -437,7 +436,7 @@ final class ActiveNode implements NodeState {
       long unreadMs = Math.max(environment.scheduler().unreadMs(), load.putWaitMs());
       for (OwnerState owner : replicas.ownerStates()) {
         owner.followMap();
-        owner.runTimers(unreadMs);
+        owner.runTimers(unreadMs, !returnCheck.underWay());
       }
     }
     if (ticks % 4 == 0) {
@@ -455,7 +454,10 @@ final class ActiveNode implements NodeState {
   @Override
   public NodeState flush() {
     if (packets.excluded()) {
-      return (packets.shutOut() && !recordShutOut()) || store.writing() ? this : becomeUntrusted();
+      if (packets.shutOut()) {
+        store.recordShutOut();
+      }
+      return store.writing() ? this : becomeUntrusted();
     }
     if (started) {
       advance();
@@ -535,25 +537,15 @@ final class ActiveNode implements NodeState {
     compactor.step();
   }
 
-  /** After a restart it may reach no current node. Says whether the record is durable. */
-  private boolean recordShutOut() {
-    if (!cachedMap.missedSalvage(peers.selfId())) {
-      cachedMap.shutOut(
-          new ClusterMap.Node(peers.selfId(), settings.address(), settings.zone(), false));
-      checkpointer.request(() -> shutOutRecorded = true);
-    }
-    if (!shutOutRecorded) {
-      checkpointer.runIfDue();
-      writeIfDue();
-    }
-    return shutOutRecorded;
-  }
-
   private NodeState becomeUntrusted() {
     requests.closeAll();
     if (packets.declaredLost()) {
       return UntrustedNode.declaredLost(
-          environment, peers.selfId(), cachedMap.map(), packets.shutOut());
+          environment,
+          cachedMap.map().clusterId(),
+          peers.selfId(),
+          cachedMap.map(),
+          packets.shutOut());
     }
     CoverageMark.DISK_ROLLED_BACK.reached();
     LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");

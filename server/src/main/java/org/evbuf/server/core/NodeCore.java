@@ -85,16 +85,25 @@ public final class NodeCore implements Link.Listener {
     } catch (DamagedDiskException e) {
       CoverageMark.DISK_DAMAGED.reached();
       LOG.warn("this disk can't be trusted: {}", e.getMessage());
-      return new UntrustedNode(
-          environment,
-          root.clusterId(),
-          root.nodeId(),
-          state.recovery.highestSequence(),
-          state.map.map());
+      return state.recovery.shutOut()
+          ? shutOut(environment, root, state)
+          : new UntrustedNode(
+              environment,
+              root.clusterId(),
+              root.nodeId(),
+              state.recovery.highestSequence(),
+              state.map.map());
     }
-    return state.map.missedSalvage(root.nodeId())
-        ? UntrustedNode.declaredLost(environment, root.nodeId(), state.map.map(), true)
+    // Format 12 recorded it in the node's map.
+    return state.recovery.shutOut() || state.map.missedSalvage(root.nodeId())
+        ? shutOut(environment, root, state)
         : new ActiveNode(environment, root.nodeId(), state);
+  }
+
+  private static NodeState shutOut(
+      NodeEnvironment environment, Superblock root, RecoveredState state) {
+    return UntrustedNode.declaredLost(
+        environment, root.clusterId(), root.nodeId(), state.map.map(), true);
   }
 
   @Override

@@ -98,8 +98,8 @@ final class UntrustedNode implements NodeState {
 
   /** It is {@code shutOut} if a node of a later lineage has said so. */
   static UntrustedNode declaredLost(
-      NodeEnvironment environment, long id, ClusterMap map, boolean shutOut) {
-    UntrustedNode node = new UntrustedNode(environment, map.clusterId(), id, 0, map);
+      NodeEnvironment environment, long clusterId, long id, ClusterMap map, boolean shutOut) {
+    UntrustedNode node = new UntrustedNode(environment, clusterId, id, 0, map);
     node.onDeclaredLost(shutOut);
     return node;
   }
@@ -126,6 +126,10 @@ final class UntrustedNode implements NodeState {
       answerReturnCheck(packet);
     } else if (packet.messages().contains(new PeerMessage.DeclaredLost())) {
       onDeclaredLost(later);
+      if (later) {
+        // After a restart it may reach no current node.
+        environment.emptyState().recovery.recordShutOut();
+      }
     } else {
       for (PeerMessage message : packet.messages()) {
         if (message instanceof PeerMessage.Rejoin leave && !mayRejoin && !stillKeeps(leave)) {

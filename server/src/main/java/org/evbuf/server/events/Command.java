@@ -148,6 +148,13 @@ public sealed interface Command {
   @Tag(71)
   record MarkOutOfReach(Payloads.Wanted payloads) implements Command {}
 
+  /**
+   * As {@link MarkOutOfReach}, but too few answered to show any damage: the voters that saved these
+   * payloads may all be silent or gone.
+   */
+  @Tag(72)
+  record MarkUnheard(Payloads.Wanted payloads) implements Command {}
+
   /** Every survivor of a salvage has denied having these payloads, so their fragments go. */
   @Tag(106)
   record DropDenied(Payloads.Wanted payloads) implements Command {}
@@ -156,11 +163,13 @@ public sealed interface Command {
   @Tag(107)
   record EndSalvage() implements Command {}
 
-  /** The run may be older than the last salvage, whose heir had never heard of it. */
+  /**
+   * Before format 13: the run may be older than the last salvage, whose heir had not heard of it.
+   */
   @Tag(118)
   record AddGap(Placement placement, int slot) implements Command {}
 
-  /** The controller knows of the last salvage, so the runs that it opens from now on are newer. */
+  /** Before format 13: no {@link AddGap} follows. It changes nothing. */
   @Tag(119)
   record EndGaps() implements Command {}
 

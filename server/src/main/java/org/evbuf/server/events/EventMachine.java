@@ -258,14 +258,14 @@ public final class EventMachine implements StateMachine {
       index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
     } else if (command instanceof Command.MarkOutOfReach away) {
       index.payloads.mark(runOf(away.payloads().run()), away.payloads(), LossMark.OUT_OF_REACH);
+    } else if (command instanceof Command.MarkUnheard unheard) {
+      index.payloads.mark(runOf(unheard.payloads().run()), unheard.payloads(), LossMark.UNHEARD);
     } else if (command instanceof Command.DropDenied denied) {
       index.salvage.drop(denied.payloads());
     } else if (command instanceof Command.EndSalvage) {
       index.salvage.end();
     } else if (command instanceof Command.AddGap missed) {
       index.salvage.addWholeGap(group, missed);
-    } else if (command instanceof Command.EndGaps) {
-      index.salvage.endGaps();
     } else if (command instanceof Command.Forget forget) {
       CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());

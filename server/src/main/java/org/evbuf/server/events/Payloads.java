@@ -74,6 +74,7 @@ public final class Payloads {
   private long lackingEndBytes;
   private long lostBytes;
   private long lostOnAllBytes;
+  private long unheardBytes;
   private long lackingDigest;
   private long damagedFragments;
   private boolean onlyReplica;
@@ -101,7 +102,12 @@ public final class Payloads {
     return lackingBytes;
   }
 
-  /** About how much the copies of those will leave unused, at the ends of segments. */
+  /** What a repair has yet to fetch. That leaves out the payloads that no copy can be read of. */
+  public long pendingBytes() {
+    return lackingBytes - Math.max(lostBytes - unheardBytes, onlyReplica ? damaged.bytes() : 0);
+  }
+
+  /** About how much the copies of all that it lacks will leave unused, at the ends of segments. */
   public long lackingEndBytes() {
     return lackingEndBytes;
   }
@@ -126,10 +132,22 @@ public final class Payloads {
     return lostBytes > 0 || fetchedAtLastLost > savedFetchedBytes;
   }
 
-  /** A few of the events of which it lacks a payload. */
+  /** Whether it lacks a payload whose holders may merely be silent. */
+  public boolean lacksUnheard() {
+    return unheardBytes > 0;
+  }
+
+  /** A few of the events of which it lacks a payload, other than such a one. */
   public List<NodeReport.EventId> lackingEvents(int most) {
+    if (unheardBytes == lackingBytes) {
+      return List.of();
+    }
     return lacking
         .events()
+        .filter(
+            event ->
+                IntStream.range(0, event.subdetectors)
+                    .anyMatch(each -> event.lacks(each) && !unheard(event, each)))
         .limit(most)
         .map(event -> new NodeReport.EventId(event.run.number, event.number))
         .sorted(
@@ -212,6 +230,7 @@ public final class Payloads {
       LossMark mark = event.lossMark(subdetector);
       lostBytes += mark != LossMark.NONE ? (long) sign * length : 0;
       lostOnAllBytes += mark == LossMark.LOST ? (long) sign * length : 0;
+      unheardBytes += mark == LossMark.UNHEARD ? (long) sign * length : 0;
       lackingDigest += sign * digestOf(event) * weightOf(subdetector);
     }
   }
@@ -251,10 +270,15 @@ public final class Payloads {
     return event.lacks(subdetector) && !event.markedLost(subdetector);
   }
 
+  private static boolean unheard(Event event, int subdetector) {
+    return event.lossMark(subdetector) == LossMark.UNHEARD;
+  }
+
   boolean seemsLost(Event event, int subdetector) {
     return uncached(event, subdetector)
         && !awaitsSurvivor(event, subdetector)
-        && (onlyReplica || event.deniedFetches >= DENIALS_UNTIL_DAMAGED);
+        && (onlyReplica
+            || (event.deniedFetches >= DENIALS_UNTIL_DAMAGED && !unheard(event, subdetector)));
   }
 
   /** Whether all of the event's payloads are at hand. */

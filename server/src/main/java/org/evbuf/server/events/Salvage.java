@@ -11,7 +11,6 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Incomplete;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
@@ -20,6 +19,7 @@ import org.evbuf.server.store.Item;
  * What a group's replicated state has of its salvages: who survived the last, and what they cost.
  */
 public final class Salvage extends Item {
+  /** {@code mayLackGaps} is unused since format 13. */
   private record Saved(boolean open, List<Long> survivors, long salvagedMs, boolean mayLackGaps) {}
 
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
@@ -65,9 +65,12 @@ public final class Salvage extends Item {
     return saved.survivors;
   }
 
-  /** The heir calls it, before its state starts the new generation. */
+  /**
+   * The heir calls it, before its state starts the new generation. The map names the heir, which
+   * ends the earlier generations, so it has every run that they can have held.
+   */
   public void begin(int group, List<Long> survivors, ClusterMap map, long nowMs) {
-    save(new Saved(true, survivors, nowMs, true));
+    save(new Saved(true, survivors, nowMs, false));
     index.payloads.repairAll();
     Queries queries = new Queries(index);
     Stream.concat(
@@ -109,38 +112,10 @@ public final class Salvage extends Item {
     }
   }
 
-  /**
-   * The heir's map may have been stale. So until a map shows the group in this generation, each run
-   * that turns up counts as older than the salvage. The owner proposes these before it learns the
-   * map's runs.
-   */
-  public List<Command> gapsDueBy(
-      ClusterMap map, int group, Predicate<Membership> ofThisGeneration) {
-    if (!saved.mayLackGaps || group >= map.groups().size()) {
-      return List.of();
-    }
-    Queries queries = new Queries(index);
-    Stream<Command> gaps =
-        map.runs().stream()
-            .filter(record -> !queries.closed(record.run()))
-            .flatMap(record -> Stream.ofNullable(RunConfig.of(map, record, group)))
-            .flatMap(
-                config ->
-                    config
-                        .heldSlots()
-                        .filter(slot -> gapsOf(config.run()).noneMatch(gap -> gap.slot() == slot))
-                        .mapToObj(slot -> new Command.AddGap(config.placement(), slot)));
-    boolean shown = ofThisGeneration.test(map.groups().get(group).members());
-    return (shown ? Stream.concat(gaps, Stream.of(new Command.EndGaps())) : gaps).toList();
-  }
-
+  /** Only logs from before format 13 have that command. */
   void addWholeGap(int group, Command.AddGap missed) {
     index.snapshot.touch(
         set(new Gap(group, saved.salvagedMs, 0, 0, missed.placement(), missed.slot())));
-  }
-
-  void endGaps() {
-    save(new Saved(saved.open, saved.survivors, saved.salvagedMs, false));
   }
 
   private void addGaps(int group, RunConfig config) {
@@ -174,7 +149,7 @@ public final class Salvage extends Item {
   }
 
   void end() {
-    save(new Saved(false, saved.survivors, saved.salvagedMs, saved.mayLackGaps));
+    save(new Saved(false, saved.survivors, saved.salvagedMs, false));
   }
 
   private void save(Saved next) {

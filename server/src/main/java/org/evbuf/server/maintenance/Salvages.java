@@ -68,12 +68,15 @@ public final class Salvages {
         .removeIf(group -> !(replicas.get(group) instanceof EventReplica own && own.outdated()));
   }
 
-  public void tick() {
+  /** {@code superseded} says that the node knows of a later lineage than its own. */
+  public void tick(boolean superseded) {
     forgetDumpsOfCurrentReplicas();
     polls.values().removeIf(poll -> !poll.owner.lasts() || !poll.owner.replica.gathering());
     for (EventReplica replica : replicas.ofEvents()) {
       if (replica.outdated()) {
         tickOutdated(replica);
+      } else if (superseded) {
+        replica.setSalvageState(new SalvageState(Stage.SUPERSEDED, List.of(), 0));
       } else {
         OwnerState owner =
             replica.events().lastSalvage().open() ? replicas.ownerState(replica) : null;

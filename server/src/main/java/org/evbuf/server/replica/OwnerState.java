@@ -34,7 +34,6 @@ import org.evbuf.server.events.Timers;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.RaftLog;
@@ -467,7 +466,6 @@ public final class OwnerState {
         && !replica.events().awaitsMap()) {
       mapVersion = cachedMap.map().version();
       runsWait = false;
-      proposeGaps();
       for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {
         if (endedHere(record)) {
           continue;
@@ -489,15 +487,6 @@ public final class OwnerState {
         mapVersion = 0;
       }
     }
-  }
-
-  private void proposeGaps() {
-    long start = Generation.start(Generation.ofTerm(replica.term())).index();
-    replica
-        .events()
-        .lastSalvage()
-        .gapsDueBy(cachedMap.map(), replica.group, members -> members.index() >= start)
-        .forEach(command -> propose(command, reply -> {}));
   }
 
   /** Whether the run is closed, and the group has nothing left of it that a change could affect. */
@@ -549,26 +538,29 @@ public final class OwnerState {
         || !holders.foundOutOfReach()) {
       return;
     }
-    Payloads.Wanted lost =
-        payloads.nextUnmarked(
-            onAll ? LossMark.LOST : LossMark.OUT_OF_REACH, store.sizes().stepEvents());
+    LossMark ofSome = holders.foundUnheard() ? LossMark.UNHEARD : LossMark.OUT_OF_REACH;
+    LossMark mark = onAll ? LossMark.LOST : ofSome;
+    Payloads.Wanted lost = payloads.nextUnmarked(mark, store.sizes().stepEvents());
     if (lost != null) {
       timersUnderWay++;
-      propose(
-          onAll ? new Command.MarkLost(lost) : new Command.MarkOutOfReach(lost),
-          reply -> timersUnderWay--);
+      propose(mark.commandFor(lost), reply -> timersUnderWay--);
     }
   }
 
-  /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
-  public void runTimers(long unreadMs) {
+  /**
+   * Proposes what is due.
+   *
+   * @param unreadMs for how long clients' calls may have been lying unread
+   * @param takesCalls if the node doesn't, that is a lapse in this owner's service
+   */
+  public void runTimers(long unreadMs, boolean takesCalls) {
     NodeHealth health = health();
     followCredit(health);
     holders.tick();
     indexCredit.age(replica.log());
     ordinaryRoom.age(replica.log());
     grants.tick(run -> health.nearlyFull() || hasUsedItsShare(run));
-    if (timersUnderWay > 0 || !takesCommand()) {
+    if (!takesCalls || timersUnderWay > 0 || !takesCommand()) {
       return;
     }
     markLostPayloads();

@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a disk at start-up, writing nothing. The caller loads the {@link #manifest} and what it
- * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
+ * Reads a disk at start-up, and writes nothing but {@link #recordShutOut}. The caller loads the
+ * {@link #manifest} and what it names, retaining whatever it points to, then calls {@link #replay}
+ * and {@link #open}.
  */
 public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -95,6 +96,19 @@ public final class Recovery {
   /** See {@link Store#setDiverged}. */
   public boolean diverged() {
     return found != null && found.diverged();
+  }
+
+  public boolean shutOut() {
+    return found != null && found.shutOut();
+  }
+
+  /** As {@link Store#recordShutOut}, for a disk that is not open. */
+  public void recordShutOut() {
+    if (found != null && !found.shutOut()) {
+      SuperblockWriter superblocks = new SuperblockWriter(disk, copies.rotation(), found);
+      superblocks.setShutOut();
+      superblocks.writeAlone(disk);
+    }
   }
 
   public StoreSizes sizes() {

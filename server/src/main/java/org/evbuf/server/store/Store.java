@@ -190,6 +190,15 @@ public final class Store {
     }
   }
 
+  /**
+   * Records that the node has missed a salvage of the controller. Every superblock says so, since a
+   * damaged disk can write no checkpoint. Call it until the store is no longer {@link #writing}.
+   */
+  public void recordShutOut() {
+    superblocks.setShutOut();
+    queue.startRound();
+  }
+
   public boolean checkpointing() {
     return checkpointing;
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * "evbuflog" | format version u32 | length u32 | this record | synced position
- *     | diverged u8 | erased identities | CRC of all before
+ *     | flags u8 | erased identities | CRC of all before
  * </pre>
  *
  * @param revision the greater is the newer
@@ -39,6 +39,8 @@ public record Superblock(
 
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
+  private static final int DIVERGED = 1;
+  private static final int SHUT_OUT = 2;
   private static final int FIRST_FORMAT_WITH_POSITION = 3;
   private static final int FIRST_FORMAT_WITH_THIRD_COPY = 4;
   private static final Codec<Superblock> CODEC = Codec.of(Superblock.class);
@@ -70,10 +72,16 @@ public record Superblock(
    *
    * @param synced how far the log was synced
    * @param diverged see {@link Store#setDiverged}
+   * @param shutOut see {@link Store#recordShutOut}
    * @param erased the identities that this file had before, the latest first
    */
   record Content(
-      Superblock root, int format, LogPosition synced, boolean diverged, List<Long> erased) {
+      Superblock root,
+      int format,
+      LogPosition synced,
+      boolean diverged,
+      boolean shutOut,
+      List<Long> erased) {
     boolean hasPosition() {
       return format >= FIRST_FORMAT_WITH_POSITION;
     }
@@ -83,11 +91,11 @@ public record Superblock(
     }
 
     Content withRevision(long revision) {
-      return new Content(root.withRevision(revision), format, synced, diverged, erased);
+      return new Content(root.withRevision(revision), format, synced, diverged, shutOut, erased);
     }
 
     Content withSynced(LogPosition position) {
-      return new Content(root, format, position, diverged, erased);
+      return new Content(root, format, position, diverged, shutOut, erased);
     }
 
     void write(ByteBuf block) {
@@ -96,8 +104,8 @@ public record Superblock(
       if (hasPosition()) {
         POSITION.write(block, synced);
       }
-      if (diverged || !erased.isEmpty()) {
-        block.writeBoolean(diverged);
+      if (diverged || shutOut || !erased.isEmpty()) {
+        block.writeByte((diverged ? DIVERGED : 0) | (shutOut ? SHUT_OUT : 0));
         erased.forEach(block::writeLong);
       }
       block.setInt(12, block.writerIndex() - HEADER_BYTES);
@@ -124,10 +132,11 @@ public record Superblock(
           format < FIRST_FORMAT_WITH_POSITION
               ? new LogPosition(root.tail.lsn, root.tail.sequence)
               : POSITION.read(fields);
-      boolean diverged = fields.isReadable() && fields.readBoolean();
+      int flags = fields.isReadable() ? fields.readByte() : 0;
       List<Long> erased =
           Stream.generate(fields::readLong).limit(fields.readableBytes() / Long.BYTES).toList();
-      return new Content(root, format, synced, diverged, erased);
+      return new Content(
+          root, format, synced, (flags & DIVERGED) != 0, (flags & SHUT_OUT) != 0, erased);
     }
   }
 

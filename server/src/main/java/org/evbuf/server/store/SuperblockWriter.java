@@ -25,6 +25,7 @@ final class SuperblockWriter {
   private int copiesDue;
   private boolean promisesDue;
   private boolean diverged;
+  private boolean shutOut;
   private List<Long> erased = List.of();
   private Runnable onAllDurable = () -> {};
 
@@ -37,6 +38,7 @@ final class SuperblockWriter {
       format = found.format();
       synced = found.synced();
       diverged = found.diverged();
+      shutOut = found.shutOut();
       erased = found.erased();
       revision = root.revision();
       copiesDue = 1;
@@ -75,6 +77,20 @@ final class SuperblockWriter {
     copiesDue = SuperblockCopies.COUNT;
   }
 
+  void setShutOut() {
+    if (!shutOut) {
+      shutOut = true;
+      copiesDue = SuperblockCopies.COUNT;
+    }
+  }
+
+  /** For a disk without a {@link Store}: writes the copies that are due, one after another. */
+  void writeAlone(Disk disk) {
+    if (due()) {
+      disk.writeAndSync(List.of(WriteQueue.writesOf(takeDue())), () -> writeAlone(disk));
+    }
+  }
+
   boolean due() {
     return copiesDue > 0 || promisesDue;
   }
@@ -87,7 +103,7 @@ final class SuperblockWriter {
   /** The writes that are due. They may start only once every sealed batch has been synced. */
   List<WriteQueue.Job> takeDue() {
     Objects.requireNonNull(root, "a promise before the first checkpoint");
-    new Superblock.Content(root.withRevision(++revision), format, synced, diverged, erased)
+    new Superblock.Content(root.withRevision(++revision), format, synced, diverged, shutOut, erased)
         .write(block.bytes());
     recordedSequence = synced.sequence();
     List<WriteQueue.Job> jobs = promisesDue ? List.of(next(), next()) : List.of(next());

@@ -116,7 +116,7 @@ final class WriteQueue {
     disk.writeAndSync(steps, () -> endRound(round, steps.size()));
   }
 
-  private static List<Disk.Write> writesOf(List<Job> jobs) {
+  static List<Disk.Write> writesOf(List<Job> jobs) {
     List<Disk.Write> writes = new ArrayList<>();
     for (Job job : jobs) {
       if (job.write != null) {

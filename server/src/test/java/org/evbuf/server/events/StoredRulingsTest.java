@@ -49,7 +49,7 @@ class StoredRulingsTest {
   }
 
   @Test
-  void aStandInsSecondGapStaysDueIfOnlyTheFirstWasCommitted() {
+  void aStandInHasGapsInBothItsSlots() {
     List<ClusterMap.Group> groups =
         IntStream.range(0, 4)
             .mapToObj(id -> new ClusterMap.Group(id, List.of(), Membership.NONE))
@@ -62,10 +62,7 @@ class StoredRulingsTest {
     ClusterMap map =
         new ClusterMap(1, 1, ClusterMap.NONE.shape(), List.of(), groups, lists, List.of(run));
     Salvage salvage = machine.lastSalvage();
-    salvage.begin(1, List.of(1L), ClusterMap.NONE, 0);
-
-    apply(salvage.gapsDueBy(map, 1, members -> true).get(0));
-    salvage.gapsDueBy(map, 1, members -> true).forEach(this::apply);
+    salvage.begin(1, List.of(1L), map, 0);
 
     assertThat(salvage.gapsOf(1).map(Gap::slot)).containsExactly(0, 2);
   }

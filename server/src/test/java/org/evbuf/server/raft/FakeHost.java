@@ -167,6 +167,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean lacksUnheard() {
+    return false;
+  }
+
+  @Override
   public DamagedShare damagedShare() {
     return DamagedShare.NONE;
   }

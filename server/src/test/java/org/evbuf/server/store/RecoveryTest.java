@@ -286,7 +286,7 @@ class RecoveryTest {
         new SuperblockCopies(disk, image.length - Disk.BLOCK_BYTES).newest();
     for (int copy = 0; copy < 2; copy++) {
       Superblock root = newest.root().withRevision(newest.root().revision() + copy);
-      new Superblock.Content(root, 3, newest.synced(), false, List.of())
+      new Superblock.Content(root, 3, newest.synced(), false, false, List.of())
           .write(Unpooled.wrappedBuffer(image, copy * Disk.BLOCK_BYTES, Disk.BLOCK_BYTES));
     }
     Arrays.fill(image, image.length - Disk.BLOCK_BYTES, image.length, (byte) 0);
@@ -321,7 +321,8 @@ class RecoveryTest {
       Superblock own = new Recovery(disk, SIZES).root();
       Superblock other =
           new Superblock(1_000, 2, 1, own.segmentBytes(), own.slots(), 99, own.tail(), List.of());
-      new Superblock.Content(other, Superblock.FORMAT_VERSION, LogPosition.START, false, List.of())
+      new Superblock.Content(
+              other, Superblock.FORMAT_VERSION, LogPosition.START, false, false, List.of())
           .write(Unpooled.wrappedBuffer(image, at, Disk.BLOCK_BYTES));
 
       assertThat(new Recovery(disk, SIZES).root().nodeId()).isEqualTo(own.nodeId());

@@ -21,6 +21,7 @@ import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -216,6 +217,41 @@ class ForgottenRunScenarioTest {
         .containsExactly(group.id());
     assertThat(open(RUN + 2, SETTINGS)).isEqualTo(Answer.OK);
     assertThat(order(admin -> admin.gaps(RUN + 2, 0, EVENTS)).value()).isEmpty();
+  }
+
+  /** The heir has begun, but its disk keeps the map from showing that. */
+  @Test
+  void aRunThatIsOpenedJustAfterTheNamingHasNoGap() {
+    SimNode heir = others.get(0);
+    ClusterMap.Group group =
+        scenario.cluster.map().groups().stream()
+            .filter(each -> isIn(each, heir))
+            .filter(each -> controller.stream().filter(node -> isIn(each, node)).count() < 2)
+            .findFirst()
+            .orElseThrow();
+    List<SimNode> absent =
+        scenario.cluster.holdersOf(group.id()).stream().filter(node -> node != heir).toList();
+    absent.forEach(SimNode::kill);
+    scenario.pass(5_000);
+    scenario.simulation.checker().onSalvage();
+    Runnable resume = heir.disk().stall();
+    var salvaged =
+        scenario
+            .simulation
+            .newClient(Role.OPERATOR)
+            .unchecked()
+            .admin()
+            .salvage(heir.host().address(), group.id());
+    scenario.passUntil(() -> heir.map().groups().get(group.id()).heir().isPresent());
+    scenario.pass(100);
+
+    assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
+    scenario.passUntil(() -> heir.map().run(RUN + 1).isPresent());
+    resume.run();
+    scenario.await(salvaged);
+    startTheRest();
+
+    assertThat(order(admin -> admin.gaps(RUN + 1, 0, EVENTS)).value()).isEmpty();
   }
 
   private void putARunThatTheSurvivorMisses() {

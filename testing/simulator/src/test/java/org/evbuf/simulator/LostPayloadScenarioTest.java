@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 @Tag("slow")
@@ -41,6 +40,7 @@ public class LostPayloadScenarioTest {
   private static final int LARGE_EVENTS = 16;
 
   private Scenario scenario;
+  private SimNode hung;
 
   @ParameterizedTest
   @CsvSource({
@@ -244,7 +244,7 @@ public class LostPayloadScenarioTest {
   @Test
   void aVoterWhoseReadsHangIsReplacedAndKeepsItsCopy() {
     saveEventsOnDiskOnly(5);
-    SimNode hung = scenario.followersOf(0).get(0);
+    hung = scenario.followersOf(0).get(0);
     // While they are down, or they would mend each other from what their scrubbers have cached.
     List<SimNode> holders = holders();
     holders.forEach(SimNode::kill);
@@ -271,13 +271,67 @@ public class LostPayloadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hung-voter-holds-up-a-repair.md",
-      withExceptions = AssertionError.class)
   void aVoterThatIsGoneIsReplacedWhileTheOnlyHolderHangs() {
     long gone = hangTheOnlyHolderAndEmptyAnother();
 
-    assertThat(voters()).doesNotContain(gone);
+    assertThat(voters()).hasSize(3).doesNotContain(gone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void laterOwnersWaitForTheHungHolderToo(int spareNodes) {
+    hangTheOnlyHolderAndEmptyAnother();
+    scenario.cluster.addNodes(spareNodes);
+    scenario.pass(60_000);
+    List<SimNode> others = holders().stream().filter(node -> node != hung).toList();
+    others.forEach(SimNode::kill);
+    others.forEach(SimNode::start);
+    scenario.pass(60_000);
+
+    assertThat(voters()).hasSize(3);
+    assertThat(members().all()).contains(hung.report().id());
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(scenario.ownerOf(0).report().replicas())
+        .filteredOn(replica -> replica.group() == group())
+        .singleElement()
+        .returns(List.of(), NodeReport.Replica::unreadable)
+        .matches(replica -> replica.copies() < 3);
+
+    hung.disk().resumeReads();
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).hasSize(EVENTS + 1);
+  }
+
+  @Test
+  void theGroupOutlivesItsHungHolderAndNamesTheEventOnceThatIsEmptied() {
+    hangTheOnlyHolderAndEmptyAnother();
+    scenario.cluster.addNodes(1);
+    hung.kill();
+    scenario.pass(60_000);
+    scenario.save(EVENTS + 1);
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+
+    scenario.cluster.allowTwoHistories();
+    hung.disk().wipe();
+    hung.disk().resumeReads();
+    hung.start();
+    scenario.pass(30_000);
+
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.DAMAGED);
+    assertThat(scenario.ownerOf(0).report().replicas())
+        .flatExtracting(NodeReport.Replica::unreadable)
+        .containsExactly(new NodeReport.EventId(Scenario.RUN, EVENTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itIsNotCountedAmongTheBytesToRepair(int replicas) {
+    saveEvents(3, replicas);
+    scenario.pass(10_000);
+    damageEveryCopy();
+    scenario.pass(30_000);
+
+    assertThat(holders()).allMatch(node -> node.report().gauges().repairPendingBytes() == 0);
   }
 
   /** Returns the identity that the emptied node had. */
@@ -285,7 +339,7 @@ public class LostPayloadScenarioTest {
     saveEventsOnDiskOnly(3);
     SimNode behind = scenario.followersOf(0).get(0);
     SimNode emptied = scenario.followersOf(0).get(1);
-    SimNode hung = scenario.ownerOf(0);
+    hung = scenario.ownerOf(0);
     behind.kill();
     scenario.save(EVENTS);
     scenario.pass(10_000);
@@ -594,7 +648,9 @@ public class LostPayloadScenarioTest {
     scenario.pass(1_000);
     assertThat(holders()).hasSize(replicas);
     for (SimNode holder : holders()) {
-      assertThat(holder.report().gauges().repairPendingBytes()).isEqualTo(VALUE.length);
+      assertThat(SalvageScenarioTest.replicaAt(holder, group()))
+          .extracting(NodeReport.Replica::lackingBytes)
+          .containsExactly((long) VALUE.length);
     }
     assertThat(scenario.scanAll().answer()).isEqualTo(Answer.DAMAGED);
     assertThat(claimAll(Queue.READY).subList(1, EVENTS)).allMatch(claim -> claim.grant().inline());

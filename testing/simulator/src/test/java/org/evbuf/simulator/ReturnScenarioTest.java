@@ -15,6 +15,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
@@ -144,7 +145,10 @@ class ReturnScenarioTest {
     assertThat(small.await(stale.busy()).cause()).isEqualTo(BusySignal.Cause.STOPPED);
     assertThat(absent)
         .flatMap(node -> node.report().replicas())
-        .noneMatch(NodeReport.Replica::owner);
+        .noneMatch(NodeReport.Replica::owner)
+        .filteredOn(replica -> replica.group() != ClusterMap.CONTROLLER)
+        .extracting(replica -> replica.salvage().stage())
+        .containsOnly(SalvageState.Stage.SUPERSEDED);
   }
 
   @Test
@@ -168,6 +172,47 @@ class ReturnScenarioTest {
     current.forEach(SimNode::start);
     assertThat(ShutOutNodes.dumpAndEmpty(scenario, former))
         .containsKey(Scenario.key(events.get(0), 0));
+  }
+
+  /** They can't read their maps while they are told, and can once they restart. */
+  @Test
+  void soDoNodesWhoseDisksWereUntrustedJustThen() {
+    chooseGroup(true);
+    byte[] inMap = Scenario.bytes(heir.host().address());
+    former.forEach(SimNode::kill);
+    scenario.pass(5_000);
+    assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
+    List<Runnable> mends = former.stream().map(node -> node.disk().failReadsOf(inMap)).toList();
+    former.forEach(SimNode::start);
+    assertThat(former).allMatch(node -> node.replicas().isEmpty());
+    ShutOutNodes.assertAreNamed(scenario, former);
+
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    mends.forEach(Runnable::run);
+    former.forEach(SimNode::start);
+    scenario.pass(10_000);
+
+    assertThat(former).allMatch(node -> node.replicas().isEmpty());
+  }
+
+  /** Two nodes restart beside a silent one, and so refuse all calls for seconds. */
+  @Test
+  void noTimerRunsOutWhileTheNodesAsk() {
+    Scenario small =
+        new Scenario(3, RunSettings.of(2).withRangeWidth(1).withIncompleteAfterMs(1_000));
+    List<SimNode> nodes = small.cluster.nodes();
+    small.simulation.network().isolate(List.of(nodes.get(2).host()));
+    small.pass(10_000);
+    assertThat(small.put(0, 0, new byte[1])).isEqualTo(Answer.SAVED);
+
+    nodes.subList(0, 2).forEach(SimNode::kill);
+    nodes.subList(0, 2).forEach(SimNode::start);
+    Answer answer;
+    do {
+      answer = small.put(0, 1, new byte[1]);
+    } while (answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN);
+
+    assertThat(answer).isEqualTo(Answer.SAVED);
   }
 
   /** The controller outlasts both, and the two never run together. */
