@@ -59,6 +59,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final LinkQueue queue;
   private final CoalescingTimer flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private final SilentLink silent = new SilentLink();
   private @Nullable Link link;
   private long lastId;
   private int promptCount;
@@ -293,11 +294,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
    * have to shake hands with the whole farm. So does a detour, which takes seconds to find.
    */
   public void disconnectIfIdleFor(long idleMs) {
-    if (link != null
-        && pending.isEmpty()
+    if (pending.isEmpty()
         && context.nowMs() - lastUsedMs >= idleMs
         && !context.options.seeds().contains(address)
         && !detour.inUse()) {
+      silent.close();
       disconnect();
     }
   }
@@ -305,6 +306,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   @Override
   public void close() {
     detour.endTrial();
+    silent.close();
     disconnect();
     losePending(Link.Ending.BROKEN, ClientContext.CLOSED);
   }
@@ -312,8 +314,12 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   @Override
   public void onFrame(Link from, ByteBuf frame) {
     if (!from.equals(link)) {
+      if (silent.is(from)) {
+        onLateResponse(from, Response.CODEC.decode(frame));
+      }
       return;
     }
+    silent.close();
     heardBytes = from.receivedBytes();
     Response response = Response.CODEC.decode(frame);
     if (response.id() == Response.UNASKED && response.reply() instanceof Reply.Busy wrongNode) {
@@ -361,6 +367,15 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     }
   }
 
+  /** Its request has been given up. An announcement won't be made again on that link. */
+  private void onLateResponse(Link from, Response response) {
+    if (response.reply() instanceof Reply.Announcement news) {
+      onAnnouncement.accept(this, news);
+    } else if (silent.takeBackFor(response)) {
+      switchTo(from);
+    }
+  }
+
   private void answer(long id, Reply reply) {
     Pending answered = pending.get(id);
     if (answered != null) {
@@ -375,6 +390,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       excuseOwnDelay();
       lastHandshakeStalled |= !heardOnLink && quietMs() >= MIN_SILENCE_LIMIT_MS;
       fail(ending, reason);
+    }
+    if (silent.is(from) || denies) {
+      silent.close();
     }
   }
 
@@ -420,6 +438,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   /** Goes on with a link on which the node has just answered. */
   void switchTo(Link proven) {
+    silent.close();
     disconnect();
     List<Pending> lost = takePending();
     named = true;
@@ -436,6 +455,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   void hangUp() {
     if (heardOnLink || !probed) {
       detour.onStall();
+    }
+    if (link != null && heardOnLink && !foreign) {
+      silent.keep(link, ++lastId, context);
     }
     fail(Link.Ending.BROKEN, "it was silent for " + quietMs() + " ms");
   }
@@ -519,7 +541,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   private void disconnect() {
     if (link != null) {
-      link.close();
+      if (!silent.is(link)) {
+        link.close();
+      }
       detach();
     }
   }

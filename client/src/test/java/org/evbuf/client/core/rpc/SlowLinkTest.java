@@ -71,6 +71,51 @@ class SlowLinkTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4_000, 30_000})
+  void aNodeThatThawsIsUsedWithoutANewHandshake(int frozenMs) {
+    long event = cluster.firstEventOf(1);
+    List<FakeNode> nodes = List.of(cluster.node(1), cluster.node(2), cluster.node(3));
+    EvbufClient client = cluster.client();
+    put(client, event, new byte[1]);
+    cluster.loop.pass(2_000);
+
+    for (FakeNode node : nodes) {
+      node.handshakeMs = 60_000;
+      node.freeze();
+    }
+    for (int ms = 0; ms < frozenMs; ms += 500) {
+      client.put(FakeCluster.RUN, event + 1, 0, new byte[1]);
+      cluster.loop.pass(500);
+    }
+    nodes.forEach(FakeNode::thaw);
+
+    long thawedMs = cluster.loop.nowMs();
+    assertThat(put(client, event + 2, new byte[1])).isEqualTo(Answer.SAVED);
+    assertThat(cluster.loop.nowMs() - thawedMs).isLessThan(500);
+  }
+
+  @Test
+  void aLinkThatOnlyReceivesIsNotTakenBack() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    put(client, event, new byte[1]);
+
+    owner.muteLinks();
+    owner.handshakeMs = 1_000;
+    CompletableFuture<PutResult> put = client.put(FakeCluster.RUN, event + 1, 0, new byte[1]);
+    int dials = owner.dials;
+    while (owner.dials == dials) {
+      cluster.loop.pass(10);
+    }
+    dials = owner.dials;
+    owner.showLife();
+
+    assertThat(cluster.loop.await(put).saved()).isTrue();
+    assertThat(owner.dials).isEqualTo(dials);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSlowHandshakeLeadsToADetourUnlessTheClientItselfIsBusy(boolean busy) {
     FakeNode owner = cluster.node(1);
