@@ -18,7 +18,7 @@ Only the last was built.
 
 A client complains after a failed link or 1 s of silence, and counts after 1 s of complaints. The owner lends every group if such clients outnumber those
 heard in the last 2 s. That alone would let one bad link move groups whenever the other readouts pause, which on hundreds of nodes is most of the time.
-So they must also be over half as many as the open links that have put, and have called in the last 30 s.
+So they had to be over half as many as the open links that had put, and had called in the last 30 s. [A roll call](bugs/two-clients-unseat-an-idle-node.md) has since replaced that rule.
 
 The slowest put, in simulated ms, over 8 seeds each. The deadline is 5,000:
 

@@ -1,18 +1,15 @@
-# Two cut-off clients make a healthy node of an idle cluster give up its groups
+# Two cut-off clients made a healthy node of an idle cluster give up its groups
 
-Status: open
-
-Harm: stall
-
-Meanwhile: Nothing is needed unless the other nodes lack the capacity. The groups return within ten minutes.
+Status: fixed
 
 **Found by** a reading of [the fix for one client](one-client-unseats-healthy-nodes.md), by a model, and then shown in the simulator.
 
-**How it shows.** Ten readouts have prepared and are idle. Two more can't reach one node. It lends all its groups, and the other nodes bear its load until as many clients have called it, or for ten minutes.
-In the simulator the groups were back within a minute of data, and no call failed.
+**How it showed.** Ten readouts had prepared and were idle. Two more couldn't reach one node. It lent all its groups, and the other nodes bore its load until as many clients had called it, or for ten minutes.
 
-**Cause.** `ReachabilityMonitor` weighs complaints against the clients that have lately called. An idle client can't be told from one whose link was cut silently.
+**Cause.** `ReachabilityMonitor` weighed complaints against the clients that had lately called, and readouts that had put within 30 s. An idle client can't be told from one whose link was cut silently.
 
-**Left to try.** The node could ask its idle clients for a sign of life before it decides. That is a new message, and was not tried.
+**Fix.** Before it decides, the node asks every linked client for a ping (`Reply.RollCall`). That replaces the guess about readouts that pause.
+
+**Cost.** A node that most clients really can't reach hands over 0.4 s later.
 
 **Test.** `UnreachableOwnerScenarioTest.twoClientsOfManyMoveNothingOnAnIdleCluster`.

@@ -31,7 +31,7 @@ public sealed interface Reply {
   @Tag(4)
   record Owner(long term, long node, String address) implements Reply {}
 
-  /** Sent to readouts as {@link Response#UNASKED}, so that their puts go the right way at once. */
+  /** Sent as {@link Response#UNASKED}, mostly so that readouts' puts go the right way at once. */
   interface Announcement {}
 
   /**
@@ -44,6 +44,10 @@ public sealed interface Reply {
   /** This group will probably hold the slot's ranges from this one on. It is no ruling. */
   @Tag(126)
   record Forecast(int group, long run, int slot, long range) implements Reply, Announcement {}
+
+  /** The node asks for a ping, since it can't tell an idle client from one that is cut off. */
+  @Tag(49)
+  record RollCall() implements Reply, Announcement {}
 
   @Tag(102)
   record Probed(byte[] padding) implements Reply {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.cluster.FitnessMonitor;
 import org.evbuf.server.cluster.OwnershipPolicy;
@@ -33,8 +34,8 @@ public final class ReachabilityMonitor {
   /** A client that has called within this time reaches this node. */
   private static final int HEARD_MS = 2_000;
 
-  /** In a large cluster a working readout may have nothing for this node for many seconds. */
-  private static final int READOUT_PAUSE_MS = 30_000;
+  /** How long idle clients have to answer a roll call. */
+  private static final int ROLL_CALL_MS = 300;
 
   /** Clients have little cause to call a node without groups, so it is tried again after this. */
   private static final int UNREACHABLE_MS = 600_000;
@@ -58,6 +59,7 @@ public final class ReachabilityMonitor {
 
   private long ticks;
   private long diallingUntilMs = Long.MIN_VALUE;
+  private long rollCalledMs = Long.MIN_VALUE / 2;
   private int mostSessions;
   private long unreachableUntilMs = Long.MIN_VALUE;
 
@@ -112,21 +114,16 @@ public final class ReachabilityMonitor {
     // A client complains to every follower, so their counts overlap.
     int complaining = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
     // One that has found a detour complains no more.
-    int cutOff =
-        Math.max(
-            complaining,
-            readouts(
-                sessions, each -> each.forwarded() && each.activeSince(nowMs - HEARD_MS), nowMs));
-    long heard =
-        sessions.stream()
-            .filter(each -> !each.forwarded() && each.activeSince(nowMs - HEARD_MS))
-            .count();
+    long detoured =
+        count(sessions, each -> each.forwarded() && each.account.hasPut() && isHeard(each, nowMs));
+    long cutOff = Math.max(complaining, detoured);
+    long heard = count(sessions, each -> !each.forwarded() && isHeard(each, nowMs));
     // One client alone may be at fault itself, and has its detour.
-    if (cutOff > 1
-        && nowMs >= diallingUntilMs
-        && cutOff > Math.max(heard, rest(cutOff, sessions, nowMs))) {
-      unreachableUntilMs = nowMs + UNREACHABLE_MS;
-      allClients = heard + cutOff;
+    if (cutOff > 1 && cutOff > heard) {
+      if (hasCalledRoll(sessions, nowMs) && nowMs >= diallingUntilMs) {
+        unreachableUntilMs = nowMs + UNREACHABLE_MS;
+        allClients = heard + cutOff;
+      }
     } else if (heard >= allClients) {
       unreachableUntilMs = Long.MIN_VALUE;
     }
@@ -146,17 +143,22 @@ public final class ReachabilityMonitor {
         (owner, clients) -> peers.send(owner, new PeerMessage.Unreachable(clients)));
   }
 
-  /** A link that was cut silently is still open here, so those that complain are taken off. */
-  private static int rest(int cutOff, Collection<ClientSession> sessions, long nowMs) {
-    return readouts(sessions, each -> !each.forwarded(), nowMs) - cutOff;
+  /** Calls it if need be. Whoever answers is {@link #isHeard} for as long as this says yes. */
+  private boolean hasCalledRoll(Collection<ClientSession> sessions, long nowMs) {
+    if (nowMs - rollCalledMs > HEARD_MS) {
+      rollCalledMs = nowMs;
+      sessions.stream()
+          .filter(each -> !each.forwarded())
+          .forEach(each -> each.announce(new Reply.RollCall()));
+    }
+    return nowMs - rollCalledMs >= ROLL_CALL_MS;
   }
 
-  private static int readouts(
-      Collection<ClientSession> sessions, Predicate<ClientSession> chosen, long nowMs) {
-    return (int)
-        sessions.stream()
-            .filter(each -> each.account.hasPut() && each.activeSince(nowMs - READOUT_PAUSE_MS))
-            .filter(chosen)
-            .count();
+  private static boolean isHeard(ClientSession session, long nowMs) {
+    return session.activeSince(nowMs - HEARD_MS);
+  }
+
+  private static long count(Collection<ClientSession> sessions, Predicate<ClientSession> chosen) {
+    return sessions.stream().filter(chosen).count();
   }
 }

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that its peers can reach and clients can't. Each node starts out owning four groups. */
 @Tag("slow")
@@ -137,9 +136,6 @@ class UnreachableOwnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-clients-unseat-an-idle-node.md",
-      withExceptions = AssertionError.class)
   void twoClientsOfManyMoveNothingOnAnIdleCluster() {
     readouts.forEach(each -> scenario.await(each.unchecked().prepare(Scenario.RUN)));
     scenario.pass(40_000);

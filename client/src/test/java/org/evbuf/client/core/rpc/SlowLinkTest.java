@@ -84,7 +84,7 @@ class SlowLinkTest {
       node.freeze();
     }
     for (int ms = 0; ms < frozenMs; ms += 500) {
-      client.put(FakeCluster.RUN, event + 1, 0, new byte[1]);
+      client.put(FakeCluster.RUN, event + 1, 0, new byte[1], result -> {});
       cluster.loop.pass(500);
     }
     nodes.forEach(FakeNode::thaw);
