@@ -17,6 +17,15 @@ sealed interface Destination {
    */
   boolean take(Path file, Path name) throws IOException;
 
+  /** No other mover is the cause, even if the command has removed the file. */
+  final class UploadFailure extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private UploadFailure(IOException cause, boolean removed) {
+      super(cause.getMessage() + (removed ? ", and the command has removed the file" : ""), cause);
+    }
+  }
+
   /** Another archive's folder. */
   record Folder(ArchiveFolder to) implements Destination {
     @Override
@@ -65,15 +74,24 @@ sealed interface Destination {
     private boolean ship(Path file, Path name) throws IOException {
       Path leaving = Leaving.begin(file);
       try {
-        shipper.ship(leaving, name);
+        upload(leaving, name);
         if (Files.exists(file, NOFOLLOW_LINKS)) {
           throw new IOException("its place in the storage is this one, or another mover has it");
         }
-        return Files.deleteIfExists(leaving);
+        Files.deleteIfExists(leaving);
+        return true;
       } finally {
         if (Files.exists(leaving) && !Leaving.isNamedByACommand(leaving)) {
           Leaving.undo(leaving);
         }
+      }
+    }
+
+    private void upload(Path leaving, Path name) throws UploadFailure {
+      try {
+        shipper.ship(leaving, name);
+      } catch (IOException failure) {
+        throw new UploadFailure(failure, Files.notExists(leaving));
       }
     }
   }

@@ -145,8 +145,8 @@ public final class Mover {
   private final class Pass {
     long failures;
 
-    /** By name, the files that were not where they had been listed, or that another mover had. */
-    private final Set<String> missed = new HashSet<>();
+    /** The files that were not where they had been listed, or that another mover had. */
+    private final Set<Path> missed = new HashSet<>();
 
     void run() throws IOException {
       watch.begin("Listing " + from, 0);
@@ -160,6 +160,8 @@ public final class Mover {
           if (!move(paths)) {
             miss(paths.get(0));
           }
+        } catch (Destination.UploadFailure failure) {
+          leave(paths.get(0), failure);
         } catch (IOException | RuntimeException failure) {
           if (Files.notExists(paths.get(0))) {
             miss(paths.get(0));
@@ -175,16 +177,26 @@ public final class Mover {
     }
 
     private void miss(Path file) {
-      missed.add(Leaving.nameOf(file));
+      missed.add(file);
     }
 
-    /** A missed file has been moved only if it is nowhere, and no place is out of sight. */
+    /**
+     * A missed file has been moved only if it is nowhere, and no place is out of sight. No mover
+     * takes a folder along.
+     */
     private void lookAgain() throws IOException {
       watch.begin("Listing " + from, 0);
       ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
       leaveUnread(listing);
+      Set<String> names = new HashSet<>();
+      for (Path file : missed) {
+        names.add(Leaving.nameOf(file));
+        if (failures == 0 && !listing.folders().contains(file.resolveSibling(""))) {
+          leave(file, new IOException("it has gone together with its folder"));
+        }
+      }
       for (List<Path> paths : listing.files()) {
-        if (missed.contains(Leaving.nameOf(paths.get(0)))) {
+        if (names.contains(Leaving.nameOf(paths.get(0)))) {
           leave(paths.get(0), new IOException("another mover has begun on it, and not ended"));
         }
       }

@@ -46,6 +46,23 @@ class MovingFilesTest {
   }
 
   @Test
+  void aCommandThatFailsAfterRemovingItsFileIsAFailure() throws IOException {
+    Events.store(kept, "muons", LongStream.of(1), 1);
+    Shipper shipper = new Shipper("gzip {file}; false {name}", Duration.ofMinutes(1));
+    assertThat(Mover.shipping(kept, shipper).moveAll().failures()).isOne();
+  }
+
+  @Test
+  void soIsAFolderThatGoesAwayDuringAPass() throws IOException {
+    Path spool = kept.resolve("spool");
+    Events.store(spool, "muons", LongStream.of(1), 1);
+    Events.store(spool, "muons", LongStream.of(2), 1);
+    String command = "cp {file} %s/$(basename {name}); mv %s %s/away".formatted(tape, spool, kept);
+    Mover mover = Mover.shipping(spool, new Shipper(command, Duration.ofMinutes(1)));
+    assertThat(mover.moveAll().failures()).isPositive();
+  }
+
+  @Test
   void twoMoversMoveEveryFileWhileMoreAreAdded() throws Exception {
     Mover one = Mover.between(kept, tape);
     Mover other = Mover.between(kept, tape);
