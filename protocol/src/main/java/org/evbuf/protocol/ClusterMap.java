@@ -92,6 +92,8 @@ public record ClusterMap(
    *     draining if it returns. A lost node is away if it {@linkplain #missedSalvage missed a
    *     salvage}
    * @param drainedIn the map version after which it was ordered to drain, which tells orders apart
+   * @param outUntilUptimeMs the cluster's uptime at which the time out ends, whatever the date; or
+   *     0
    */
   public record Node(
       long id,
@@ -101,7 +103,21 @@ public record ClusterMap(
       boolean lost,
       long outUntilMs,
       boolean away,
-      long drainedIn) {
+      long drainedIn,
+      long outUntilUptimeMs) {
+    @FormerComponents(before = 13)
+    public Node(
+        long id,
+        String address,
+        String zone,
+        boolean draining,
+        boolean lost,
+        long outUntilMs,
+        boolean away,
+        long drainedIn) {
+      this(id, address, zone, draining, lost, outUntilMs, away, drainedIn, 0);
+    }
+
     @FormerComponents(before = 4)
     public Node(long id, String address, String zone, boolean draining) {
       this(id, address, zone, draining, false, 0);
@@ -150,21 +166,37 @@ public record ClusterMap(
           lost,
           zone.equals(newZone) ? outUntilMs : 0,
           false,
-          drainedIn);
+          drainedIn,
+          zone.equals(newZone) ? outUntilUptimeMs : 0);
     }
 
     /** A repeated order changes nothing. */
     public Node drained(long version) {
-      return draining ? this : new Node(id, address, zone, true, lost, outUntilMs, away, version);
+      return draining
+          ? this
+          : new Node(id, address, zone, true, lost, outUntilMs, away, version, outUntilUptimeMs);
     }
 
     /** One that is away stays so, unless it is now awaited. */
     public Node undrained(boolean awaited) {
-      return new Node(id, address, zone, false, lost, outUntilMs, away && !awaited, drainedIn);
+      return new Node(
+          id,
+          address,
+          zone,
+          false,
+          lost,
+          outUntilMs,
+          away && !awaited,
+          drainedIn,
+          outUntilUptimeMs);
     }
 
-    public Node withOutUntilMs(long newOutUntilMs) {
-      return new Node(id, address, zone, draining, lost, newOutUntilMs, away, drainedIn);
+    public Node takenOut(long untilMs, long untilUptimeMs) {
+      return new Node(id, address, zone, draining, lost, untilMs, away, drainedIn, untilUptimeMs);
+    }
+
+    public Node broughtBack() {
+      return takenOut(0, 0);
     }
 
     public Node goneAway() {

@@ -36,14 +36,14 @@ public record NodeReport(
     Kin kin) {
 
   /**
-   * The nodes that it has to do with.
+   * The nodes and the machine that it has to do with.
    *
    * @param erased the identities that its data file had before, the latest first
    * @param nextOnServer the address of its server's next node, and after the last the first; or
    *     empty
    */
-  public record Kin(List<Long> erased, String nextOnServer) {
-    public static final Kin NONE = new Kin(List.of(), "");
+  public record Kin(List<Long> erased, String nextOnServer, Boot boot) {
+    public static final Kin NONE = new Kin(List.of(), "", Boot.UNKNOWN);
   }
 
   /**

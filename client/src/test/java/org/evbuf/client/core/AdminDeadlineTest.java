@@ -68,7 +68,7 @@ class AdminDeadlineTest {
   @Test
   void groupsThatDoNotSayWhetherTheyNeedAZoneFailTheCallAtItsDeadline() {
     ClusterMap map = cluster.map;
-    List<ClusterMap.Node> out = map.nodes().stream().map(node -> node.withOutUntilMs(1)).toList();
+    List<ClusterMap.Node> out = map.nodes().stream().map(node -> node.takenOut(1, 1)).toList();
     cluster.map =
         new ClusterMap(
             9, map.version(), map.shape(), out, map.groups(), map.groupLists(), map.runs());

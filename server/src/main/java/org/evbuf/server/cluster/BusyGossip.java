@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Boot;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
@@ -143,10 +144,14 @@ public final class BusyGossip {
     return busyTime;
   }
 
-  /** An owner in doubt may be cut off from nodes that run, so it must find no outage yet. */
-  Uptime uptime() {
+  /** For how long any node has run since the cluster was formed. */
+  long clusterUptimeMs() {
     countToNow();
-    return new Uptime(clusterUptimeMs, isLeftInDoubt() ? Long.MAX_VALUE : ownUptimeMs);
+    return clusterUptimeMs;
+  }
+
+  Uptime uptime(List<Boot> boots) {
+    return new Uptime(clusterUptimeMs(), ownUptimeMs, isLeftInDoubt(), boots);
   }
 
   /** Counts up to now first, or the time since the last tick would be counted twice. */

@@ -102,7 +102,7 @@ public final class ControllerService {
     }
     if (liveness == null || term != replica().term()) {
       term = replica().term();
-      liveness = new NodeLiveness(clockMs);
+      liveness = new NodeLiveness(clockMs, () -> recorder.uptimeMs(replica()));
       recentOrders = new RecentOrders(clockMs.getAsLong());
       blocks = new BlockCensus();
       editing = false;
@@ -394,7 +394,7 @@ public final class ControllerService {
 
   private void commit(MapEdit edit, Consumer<Reply> then) {
     editing = true;
-    if (!edit.runs().isEmpty()) {
+    if (!edit.runs().isEmpty() || edit.nodes().stream().anyMatch(ClusterMap.Node::out)) {
       recorder.update(replica(), reports());
     }
     replica()

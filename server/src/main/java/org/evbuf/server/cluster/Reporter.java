@@ -207,7 +207,7 @@ public final class Reporter {
             refusals.byRun(),
             gossip.shares()),
         forgotten(),
-        new NodeReport.Kin(store.log().erased(), settings.nextOnServer()));
+        new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()));
   }
 
   private List<LoggedRun> forgotten() {

@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Boot;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SeenEvents;
@@ -41,6 +44,7 @@ public final class RunRecorder {
   private record Waiting(Request.ReportRefusals request, Consumer<Reply> caller) {}
 
   private final LongSupplier clockMs;
+  private final Supplier<Boot> boot;
   private final Space space;
   private final BusyGossip gossip;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -49,8 +53,9 @@ public final class RunRecorder {
   private long surveyedMs;
   private long begunAtUpdate;
 
-  public RunRecorder(LongSupplier clockMs, Space space, BusyGossip gossip) {
+  public RunRecorder(LongSupplier clockMs, Supplier<Boot> boot, Space space, BusyGossip gossip) {
     this.clockMs = clockMs;
+    this.boot = boot;
     this.space = space;
     this.gossip = gossip;
   }
@@ -91,7 +96,7 @@ public final class RunRecorder {
     }
     surveyedMs = clockMs.getAsLong();
     List<Reply.Heard> heard = reports.get();
-    return (sinceMs >= IDLE_SAVE_MS && RunSummaries.needsUpdates(records.map()))
+    return (sinceMs >= IDLE_SAVE_MS && records.summaries().needsUpdates(records.map()))
         || !silentWriters(records).isEmpty()
         || begun(heard) != begunAtUpdate
         || !spacings(records, heard).isEmpty();
@@ -129,6 +134,22 @@ public final class RunRecorder {
         .toList();
   }
 
+  /** Any of them may be the owner after an outage. */
+  private List<Boot> bootsOfVoters(ClusterMap map, List<Reply.Heard> reports) {
+    List<Long> voters = map.groups().get(ClusterMap.CONTROLLER).members().voters();
+    Stream<Boot> heard =
+        reports.stream()
+            .filter(each -> voters.contains(each.report().id()))
+            .map(each -> each.report().kin().boot().after(each.ageMs()));
+    return Stream.concat(Stream.of(boot.get()), heard).toList();
+  }
+
+  /** The cluster's, and never less than has been saved. */
+  long uptimeMs(ControllerReplica replica) {
+    followSaved(replica);
+    return gossip.clusterUptimeMs();
+  }
+
   /** Proposes an update now. The replica must be serving. */
   void update(ControllerReplica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();
@@ -149,7 +170,7 @@ public final class RunRecorder {
             gossip.busyTime(),
             taken.stream().map(each -> each.request.report()).toList(),
             spacings(replica.records(), reports),
-            gossip.uptime(),
+            gossip.uptime(bootsOfVoters(replica.records().map(), reports)),
             writers,
             silentWriters(replica.records())),
         Unpooled.EMPTY_BUFFER,

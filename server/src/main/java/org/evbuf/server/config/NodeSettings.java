@@ -2,6 +2,8 @@ package org.evbuf.server.config;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.evbuf.protocol.Boot;
 import org.evbuf.server.fitness.Processors;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
@@ -26,7 +28,8 @@ public record NodeSettings(
     BooleanSupplier warming,
     Processors processors,
     DumpReceipt dumped,
-    String nextOnServer) {
+    String nextOnServer,
+    Supplier<Boot> boot) {
   /** For a node that no server has started. */
   public NodeSettings(
       String address,
@@ -37,8 +40,9 @@ public record NodeSettings(
       ByteLimits limits,
       BooleanSupplier warming,
       Processors processors,
-      DumpReceipt dumped) {
-    this(address, zone, seeds, indexBytes, sizes, limits, warming, processors, dumped, "");
+      DumpReceipt dumped,
+      Supplier<Boot> boot) {
+    this(address, zone, seeds, indexBytes, sizes, limits, warming, processors, dumped, "", boot);
   }
 
   /** For a node that needs no warm-up, and was never dumped. */
@@ -58,6 +62,7 @@ public record NodeSettings(
         limits,
         () -> false,
         Processors.UNKNOWN,
-        DumpReceipt.NONE);
+        DumpReceipt.NONE,
+        () -> Boot.UNKNOWN);
   }
 }

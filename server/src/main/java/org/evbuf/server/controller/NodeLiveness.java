@@ -39,6 +39,7 @@ public final class NodeLiveness {
   long partedVersion;
 
   private final LongSupplier clockMs;
+  private final LongSupplier uptimeMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
   private final Map<String, Long> lastIdAt = new HashMap<>();
 
@@ -52,7 +53,8 @@ public final class NodeLiveness {
   private long startMs;
   private long lastTickMs;
 
-  public NodeLiveness(LongSupplier clockMs) {
+  public NodeLiveness(LongSupplier clockMs, LongSupplier uptimeMs) {
+    this.uptimeMs = uptimeMs;
     this.clockMs = clockMs;
     startMs = clockMs.getAsLong();
     lastTickMs = startMs;
@@ -127,6 +129,11 @@ public final class NodeLiveness {
     return last != null
         && last.sinceMs - startMs > QUIET_MS
         && nowMs() - last.sinceMs < ARRIVING_MS;
+  }
+
+  /** The cluster's, which goes on from owner to owner whatever their clocks say. */
+  long uptimeMs() {
+    return uptimeMs.getAsLong();
   }
 
   long nowMs() {

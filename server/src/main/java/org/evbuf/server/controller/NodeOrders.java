@@ -1,5 +1,6 @@
 package org.evbuf.server.controller;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides on operators' orders to drain nodes, declare them lost, or take their zone out. */
 final class NodeOrders {
+  /** The date of a time out's end is only for people to read. */
+  private static final int DATE_ERROR_MS = 10_000;
+
   private final ClusterMap map;
   private final NodeLiveness liveness;
   private final boolean forming;
@@ -114,7 +118,7 @@ final class NodeOrders {
       return Refusals.invalid("the cluster has no zone '" + zone + "'");
     } else if (forMs == 0) {
       nodes.stream().filter(Node::out).forEach(node -> liveness.onBroughtBack(node.id()));
-      return change(nodes, node -> node.withOutUntilMs(0));
+      return change(nodes, Node::broughtBack);
     } else if (forming) {
       return Refusals.invalid("the cluster is still forming, and needs all its nodes for that");
     }
@@ -133,11 +137,16 @@ final class NodeOrders {
       return Refusals.invalid(
           addressesOf(failed) + " is down, and its copies have yet to be rebuilt elsewhere");
     }
-    return change(nodes, node -> node.withOutUntilMs(liveness.nowMs() + forMs));
+    long untilMs = liveness.nowMs() + forMs;
+    long untilUptimeMs = liveness.uptimeMs() + forMs;
+    return change(nodes, node -> node.takenOut(untilMs, untilUptimeMs));
   }
 
-  /** The records of the nodes whose time out has ended, at its deadline or by another failure. */
-  static List<Node> endOutages(ClusterMap map, NodeLiveness liveness) {
+  /**
+   * The records of the nodes whose time out has ended, at its deadline or by another failure, and
+   * of those whose end has come to fall on another time of day.
+   */
+  static List<Node> followOutages(ClusterMap map, NodeLiveness liveness) {
     List<Node> out = map.nodes().stream().filter(Node::out).toList();
     Set<String> cutShort =
         out.stream()
@@ -145,10 +154,19 @@ final class NodeOrders {
             .distinct()
             .filter(zone -> failures(map, liveness, zone).findAny().isPresent())
             .collect(Collectors.toSet());
-    return out.stream()
-        .filter(node -> cutShort.contains(node.zone()) || liveness.nowMs() >= node.outUntilMs())
-        .map(node -> node.withOutUntilMs(0))
-        .toList();
+    long nowMs = liveness.nowMs();
+    long uptimeMs = liveness.uptimeMs();
+    List<Node> changed = new ArrayList<>();
+    for (Node node : out) {
+      boolean counted = node.outUntilUptimeMs() != 0;
+      long leftMs = counted ? node.outUntilUptimeMs() - uptimeMs : node.outUntilMs() - nowMs;
+      if (cutShort.contains(node.zone()) || leftMs <= 0) {
+        changed.add(node.broughtBack());
+      } else if (!counted || Math.abs(nowMs + leftMs - node.outUntilMs()) > DATE_ERROR_MS) {
+        changed.add(node.takenOut(nowMs + leftMs, uptimeMs + leftMs));
+      }
+    }
+    return changed;
   }
 
   /** The dead nodes of other zones that still have a vote. */

@@ -57,7 +57,7 @@ public final class Planner {
   public static MapEdit plan(ClusterMap map, NodeLiveness liveness) {
     MapEdit edit = MapEdit.of(map);
     List<NodeReport> reports = liveness.freshReports();
-    edit.nodes().addAll(NodeOrders.endOutages(map, liveness));
+    edit.nodes().addAll(NodeOrders.followOutages(map, liveness));
     recordNodes(edit.applyTo(map), liveness, edit);
     recordMembers(map, reports, edit);
     liveness.salvageNews.moveTo(edit, edit.applyTo(map));

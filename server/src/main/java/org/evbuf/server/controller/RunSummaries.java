@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
@@ -103,8 +104,19 @@ public final class RunSummaries {
    * number.
    */
   @Tag(1)
-  public record Clocks(long nowMs, BusyTime busyTime, List<Long> lastReports, long uptimeMs)
+  public record Clocks(
+      long nowMs, BusyTime busyTime, List<Long> lastReports, long uptimeMs, Uptime.Settled settled)
       implements Saved {
+    @FormerComponents(before = 13)
+    Clocks(long nowMs, BusyTime busyTime, List<Long> lastReports, long uptimeMs) {
+      this(
+          nowMs,
+          busyTime,
+          lastReports,
+          uptimeMs,
+          new Uptime.Settled(nowMs, uptimeMs, busyTime.totalMs(), List.of()));
+    }
+
     @FormerComponents(before = 8)
     Clocks(long nowMs, BusyTime busyTime, List<Long> lastReports) {
       this(nowMs, busyTime, lastReports, 0);
@@ -166,6 +178,20 @@ public final class RunSummaries {
     Run plus(RefusalCounts more) {
       return new Run(
           run, startedMs, stoppedMs, atStart, atStop, refused.plus(more), spacing, unlisted);
+    }
+
+    /** An outage that began at {@code fromMs} has been found only after its start or its stop. */
+    Run afterOutage(long fromMs, long outageMs) {
+      LongUnaryOperator partBefore = ms -> Math.max(0, Math.min(outageMs, ms - fromMs));
+      return new Run(
+          run,
+          startedMs,
+          stoppedMs,
+          atStart.plus(BusySignal.Cause.STOPPED, partBefore.applyAsLong(startedMs)),
+          atStop.plus(BusySignal.Cause.STOPPED, partBefore.applyAsLong(stoppedMs)),
+          refused,
+          spacing,
+          unlisted);
     }
 
     Run plusUnlisted() {
@@ -250,6 +276,7 @@ public final class RunSummaries {
   private final UnclosedWriters unclosed = new UnclosedWriters();
   private long nowMs;
   private long uptimeMs;
+  private Uptime.Settled settled = new Uptime.Settled(0, 0, 0, List.of());
   private RefusalCounts refused = RefusalCounts.NONE;
   private long runBytes;
   private BusyTime busyTime = BusyTime.NONE;
@@ -299,8 +326,19 @@ public final class RunSummaries {
     return uptimeMs;
   }
 
-  /** Whether updates must keep coming, so that a gap between two shows an outage. */
-  public static boolean needsUpdates(ClusterMap map) {
+  /**
+   * Whether updates must keep coming, so that a gap between two shows an outage, and a restart
+   * doesn't begin a zone's time out anew.
+   */
+  public boolean needsUpdates(ClusterMap map) {
+    return takesData(map) || isUnsettled() || map.nodes().stream().anyMatch(ClusterMap.Node::out);
+  }
+
+  private boolean isUnsettled() {
+    return settled.nowMs() != nowMs;
+  }
+
+  private static boolean takesData(ClusterMap map) {
     return map.runTable().unclosed().stream().anyMatch(run -> run.state() == RunRecord.State.OPEN);
   }
 
@@ -373,7 +411,7 @@ public final class RunSummaries {
   }
 
   void apply(Update update, ClusterMap map) {
-    setClocks(update, needsUpdates(map));
+    setClocks(update, takesData(map) || isUnsettled());
     // A run that an older version opened, or whose summary a salvage lost, counts from here.
     map.runTable().unclosed().forEach(run -> itemOf(run.run()));
     for (RefusalReport report : update.reports) {
@@ -409,15 +447,28 @@ public final class RunSummaries {
     save(itemOf(counted.run()).run.plus(counted.counts()));
   }
 
-  /** Time in which no node ran counts as stopped, as far as it isn't counted already. */
+  /**
+   * Time in which no node ran counts as stopped, as far as it isn't counted already. Time in doubt
+   * is settled afterwards, by the uptime of those that were out of reach.
+   */
   private void setClocks(Update update, boolean wasDue) {
-    BusyTime counted = busyTime.max(update.busyTime);
-    long elapsedMs = update.nowMs - nowMs;
-    long uncountedMs = Math.max(0, elapsedMs - counted.since(busyTime).totalMs());
-    long outageMs = wasDue ? update.uptime.outageSince(uptimeMs, elapsedMs) : 0;
-    busyTime = counted.plus(BusySignal.Cause.STOPPED, Math.min(outageMs, uncountedMs));
-    nowMs = update.nowMs;
+    busyTime = busyTime.max(update.busyTime);
     uptimeMs = Math.max(uptimeMs, update.uptime.clusterMs());
+    if (!wasDue || !update.uptime.inDoubt()) {
+      long outageMs =
+          wasDue ? update.uptime.outageSince(settled, update.nowMs, busyTime.totalMs()) : 0;
+      if (outageMs > 0 && isUnsettled()) {
+        runs.values().stream()
+            .map(item -> item.run)
+            .filter(run -> Math.max(run.startedMs, run.stoppedMs) > settled.nowMs())
+            .toList()
+            .forEach(run -> save(run.afterOutage(settled.nowMs(), outageMs)));
+      }
+      busyTime = busyTime.plus(BusySignal.Cause.STOPPED, outageMs);
+      settled =
+          new Uptime.Settled(update.nowMs, uptimeMs, busyTime.totalMs(), update.uptime.boots());
+    }
+    nowMs = update.nowMs;
     snapshot.touch(clocksItem);
   }
 
@@ -479,7 +530,7 @@ public final class RunSummaries {
   private Clocks clocks() {
     List<Long> pairs = new ArrayList<>();
     lastReports.forEach((client, sequence) -> pairs.addAll(List.of(client, sequence)));
-    return new Clocks(nowMs, busyTime, pairs, uptimeMs);
+    return new Clocks(nowMs, busyTime, pairs, uptimeMs, settled);
   }
 
   Item readItem(ByteBuf in) {
@@ -498,6 +549,7 @@ public final class RunSummaries {
     Clocks clocks = (Clocks) saved;
     nowMs = clocks.nowMs;
     uptimeMs = clocks.uptimeMs;
+    settled = clocks.settled;
     busyTime = clocks.busyTime;
     lastReports.clear();
     for (int i = 0; i < clocks.lastReports.size(); i += 2) {
@@ -515,7 +567,10 @@ public final class RunSummaries {
   long snapshotBytes() {
     return nowMs == 0
         ? 0
-        : ITEM_BYTES + runBytes + 2L * Long.BYTES * lastReports.size() + unclosed.encodedBytes();
+        : ITEM_BYTES
+            + runBytes
+            + 2L * Long.BYTES * (lastReports.size() + settled.boots().size())
+            + unclosed.encodedBytes();
   }
 
   long digest() {

@@ -193,7 +193,11 @@ final class ActiveNode implements NodeState {
     reconciler = new MembershipReconciler(space, cachedMap, peers, replicas);
     controller =
         new ControllerService(
-            clockMs, space, peers, replicas, new RunRecorder(clockMs, space, gossip));
+            clockMs,
+            space,
+            peers,
+            replicas,
+            new RunRecorder(clockMs, settings.boot(), space, gossip));
     reporter =
         new Reporter(
             peers.selfId(),

@@ -7,11 +7,13 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -23,7 +25,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Boot;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
@@ -164,7 +168,8 @@ public final class Node implements AutoCloseable {
                   warming,
                   new KernelProcessors(Path.of("/"), clockMs),
                   dumped,
-                  options.nextOnServer());
+                  options.nextOnServer(),
+                  bootClock());
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
@@ -183,6 +188,16 @@ public final class Node implements AutoCloseable {
     long startMs = System.currentTimeMillis();
     long startNs = System.nanoTime();
     return () -> startMs + (System.nanoTime() - startNs) / 1_000_000;
+  }
+
+  private static Supplier<Boot> bootClock() {
+    try {
+      String text = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+      long id = UUID.fromString(text.strip()).getLeastSignificantBits();
+      return () -> new Boot(id, System.nanoTime() / 1_000_000);
+    } catch (IOException notLinux) {
+      return () -> Boot.UNKNOWN;
+    }
   }
 
   /** Where others reach it. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Boot;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
@@ -34,7 +35,7 @@ final class ModelCluster {
   final Set<Long> up = new TreeSet<>();
   final Set<Long> restarted = new HashSet<>();
   final Set<Long> full = new HashSet<>();
-  NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
+  NodeLiveness liveness = new NodeLiveness(() -> this.nowMs, () -> this.nowMs);
   ClusterMap map;
   LongUnaryOperator usableBytes = node -> 1L << 30;
   RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
@@ -83,7 +84,7 @@ final class ModelCluster {
 
   /** A controller that has heard nobody takes over. */
   void changeController() {
-    liveness = new NodeLiveness(() -> nowMs);
+    liveness = new NodeLiveness(() -> nowMs, () -> nowMs);
   }
 
   private Node start(Node node) {
@@ -242,6 +243,6 @@ final class ModelCluster {
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
         List.of(),
-        new NodeReport.Kin(erased.getOrDefault(node.id(), List.of()), ""));
+        new NodeReport.Kin(erased.getOrDefault(node.id(), List.of()), "", Boot.UNKNOWN));
   }
 }

@@ -34,7 +34,7 @@ class NodeLivenessTest {
 
   @Test
   void aNewControllerGivesEveryNodeTimeToFindIt() {
-    assertThat(new NodeLiveness(() -> 1_000_000).present(third)).isTrue();
+    assertThat(new NodeLiveness(() -> 1_000_000, () -> 0).present(third)).isTrue();
   }
 
   @Test

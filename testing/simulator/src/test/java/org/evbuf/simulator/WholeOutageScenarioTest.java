@@ -95,9 +95,6 @@ class WholeOutageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/summary-misses-an-outage-that-spares-the-controller.md",
-      withExceptions = AssertionError.class)
   void oneThatTheControllersNodesOutliveCountsToo() {
     scenario = new Scenario(16, RunSettings.of(1));
     takeData();
@@ -108,7 +105,27 @@ class WholeOutageScenarioTest {
     scenario.pass(3 * OUTAGE_MS);
     most.forEach(SimNode::start);
     scenario.pass(20_000);
-    assertThat(stoppedMs()).isGreaterThan(3 * OUTAGE_MS - 6_000L);
+    assertThat(stoppedMs()).isBetween(3 * OUTAGE_MS - 6_000L, 3 * OUTAGE_MS + 6_000L);
+  }
+
+  /** The new run takes only the groups that serve. */
+  @Test
+  void itCountsForARunThatIsClosedMeanwhileAndNotForTheNext() {
+    scenario = new Scenario(16, RunSettings.of(1));
+    takeData();
+    List<SimNode> spared = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    List<SimNode> most =
+        scenario.cluster.nodes().stream().filter(node -> !spared.contains(node)).toList();
+    Admin admin = scenario.simulation.operator().unchecked().admin();
+    most.forEach(SimNode::kill);
+    scenario.pass(OUTAGE_MS);
+    var unusedClose = admin.closeRun(Scenario.RUN);
+    var unusedOpen = admin.openRun(Scenario.RUN + 1, RunSettings.of(1));
+    scenario.pass(2 * OUTAGE_MS);
+    most.forEach(SimNode::start);
+    scenario.pass(20_000);
+    assertThat(stoppedMs()).isBetween(OUTAGE_MS - 6_000L, OUTAGE_MS + 6_000L);
+    assertThat(scenario.await(admin.summary(Scenario.RUN + 1)).busy().stoppedMs()).isZero();
   }
 
   @Test

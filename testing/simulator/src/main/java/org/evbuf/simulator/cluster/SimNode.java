@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.evbuf.protocol.Boot;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.DumpReceipt;
@@ -42,6 +43,7 @@ public final class SimNode {
   private @Nullable NodeCore core;
   private ClusterMap newestMap = ClusterMap.NONE;
   private long clockErrorMs;
+  private long bootId;
   private CpuCost cost = CpuCost.FREE;
 
   SimNode(Timeline timeline, SeededRandom random, Host host, SimDisk disk, NodeSettings settings) {
@@ -50,6 +52,7 @@ public final class SimNode {
     this.host = host;
     this.disk = disk;
     this.settings = settings;
+    bootId = Integer.toUnsignedLong(settings.address().hashCode());
     configure(settings.zone(), settings.dumped());
   }
 
@@ -93,7 +96,8 @@ public final class SimNode {
             settings.limits(),
             settings.warming(),
             host.processor(),
-            dumped);
+            dumped,
+            () -> new Boot(bootId, timeline.nowMs()));
   }
 
   public boolean up() {
@@ -249,6 +253,7 @@ public final class SimNode {
   public void cutPower() {
     timeline.trace("%s loses power", this);
     markers.clear();
+    bootId += 1L << Integer.SIZE;
     hasCauseToWait = true;
     host.cutPower();
     disk.onPowerCut();
