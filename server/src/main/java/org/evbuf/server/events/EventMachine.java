@@ -323,6 +323,12 @@ public final class EventMachine implements StateMachine {
     inDoubt = false;
   }
 
+  /** For an heir, before its state starts the new generation. */
+  public void applyMissedOrders(ClusterMap map) {
+    MissedOrders.of(index, map, group)
+        .forEach(command -> apply(command, NO_VALUES, Claims.Rules.CURRENT));
+  }
+
   private Run runOf(long run) {
     return Objects.requireNonNull(index.runs.get(run), "a command came before its run's terms");
   }

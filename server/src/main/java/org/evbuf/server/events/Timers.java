@@ -256,13 +256,16 @@ public final class Timers {
 
   /** Before a close, marks the events that lack only what was left out. */
   public Optional<Command> lastStepToward(RunConfig config) {
-    Predicate<Event> shutOut = event -> config.shutsOut(event.number);
     return Optional.ofNullable(index.runs.active(config.run()))
-        .map(
-            run ->
-                oldest(run, stepEvents, shutOut.and(new LeftOutSets(config.leftOut())::complete)))
+        .map(run -> completeOnceShutOut(run, config, stepEvents))
         .filter(completed -> !completed.isEmpty())
         .map(completed -> new Command.MarkEvents(config.run(), completed, Incomplete.LEFT_OUT));
+  }
+
+  /** The oldest filling events that the config shuts out, and that lack only what it leaves out. */
+  static List<Long> completeOnceShutOut(Run run, RunConfig config, int max) {
+    LeftOutSets leftOut = new LeftOutSets(config.leftOut());
+    return oldest(run, max, event -> config.shutsOut(event.number) && leftOut.complete(event));
   }
 
   private static List<Long> oldest(Run run, int max, Predicate<Event> wanted) {

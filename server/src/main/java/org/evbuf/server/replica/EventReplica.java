@@ -144,6 +144,8 @@ public final class EventReplica extends Replica {
     }
     events().applyInDoubt(() -> super.salvage(generation, survivors));
     recordGaps.run();
+    // Only now, since a run that the group has closed gets no gap.
+    events().applyMissedOrders(cachedMap.map());
     salvageState = SalvageState.NONE;
   }
 
