@@ -44,10 +44,15 @@ class DraftTest {
   @Test
   void allThatGoesToTheDeviceIsReadBackFromIt() throws IOException {
     ArchiveFolder folder = new ArchiveFolder(out);
+    long probed = deviceBytes("write_bytes");
+    Files.write(
+        out.resolve("probe"), new byte[BYTES], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
     long written = deviceBytes("write_bytes");
+    assumeTrue(written - probed >= BYTES, "the temporary folder is on a device");
+
     long read = deviceBytes("read_bytes");
     folder.add(out.resolve("a/file"), draft -> draft.write(new byte[BYTES]));
-    assumeTrue(deviceBytes("write_bytes") - written >= BYTES, "this folder is on a device");
+    assertThat(deviceBytes("write_bytes") - written).isGreaterThanOrEqualTo(BYTES);
     assertThat(deviceBytes("read_bytes") - read).isGreaterThanOrEqualTo(BYTES);
   }
 

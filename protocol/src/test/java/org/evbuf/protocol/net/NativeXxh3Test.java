@@ -2,7 +2,6 @@ package org.evbuf.protocol.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.buffer.ByteBuf;
@@ -18,8 +17,9 @@ import org.junit.jupiter.api.condition.OS;
 
 class NativeXxh3Test {
   @Test
+  @EnabledOnOs(OS.LINUX)
   void aBusyThreadHashesValuesOfAnySizeAsJavaDoes() {
-    assumeTrue(NativeXxh3.load());
+    assertThat(NativeXxh3.load()).isTrue();
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 1_000; i++) {
       byte[] value = new byte[i % 10 == 0 ? 32 << 10 : random.nextInt(40_000)];

@@ -3,7 +3,6 @@ package org.evbuf.protocol.net;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -30,6 +29,8 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
 import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,8 +101,9 @@ class TransportTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
   void aDiallerTellsANodeThatHasAnsweredFromOneThatIsSilent() throws Exception {
-    assumeTrue(NativeSockets.available(), "only native sockets wait to be read");
+    assertThat(NativeSockets.available()).as("native sockets, which wait to be read").isTrue();
     try (Endpoint node = new Endpoint(credentials("tls", Role.NODE));
         Endpoint worker = new Endpoint(credentials("tls", Role.WORKER))) {
       BlockingQueue<Link> unread = new LinkedBlockingQueue<>();
