@@ -1,8 +1,6 @@
 package org.evbuf.bench.cluster;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,9 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.BenchException;
@@ -32,6 +28,7 @@ public final class ProcessCluster implements AutoCloseable {
   private static final Duration EXIT_WAIT = Duration.ofSeconds(5);
 
   private final Path folder;
+  private final ReservedPorts ports;
   private final Workload workload;
   private final Cores cores = Cores.allowed();
   private final List<NodeProcess> nodes = new ArrayList<>();
@@ -53,7 +50,8 @@ public final class ProcessCluster implements AutoCloseable {
           "the nodes need %,d MiB, but %s has %,d MiB free: lower --scale or choose another --data"
               .formatted(neededBytes >> 20, parent, freeBytes >> 20));
     }
-    List<String> addresses = freeAddresses(workload.cluster().nodes());
+    ports = new ReservedPorts(workload.cluster().nodes(), FIRST_PORT, PORTS);
+    List<String> addresses = ports.addresses();
 
     folder = Files.createTempDirectory(parent.toAbsolutePath(), "evbuf-bench-");
     this.workload = workload;
@@ -79,37 +77,6 @@ public final class ProcessCluster implements AutoCloseable {
   /** Creates the folder if need be. */
   public static long freeBytes(Path parent) throws IOException {
     return Files.getFileStore(Files.createDirectories(parent)).getUsableSpace();
-  }
-
-  private static List<String> freeAddresses(int count) throws IOException {
-    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
-    int offset = ThreadLocalRandom.current().nextInt(PORTS);
-    List<String> addresses =
-        IntStream.range(offset, offset + PORTS)
-            .map(i -> FIRST_PORT + i % PORTS)
-            .filter(port -> isFree(loopback, port))
-            .limit(count)
-            .mapToObj(port -> loopback.getHostAddress() + ":" + port)
-            .toList();
-    if (addresses.size() < count) {
-      throw new BenchException(
-          "only "
-              + addresses.size()
-              + " ports from "
-              + FIRST_PORT
-              + " on are free, for "
-              + count
-              + " nodes");
-    }
-    return addresses;
-  }
-
-  private static boolean isFree(InetAddress host, int port) {
-    try (ServerSocket probe = new ServerSocket(port, 1, host)) {
-      return probe.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
   }
 
   /** Starts all nodes at once, and returns when they listen. */
@@ -182,6 +149,7 @@ public final class ProcessCluster implements AutoCloseable {
     nodes.forEach(NodeProcess::retire);
     long deadlineNanos = System.nanoTime() + EXIT_WAIT.toNanos();
     nodes.forEach(node -> node.awaitExit(deadlineNanos));
+    ports.close();
     removeFolder(folder);
   }
 
