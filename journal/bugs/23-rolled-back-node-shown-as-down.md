@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** It refuses that request with `DAMAGED`. A status asks each silent node, lists such a one as `untrusted`, and counts its disk as lost when it chooses its advice.
 Letting the node report was no way out: every command that reads reports would have taken it for a member that is up.
 
-**Cost.** A machine that doesn't answer delays a status by 0.3 s. The controller's log is written from reports alone, so it still calls such a node down. The node's own log has the cause.
+**Cost.** A machine that doesn't answer delays a status by 0.3 s. The controller's log is written from reports alone, so it says "down, or unable to report" (`ChangeLogTest`). Up to 0.15.0 it said "down". The node's own log has the cause.
 
 **Tests.** `RestartScenarioTest.theStatusTellsARolledBackNodeFromOneThatIsDown`, `DiagnosisTest.aRolledBackNodeIsNotDownAndCountsAsALostDisk`.

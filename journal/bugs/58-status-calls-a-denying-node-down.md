@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Such a node can't report to the controller, and the status knew only the reports.
 
-**Fix.** The status asks each silent node itself. One that refuses the link is listed as `incompatible`, with the reason that it gave. The controller's log is written from reports alone, and still calls it down.
+**Fix.** The status asks each silent node itself. One that refuses the link is listed as `incompatible`, with the reason that it gave. The controller's log is written from reports alone, so it says "down, or unable to report".
 
 **Cost.** `ClusterStatus` has a list `unheard` where it had `untrusted`.
 

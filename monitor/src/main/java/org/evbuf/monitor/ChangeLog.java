@@ -76,8 +76,20 @@ public final class ChangeLog {
     // Until then, a node that it hasn't heard from may not have found it yet.
     if (nowMs - leadsSinceMs >= Sample.DOWN_AFTER_MS) {
       ClusterStatus status = new ClusterStatus(node.map(), node.report().id(), node.heard());
-      cluster.update(nowMs, Diagnosis.of(Sample.of(status, nowMs)));
+      cluster.update(nowMs, withoutAsking(Diagnosis.of(Sample.of(status, nowMs))));
     }
+  }
+
+  /** A status asks each silent node whether it runs. This log has only the reports. */
+  private static Summary withoutAsking(Summary summary) {
+    List<Finding> findings =
+        summary.findings().stream()
+            .map(
+                each ->
+                    each.key().equals(Finding.DOWN) ? each.adding(", or unable to report") : each)
+            .toList();
+    return new Summary(
+        summary.state(), summary.sentence(), summary.losing(), findings, summary.facts());
   }
 
   private void ownership(NodeReport report) {

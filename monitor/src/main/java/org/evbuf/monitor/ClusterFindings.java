@@ -336,7 +336,7 @@ final class ClusterFindings {
     if (!down.isEmpty()) {
       found.add(
           standing(
-                  "down",
+                  Finding.DOWN,
                   down.size(),
                   nodesAre(down) + " down",
                   // The order is refused unless every group can hear of it.

@@ -27,6 +27,9 @@ public record Finding(
   /** The key of a cluster that can't be asked, so that nothing else is known of it. */
   static final String UNREACHABLE = "unreachable";
 
+  /** The key of nodes that don't report. */
+  static final String DOWN = "down";
+
   /** How the keys of puts that ended unsaved begin. */
   static final String FAILED = "failed";
 
@@ -42,6 +45,10 @@ public record Finding(
 
   static Finding standing(String key, long weight, String text, String advice) {
     return new Finding(key, text, advice, weight, false, Set.of());
+  }
+
+  Finding adding(String words) {
+    return new Finding(key, text + words, advice, weight, acute, subjects);
   }
 
   Finding about(Collection<?> blamed) {

@@ -45,7 +45,7 @@ class ChangeLogTest {
     assertThat(leaderLines)
         .hasSize(6)
         .contains(
-            "Ended after 10 s: nodes buffer200:7400, buffer201:7400, buffer202:7400, buffer203:7400 and 196 more are down");
+            "Ended after 10 s: nodes buffer200:7400, buffer201:7400, buffer202:7400, buffer203:7400 and 196 more are down, or unable to report");
   }
 
   @Test
