@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Those wrappers are gone. Once SIGTERM has come, every way out closes the writers and then dies by that signal. That includes the program's own `os._exit`.
 
-**An `os._exit` right there** is among [the endings that can't be saved](odd-endings-of-python-lose-the-buffer.md).
+**An `os._exit` right there** is among [the endings that are not saved](odd-endings-of-python-lose-the-buffer.md).
 
 **Cost.** The child runs on while its writers close, as it does after anybody else's SIGTERM.
 

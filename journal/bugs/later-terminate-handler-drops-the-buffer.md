@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The library set its own handler once.
 
-**Fix.** Each put, and each turn of the writer's thread, puts a hook before the program's present handler. Each handler has its own hook: with one for all, a handler that calls the one it displaced would loop. [A handler that is set after the last put](terminate-handler-after-the-last-put.md) is a limit.
+**Fix.** Each put, and each turn of the writer's thread, puts a hook before the program's present handler. Each handler has its own hook: with one for all, a handler that calls the one it displaced would loop. [A handler that is set after the last put](terminate-handler-after-the-last-put.md) is an open bug.
 
 **Test.** Two cases in `ending_test.cpp`.

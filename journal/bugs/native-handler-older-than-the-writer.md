@@ -1,8 +1,8 @@
 # A native handler that is older than a child's writer passes SIGTERM to the real default
 
-Status: limit
+Status: duplicate
 
-The fragments are still lost, so this is a limit, like [the other such endings](odd-endings-of-python-lose-the-buffer.md).
+The fragments are still lost, as one case of [an open bug](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** a tester of the fixes, a model.
 

@@ -1,6 +1,8 @@
 # A terminate handler that is set between the last put and the exception runs first
 
-Status: limit
+Status: duplicate
+
+This is one case of [an open bug](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** the fixer of [the wider bug](later-terminate-handler-drops-the-buffer.md), a model.
 
@@ -8,4 +10,4 @@ Status: limit
 
 **Cause.** C++ has one terminate handler, and tells nobody when it changes.
 
-**Why no fix exists.** No code of the library runs between that call and a handler's `_exit`. Only replacing the runtime's own functions would change that.
+**Why no hook helps.** No code of the library runs between that call and a handler's `_exit`. Only replacing the runtime's own functions would change that, or a sender in another process.

@@ -1,8 +1,8 @@
 # Two copies of the Python library lose a child's last fragments
 
-Status: limit
+Status: fixed
 
-That fix was taken out in 0.10.0. Children that return still save, and one that is terminated loses the second copy's buffer: [the proof](odd-endings-of-python-lose-the-buffer.md).
+The first fix was taken out in 0.10.0, so a child that was terminated lost the second copy's buffer again. That passed for a limit, but needs no hook that Python lacks.
 
 **Found by** a tester of the fixes, a model. 0.9.0 has it too.
 
@@ -11,8 +11,8 @@ On a cluster with Python 3.11, 25 of 50 fragments were saved and none was report
 
 **Cause.** Each copy knew only its own writers, but a process has one end. The later copy replaced the earlier one's step before `os._exit`, and the first to see SIGTERM's mark cleared it and ended the process.
 
-**Fix.** The copy that is imported first closes the writers of all. The same children now save all 50.
+**Fix.** All copies keep their open writers in one set, so whichever meets the end closes them all.
 
-**Cost.** An attribute on `sys`, and two private signatures that later versions must keep. A copy of 0.9.0 or earlier takes no part.
+**Cost.** Two attributes on `sys`, and three private methods that later versions must keep. A copy of 0.15.0 or earlier takes no part.
 
-**Test.** `test_a_child_with_writers_from_two_copies_of_the_library` in `test_ending.py`.
+**Tests.** In `test_ending.py`, `test_a_terminated_child_whose_second_copy_has_the_fragment` failed before. `test_a_child_with_writers_from_two_copies_of_the_library` has a child that returns.

@@ -144,6 +144,33 @@ print("ended with", child.exitcode, file=sys.stderr)
 """
         self.assert_child_closes(program, "CONFLICT event 5.*ended with 0")
 
+    def test_a_terminated_child_whose_second_copy_has_the_fragment(self) -> None:
+        self.assert_child_closes("""
+def read_out():
+    import evbuf
+    evbuf.Client(port=1).writer(1).close()  # The scripted gateway takes only one connection.
+    for name in [name for name in sys.modules if name.startswith("evbuf")]:
+        del sys.modules[name]
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    @unittest.expectedFailure  # journal/bugs/odd-endings-of-python-lose-the-buffer.md
+    def test_a_child_whose_handler_restores_the_default_and_passes_the_signal_on(self) -> None:
+        self.assert_child_closes("""
+def pass_on(number, frame):
+    signal.signal(number, signal.SIG_DFL)
+    signal.raise_signal(number)
+def read_out():
+    signal.signal(signal.SIGTERM, pass_on)
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
     def test_a_child_of_a_pool_that_ends(self) -> None:
         for method in ("fork", "spawn"):
             with self.subTest(method):

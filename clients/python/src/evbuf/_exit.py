@@ -22,7 +22,7 @@ from evbuf._wakeup import Wakeup
 _AFTER_PROGRAMS_FINALIZERS = -1000
 _EXIT_THREAD = "evbuf-exit"
 
-_PASSED = threading.Event()
+_PASSED: threading.Event = vars(sys).setdefault("_evbuf_end_has_passed", threading.Event())
 
 
 class Closer:
@@ -79,7 +79,9 @@ class Closer:
         self._changed.notify_all()
 
 
-_CLOSERS: set[Closer] = set()
+# A process has one end, so all copies of the library in it share these. A copy of another version
+# may call their `begin`, `wait` and `abandon`.
+_CLOSERS: set[Closer] = vars(sys).setdefault("_evbuf_closers", set())
 
 
 class _Backstop:
