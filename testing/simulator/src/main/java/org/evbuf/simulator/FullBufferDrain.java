@@ -16,6 +16,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.OrderedLoad;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
 /**
@@ -34,6 +35,8 @@ final class FullBufferDrain {
 
   /** How long the signal may stay up once the load before has left the buffer empty. */
   private static final int SIGNAL_LINGERS_MS = 5_000;
+
+  private static final int LOOK_MS = 250;
 
   /** By then the deleted events of the load before give way, and its growth is forgotten. */
   static final long AFTERMATH_MS = SHRUNKEN_RETRY_WINDOW_MS;
@@ -102,17 +105,22 @@ final class FullBufferDrain {
   }
 
   private void outwaitTheLoadBefore() {
-    boolean empty = await(client.busy()).fillPermille() < BusySignal.FALL_PERMILLE;
-    simulation.timeline().runFor(SIGNAL_LINGERS_MS);
-    if (empty) {
-      demandClearSignal();
+    Timeline timeline = simulation.timeline();
+    long fullMs = timeline.nowMs();
+    long endMs = fullMs + SIGNAL_LINGERS_MS + AFTERMATH_MS;
+    for (; timeline.nowMs() < endMs; timeline.runFor(LOOK_MS)) {
+      BusySignal signal = await(client.busy());
+      if (signal.fillPermille() >= BusySignal.FALL_PERMILLE) {
+        fullMs = timeline.nowMs();
+      } else if (timeline.nowMs() - fullMs >= SIGNAL_LINGERS_MS) {
+        demandClear(signal);
+      }
     }
-    simulation.timeline().runFor(AFTERMATH_MS);
-    demandClearSignal();
+    demandClear(await(client.busy()));
   }
 
-  private void demandClearSignal() {
-    if (await(client.busy()).cause() == BusySignal.Cause.FULL) {
+  private static void demandClear(BusySignal signal) {
+    if (signal.cause() == BusySignal.Cause.FULL) {
       throw new Violation(EVERY_EVENT_FINISHES, "an empty buffer still signals that it is full");
     }
   }

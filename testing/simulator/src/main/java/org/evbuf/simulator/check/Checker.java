@@ -76,15 +76,16 @@ public final class Checker {
   /** The groups in which a filter may have finished an event. */
   private final Set<Integer> filteredGroups = new HashSet<>();
 
-  private final HeadStartRule headStarts = new HeadStartRule();
+  private final HeadStartRule headStarts;
   private Saves saves = new Saves() {};
   private long moment;
-  private boolean wasFull;
+  private long lastFullMs = RunHistory.LONG_AGO_MS;
 
   public Checker(Timeline timeline, Groups groups) {
     this.groups = groups;
     this.timeline = timeline;
     refusals = new RefusalRules(timeline);
+    headStarts = new HeadStartRule(timeline, clock);
   }
 
   public RefusalRules refusals() {
@@ -102,11 +103,11 @@ public final class Checker {
   }
 
   public void onFull() {
-    wasFull = true;
+    lastFullMs = timeline.nowMs();
   }
 
   void onShareFull(long run) {
-    run(run).shareWasFull = true;
+    run(run).shareLastFullMs = timeline.nowMs();
   }
 
   /** It excuses some things in the runs so far, and nothing in later ones. */
@@ -275,7 +276,9 @@ public final class Checker {
       event.require(
           grant.token() > 0 && tokens.add(grant.token()), "token %d is not new", grant.token());
       event.require(
-          run.explains(grant, wasFull, run.salvaged), "nothing explains %s", grant.incomplete());
+          run.explains(grant, lastFullMs, durationMs -> mayHaveFilledFor(event, durationMs)),
+          "nothing explains %s",
+          grant.incomplete());
       event.require(
           run.salvaged || askedAt < run.knownEndedAt.getOrDefault(queue, NEVER),
           "claimed after its run had ended");
@@ -325,6 +328,10 @@ public final class Checker {
     };
   }
 
+  private boolean mayHaveFilledFor(EventHistory event, long durationMs) {
+    return clock.mayHavePassed(event.firstSentMs(), timeline.nowMs(), durationMs);
+  }
+
   private void requireClaimAfter(RunHistory run, EventHistory event, Grant grant) {
     for (KeyHistory key : event.keys) {
       event.require(
@@ -338,12 +345,13 @@ public final class Checker {
   /** A filter's claim that names no run. The result is each grant, if any. */
   public Consumer<Grant> claimOfAnyRun() {
     long askedAt = ++moment;
+    long askedMs = timeline.nowMs();
     return grant -> {
       RunHistory run = run(grant.run());
       if (grant.filterAttempts() == 1 && !run.salvaged) {
         headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings, run.orders);
       }
-      headStarts.onFreeChoice(grant, run.settings, askedAt);
+      headStarts.onFreeChoice(grant, run.settings, askedAt, askedMs);
     };
   }
 
@@ -422,10 +430,11 @@ public final class Checker {
     if (kind == Action.Kind.DELETE) {
       countDelete(event);
     }
-    // A claim's verdicts take effect in order, so this one may wait for the room of a keep.
-    boolean followsKeep =
-        kind != Action.Kind.RENEW
-            && (lease.mayHave(Action.Kind.KEEP) || lease.mayHave(Action.Kind.PASS));
+    // A claim's verdicts take effect in order, so any may wait for the room of a keep.
+    boolean needsRoom =
+        kind.handsOn()
+            || (kind != Action.Kind.RENEW
+                && (lease.mayHave(Action.Kind.KEEP) || lease.mayHave(Action.Kind.PASS)));
     event.onSent(lease, kind, sentAt, sentMs);
     return answer -> {
       if (answer == Answer.OK) {
@@ -446,7 +455,8 @@ public final class Checker {
       } else if (answer != Answer.UNKNOWN) {
         event.require(
             answer == Answer.NO_MAJORITY || answer == Answer.FULL, "%s got %s", kind, answer);
-        if (answer == Answer.FULL && !followsKeep) {
+        if (answer == Answer.FULL
+            && !(needsRoom && run(event.run).wasFullSince(sentMs, lastFullMs))) {
           refusals.onFull(event, kind, sentMs);
         }
         lease.onRefused(kind);

@@ -117,6 +117,7 @@ final class EventHistory {
   private boolean isLastBeforeItsSpan(Lease lease) {
     var next = leases.higherEntry(lease.token());
     return lease.queue == Queue.KEPT
+        && lease.endedBy == null
         && !lease.grant.streams().contains(Decisions.SPAN)
         && next != null
         && next.getValue().grant.streams().contains(Decisions.SPAN);
@@ -146,6 +147,7 @@ final class EventHistory {
       require(
           leases.values().stream().noneMatch(other -> other.endedBy == KEEP),
           "its span has cost it the streams of its keep");
+      requireResultOfLastPass(lease);
     } else if (lease.queue == Queue.KEPT && !lease.grant.quarantined()) {
       boolean kept = leases.values().stream().anyMatch(other -> other.mayHave(KEEP));
       require(kept, "an archiver got it, though no filter kept it");
@@ -158,6 +160,17 @@ final class EventHistory {
           Decisions.carries(lease.grant, keeper.token()),
           "an archiver got other streams or another result than token %d gave",
           keeper.token());
+    }
+  }
+
+  /** That is the last one which is known to have won, or a later one which may have. */
+  private void requireResultOfLastPass(Lease lease) {
+    for (Lease earlier : leases.headMap(lease.token(), false).descendingMap().values()) {
+      if (earlier.mayHave(Action.Kind.PASS)
+          && Arrays.equals(Decisions.of(earlier.token()).result(), lease.grant.result())) {
+        return;
+      }
+      require(earlier.endedBy != Action.Kind.PASS, "its span has cost it the result of its pass");
     }
   }
 
@@ -228,6 +241,10 @@ final class EventHistory {
     require(
         older.grant.incomplete() == newer.grant.incomplete(),
         "two claims disagree on whether it is complete");
+  }
+
+  long firstSentMs() {
+    return keys.stream().mapToLong(key -> key.firstSentUs).min().orElseThrow() / 1000;
   }
 
   boolean saved() {

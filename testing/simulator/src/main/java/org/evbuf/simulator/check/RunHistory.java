@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
@@ -18,11 +19,16 @@ import org.evbuf.protocol.RunSettings;
 final class RunHistory {
   private record Mark(long first, long last) {}
 
+  static final long LONG_AGO_MS = Long.MIN_VALUE;
+
+  /** How long an owner may go by what it last heard of a node's fill. */
+  private static final int STALE_FILL_MS = 5_000;
+
   final long run;
   final RunSettings settings;
   final StageOrders orders;
   final BlockRules blocks;
-  boolean shareWasFull;
+  long shareLastFullMs = LONG_AGO_MS;
   boolean salvaged;
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
@@ -34,7 +40,8 @@ final class RunHistory {
   /** The lowest of the values that it may have had. */
   int quarantineAfter;
 
-  private boolean mayTimeOut;
+  /** Likewise, of those that let an event time out. */
+  private long incompleteAfterMs = Checker.NEVER;
 
   private final Rules rules;
   private final NavigableMap<Long, EventHistory> events = new TreeMap<>(Long::compareUnsigned);
@@ -47,7 +54,7 @@ final class RunHistory {
     this.settings = settings;
     orders = new StageOrders(settings);
     quarantineAfter = settings.quarantineAfter();
-    mayTimeOut = settings.incompleteAfterMs() > 0;
+    noteTimeout(settings);
     blocks = new BlockRules(this, settings.blocks());
   }
 
@@ -55,7 +62,18 @@ final class RunHistory {
     orders.onSent(change);
     RunSettings changed = change.applyTo(settings);
     quarantineAfter = Math.min(quarantineAfter, changed.quarantineAfter());
-    mayTimeOut |= changed.incompleteAfterMs() > 0;
+    noteTimeout(changed);
+  }
+
+  private void noteTimeout(RunSettings given) {
+    if (given.incompleteAfterMs() > 0) {
+      incompleteAfterMs = Math.min(incompleteAfterMs, given.incompleteAfterMs());
+    }
+  }
+
+  /** Whether a node, or this run's share of one, has shown 85% since about then. */
+  boolean wasFullSince(long sinceMs, long nodeLastFullMs) {
+    return Math.max(nodeLastFullMs, shareLastFullMs) >= sinceMs - STALE_FILL_MS;
   }
 
   EventHistory event(long event) {
@@ -80,7 +98,7 @@ final class RunHistory {
   }
 
   /** Whether the reason that the grant gives for its gaps is one that can have arisen. */
-  boolean explains(Grant grant, boolean wasFull, boolean salvaged) {
+  boolean explains(Grant grant, long nodeLastFullMs, LongPredicate mayHaveFilledFor) {
     if (!Arrays.stream(grant.leftOut()).allMatch(everLeftOut::contains)) {
       return false;
     }
@@ -91,8 +109,13 @@ final class RunHistory {
       case MARKED -> lacks && marked(grant.event());
       case RUN_CLOSED -> lacks && closeSent;
       case BLOCK_CLOSED -> lacks && blocks.mayShutOut(grant.event());
-      case TIMED_OUT -> lacks && mayTimeOut;
-      case SPACE -> lacks && (wasFull || shareWasFull) && settings.fullAfterMs() > 0;
+      case TIMED_OUT ->
+          lacks && incompleteAfterMs != Checker.NEVER && mayHaveFilledFor.test(incompleteAfterMs);
+      case SPACE ->
+          lacks
+              && settings.fullAfterMs() > 0
+              && mayHaveFilledFor.test(settings.fullAfterMs())
+              && wasFullSince(event(grant.event()).firstSentMs(), nodeLastFullMs);
       case SALVAGED -> salvaged;
       case REPLAYED -> false;
     };

@@ -84,7 +84,7 @@ public final class Cluster implements Checker.Groups {
       for (Replica replica : node.core().replicas()) {
         if (replica.members().voters().size() == 1
             && layout.shape().replicas() == 1
-            && node.disk().lostASuperblock()) {
+            && node.disk().lostTwoSuperblocks()) {
           // If its last batch rotted too, only a peer could tell that it writes those entries anew.
           continue;
         }

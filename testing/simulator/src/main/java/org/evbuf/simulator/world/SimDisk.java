@@ -60,7 +60,7 @@ public final class SimDisk implements Disk {
   private Watcher watcher = (blocks, synced) -> {};
   private long harmedUntilUs = -1;
   private boolean mayLookOlder;
-  private boolean lostASuperblock;
+  private final BitSet lostSuperblocks = new BitSet();
   private boolean syncing;
   private int slowestUs = USUAL_SLOWEST_US;
   private int stalls;
@@ -371,7 +371,7 @@ public final class SimDisk implements Disk {
 
   private void damage(int number, byte[] damaged) {
     mayLookOlder |= isSuperblock(number);
-    lostASuperblock |= isSuperblock(number);
+    lostSuperblocks.set(number, isSuperblock(number));
     if (visible[number] == durable[number]) {
       visible[number] = damaged;
     }
@@ -423,8 +423,8 @@ public final class SimDisk implements Disk {
   }
 
   /** At any time so far. */
-  public boolean lostASuperblock() {
-    return lostASuperblock;
+  public boolean lostTwoSuperblocks() {
+    return lostSuperblocks.cardinality() >= 2;
   }
 
   public Backup backUp() {
