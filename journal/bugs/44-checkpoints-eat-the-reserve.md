@@ -49,8 +49,8 @@ are bounded by its replicas' room.
 So events of a few hundred bytes lose up to a quarter, mostly to what each now pays in advance. A third segment may be open, and so in memory. Each replica decodes a put's table once more, and looks up each row's event. A node that is full
 writes its whole index whenever old copies have taken what puts would need next.
 
-**Not covered.** Opening a run or leaving out a subdetector adds to the index without asking for room. It is counted at once, but thousands of them
-on a small, full node could still take the reserve. A restart then enlarges the file.
+**Not covered at first.** Opening a run or leaving out a subdetector added to the index without asking for room, so thousands of them
+on a small, full node could take the reserve. [That is fixed too](run-control-wedges-a-full-buffer.md).
 
 **Tests.** `SpaceScenarioTest`, `OverfilledDataTest` and `CheckpointTest.noEventOutgrowsWhatIsSetAsideForIt`. In the simulator a start that would
 have to enlarge its file fails the seed.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+
 **Found by** a tester of the fixes, a model.
 
 **How it showed.** Half-built events of 4,096 subdetectors filled the index of three real nodes. One readout sent 1,600 earlier events again, and another completed them in order.

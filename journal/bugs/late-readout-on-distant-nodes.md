@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+
 **Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, as a limit of that fix.
 
 **How it showed.** On 16 nodes with a group each, a late readout was getting past the events of one group, or waited there for abandoned ones to be given up.

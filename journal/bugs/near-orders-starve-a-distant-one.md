@@ -16,6 +16,6 @@ twice the last round trip. What voids a ticket is unchanged, so no late send gai
 such as one subdetector, only make it rarer.
 
 **Cost.** A contested order takes one more round trip, and the others on its subject wait for that. None waits for more than half of its time, since the turn's client may have died.
-So a stream of orders whose deadline is under two of the distant operator's round trips still keeps that operator out.
+What that lets orders with short deadlines do is [an open bug](hasty-orders-starve-a-distant-one.md).
 
 **Test.** `DistantOperatorScenarioTest`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+
 **Found by** a tester of the fixes, a model. [The fix for wild numbers](strays-stop-the-last-resort.md) caused it, and no release had it.
 
 **How it showed.** About 750 half-built events of 100 KB filled three real nodes. Readouts caught up below them, and one dropped a fragment in 400. Four abandoned events of 2 KB caused 32 s of refusals.

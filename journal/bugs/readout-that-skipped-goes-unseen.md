@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+
 **Found by** the space fixer, a model, in a trial of [the throttled drain](skipped-events-throttle-the-drain.md). 0.9.0 has it.
 
 **How it showed.** Three nodes of 128M, default settings, no fault, and three writers that put in order.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+
 **Found by** the checker of the last fixes, a model. It is new with [the turns at the last reserve](groups-together-use-up-the-reserve.md) (2470dc7c).
 
 **How it shows.** Three nodes of 128M, and a run of four subdetectors with the default settings.

@@ -17,7 +17,7 @@ A node's capacity can't be changed. Stopping H lost about 320 of 4,500 fragments
 
 **Cost.** Until the farm frees room, that node may refuse the remaining fragments of begun events.
 
-**What it can't do.** The heir is one replica. If two survivors each hold fragments that the other lacks, and the newer has no room for both, the operator must choose which to give up. That is [an open bug](salvage-cannot-join-two-survivors.md).
+**What it couldn't do.** The heir is one replica. If two survivors each hold fragments that the other lacks, and the newer has no room for both, the operator must choose which to give up. That was [a bug of its own](salvage-cannot-join-two-survivors.md).
 
 **Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
 

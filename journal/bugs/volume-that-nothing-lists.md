@@ -4,10 +4,10 @@ Status: limit
 
 Harm: loss
 
-Meanwhile: list the volume in `/etc/fstab`, or in a container point `XDG_STATE_HOME` at a lasting folder. Hidden files show again when the volume is unmounted.
+Meanwhile: list the volume in `/etc/fstab`. Hidden files show again when the volume is unmounted.
 
 **Found by** the journal's auditor, a model.
 
-**When.** No fstab has the volume, and the user has never written to it, or has lost both its home and `/var/tmp` since.
+**When.** No fstab has the volume, and the user has never written to it. A user who has lost both its home and `/var/tmp` since is [an open bug](container-forgets-its-volumes.md).
 
 **Why no fix exists.** Take one machine on which `/data` is a plain empty folder, and another on which someone will later mount a volume there. Every call gives the same answer on both, and the archiver must write on the first. [The options](../absent-volumes.md) are recorded.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
 class VolumesTest {
@@ -64,6 +65,26 @@ class VolumesTest {
     Files.move(away, kept);
     list("mounts", point);
     assertThat(storeIn(folder)).isNotEmptyFile();
+  }
+
+  /** Either start may refuse. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/container-forgets-its-volumes.md",
+      withExceptions = AssertionError.class)
+  void soDoTheyInAContainerThatLosesItsListAtARestart() {
+    String root = "overlay / overlay rw 0 0\n";
+    Path mounts = top.resolve("mounts");
+    assertThatThrownBy(
+            () -> {
+              Files.writeString(mounts, Files.readString(mounts).replaceFirst(".*\n", root));
+              start(kept);
+              Files.deleteIfExists(lists.get(0));
+              Files.writeString(mounts, root);
+              Files.move(kept, top.resolve("away"));
+              storeIn(start(kept));
+            })
+        .hasMessageContaining(point.toString());
   }
 
   @Test

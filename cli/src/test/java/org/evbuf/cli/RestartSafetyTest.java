@@ -25,6 +25,7 @@ import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
@@ -113,6 +114,7 @@ class RestartSafetyTest {
   }
 
   @Test
+  @Timeout(300)
   void aLateCopyCountsHoweverLateItsEntryCame(@TempDir Path folder) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(folder, 3);
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
@@ -124,8 +126,11 @@ class RestartSafetyTest {
         assertThat(client.put(1, event++, 0, new byte[1000]).join().saved()).isTrue();
         Thread.sleep(2_000); // The third copy is not yet due.
         obstacle = new RestartSafety(client.admin()).obstacle(client.admin().status().join());
-      } while (cluster.addresses().stream()
-          .allMatch(node -> client.admin().describe(node).join().gauges().lateCopyBytes() == 0));
+        // A round shows nothing if the copy has come meanwhile, or something else is in the way.
+      } while (obstacle.filter(reason -> !reason.contains("late copies")).isPresent()
+          || cluster.addresses().stream()
+              .allMatch(
+                  node -> client.admin().describe(node).join().gauges().lateCopyBytes() == 0));
 
       assertThat(obstacle).isPresent();
     }

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Fragment;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
@@ -201,6 +202,32 @@ class LibrariesTest {
         for (Program readout : List.of(cpp, python)) {
           assertThat(readout.finish("")).contains("saved " + events * SUBDETECTORS + " fragments");
         }
+      }
+      assertEveryHundredthIsKept(site, events, 0);
+    }
+  }
+
+  @Test
+  void aReadoutThatIsKilledWhileItsTriggerIsPausedLeavesEveryEventWhole() throws Exception {
+    int events = 3000; // Far more than the nodes hold, so the readout can't finish early.
+    try (Site site = new Site(LocalCluster.start(folder.resolve("cluster"), 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      Map<String, String> environment = environment(site, Role.READOUT);
+      Object[] readout =
+          command("triggered_readout", 1, SUBDETECTORS, events, 300, folder.resolve("progress"));
+      try (Program killed = new Program(environment, readout)) {
+        for (BusySignal signal = site.operator.busy().join();
+            signal.cause() != BusySignal.Cause.FULL || signal.fillPermille() < 850;
+            signal = site.operator.busy().join()) {
+          assertThat(killed.isRunning()).isTrue();
+          Thread.sleep(50);
+        }
+      }
+      try (Program restarted = new Program(environment, readout);
+          Program farm =
+              new Program(environment(site, Role.WORKER), command("filter.py", events))) {
+        assertThat(restarted.finish("")).contains("up to " + events);
+        assertThat(farm.finish("")).startsWith("finished " + events + " events");
       }
       assertEveryHundredthIsKept(site, events, 0);
     }

@@ -23,6 +23,7 @@ import org.evbuf.simulator.load.CheckedClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A near client repeats an order, while operators whose links lag give theirs on its subject. */
 class DistantOperatorScenarioTest {
@@ -40,6 +41,20 @@ class DistantOperatorScenarioTest {
     assertThat(scenario.await(far.expect(RUN, 1, 0, false)).leftOut()).hasSize(1);
     assertThat(nearAnswers).containsOnly(Answer.OK);
     assertThat(scenario.await(far.closeRun(RUN)).state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hasty-orders-starve-a-distant-one.md",
+      withExceptions = AssertionError.class)
+  void alsoIfTheNearOrdersHaveShortDeadlines() {
+    Admin far = distant(300, 5_000).unchecked().admin();
+    Admin hasty = scenario.simulation.newClient(Role.OPERATOR, 500).unchecked().admin();
+    repeat(() -> hasty.expect(RUN, 0, 0, true));
+
+    CompletableFuture<RunRecord> order = far.expect(RUN, 1, 0, false);
+    scenario.awaitThat("its order ends", order::isDone);
+    assertThat(order).isCompletedWithValueMatching(run -> run.leftOut().size() == 1);
   }
 
   @Test

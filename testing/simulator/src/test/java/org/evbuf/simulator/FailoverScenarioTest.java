@@ -40,6 +40,7 @@ class FailoverScenarioTest {
   void nearlyEveryFailoverInABurstIsQuick() {
     assertThat(Failovers.FIRST)
         .allMatch(FailoverScenarioTest::isClean)
+        .allMatch(result -> result.electedAfterMs() < 2_000 && result.longestPutMs() < 3_000)
         .filteredOn(result -> !isQuick(result))
         .hasSizeLessThan(4);
   }

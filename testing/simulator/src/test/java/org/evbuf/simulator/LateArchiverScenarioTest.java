@@ -118,8 +118,7 @@ class LateArchiverScenarioTest {
     Ledger waiting = ledger();
     goOnFor(WAIT_MS, readouts);
     assertThat(ledger().incomplete()).isZero();
-    // An event whose keep finds no room is quarantined in the end, and lets another begin.
-    assertThat(ledger().begun()).isBetween(waiting.begun(), waiting.begun() + waiting.claimed());
+    assertThat(ledger().begun()).isEqualTo(waiting.begun());
     assertThat(ledger().filling()).isEqualTo(waiting.filling());
 
     goOnFor(WAIT_MS, readouts, this::archive);

@@ -308,9 +308,9 @@ public class RoomGrantScenarioTest {
     int bytes = (int) (reserveBytes - segments * LAYOUT.sizes().segmentBytes()) / (LATE - 1);
     offer(1, 1, bytes);
     IntStream.range(1, LATE).forEach(each -> put(1, each, bytes));
-    // The grant lapses after a period that has doubled with each lapse while the buffer filled.
+    // It takes two periods of 10 s at most. A filler whose offer lapsed would have doubled those.
     for (int second = 0; buffer.holdup(RUN).isOffering(LATE); second++) {
-      assertThat(second).as("the seconds until the grant has lapsed").isLessThan(80);
+      assertThat(second).as("the seconds until the grant has lapsed").isLessThan(25);
       scenario.pass(1_000);
     }
     scenario.pass(1_000);
