@@ -6,5 +6,10 @@ package org.evbuf.server.rulings;
  */
 public enum Ruling {
   HOME,
-  AWAY
+  AWAY,
+  /**
+   * No ruling, and never told: the stand-in may rule {@link #AWAY} here, so its later owners must
+   * follow the referee.
+   */
+  PLEDGE
 }
