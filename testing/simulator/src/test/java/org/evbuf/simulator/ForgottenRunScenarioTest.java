@@ -25,6 +25,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -219,7 +220,7 @@ class ForgottenRunScenarioTest {
     assertThat(order(admin -> admin.gaps(RUN + 2, 0, EVENTS)).value()).isEmpty();
   }
 
-  /** The heir has begun, but its disk keeps the map from showing that. */
+  /** The first map that shows the heir its salvage has that run too. */
   @Test
   void aRunThatIsOpenedJustAfterTheNamingHasNoGap() {
     SimNode heir = others.get(0);
@@ -234,8 +235,7 @@ class ForgottenRunScenarioTest {
     absent.forEach(SimNode::kill);
     scenario.pass(5_000);
     scenario.simulation.checker().onSalvage();
-    Runnable resume = heir.disk().stall();
-    var salvaged =
+    var unused =
         scenario
             .simulation
             .newClient(Role.OPERATOR)
@@ -243,15 +243,32 @@ class ForgottenRunScenarioTest {
             .admin()
             .salvage(heir.host().address(), group.id());
     scenario.passUntil(() -> heir.map().groups().get(group.id()).heir().isPresent());
-    scenario.pass(100);
+    Runnable mend = withholdMapsFrom(heir);
+    scenario.pass(3_000);
 
     assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);
-    scenario.passUntil(() -> heir.map().run(RUN + 1).isPresent());
-    resume.run();
-    scenario.await(salvaged);
+    assertThat(scenario.cluster.groupsOf(RUN + 1)).contains(group.id());
+    mend.run();
     startTheRest();
 
     assertThat(order(admin -> admin.gaps(RUN + 1, 0, EVENTS)).value()).isEmpty();
+  }
+
+  private Runnable withholdMapsFrom(SimNode node) {
+    long id = node.report().id();
+    return scenario
+        .simulation
+        .network()
+        .distort(
+            packet ->
+                packet.with(
+                    packet.messages().stream()
+                        .filter(
+                            message ->
+                                packet.to() != id
+                                    || !(message instanceof PeerMessage.MapEdits
+                                        || message instanceof PeerMessage.MapCopy))
+                        .toList()));
   }
 
   private void putARunThatTheSurvivorMisses() {

@@ -280,7 +280,7 @@ public class LostPayloadScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void laterOwnersWaitForTheHungHolderToo(int spareNodes) {
-    hangTheOnlyHolderAndEmptyAnother();
+    long gone = hangTheOnlyHolderAndEmptyAnother();
     scenario.cluster.addNodes(spareNodes);
     scenario.pass(60_000);
     List<SimNode> others = holders().stream().filter(node -> node != hung).toList();
@@ -288,7 +288,7 @@ public class LostPayloadScenarioTest {
     others.forEach(SimNode::start);
     scenario.pass(60_000);
 
-    assertThat(voters()).hasSize(3);
+    assertThat(voters()).hasSize(3).doesNotContain(gone);
     assertThat(members().all()).contains(hung.report().id());
     assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
     assertThat(scenario.ownerOf(0).report().replicas())
