@@ -93,10 +93,10 @@ public final class EventMachine implements StateMachine {
   }
 
   /** {@code denied} is whether the peer has none of them. One that is busy or silent may have. */
-  public void onFetchEnded(Payloads.Wanted wanted, boolean denied) {
+  public void onFetchEnded(Payloads.Wanted wanted, boolean denied, boolean allAsked) {
     Run run = index.runs.active(wanted.run());
     if (run != null) {
-      index.payloads.onFetchEnded(run, new FragmentTable(wanted.table()), denied);
+      index.payloads.onFetchEnded(run, new FragmentTable(wanted.table()), denied, allAsked);
     }
   }
 

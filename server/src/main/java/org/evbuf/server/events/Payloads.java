@@ -4,6 +4,7 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -44,7 +45,7 @@ public final class Payloads {
   /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
   private static final int MAX_FAILED_FETCHES = 40;
 
-  /** After so many, each peer has denied several times, and reads are told of damage. */
+  /** After so many denials in a row, the last by every peer, reads are told of damage. */
   private static final int DENIALS_UNTIL_DAMAGED = 12;
 
   /**
@@ -449,6 +450,22 @@ public final class Payloads {
       return new Wanted(
           run, Arrays.copyOf(table, Math.min(table.length, keys * FragmentTable.ROW_BYTES)));
     }
+
+    /** The keys that an answer has left out. It has the others in the same order. */
+    public Wanted without(FragmentTable given) {
+      FragmentTable rows = new FragmentTable(table);
+      ByteBuf rest = Unpooled.buffer(0);
+      for (int row = 0, next = 0; row < rows.count(); row++) {
+        if (next < given.count()
+            && given.event(next) == rows.event(row)
+            && given.subdetector(next) == rows.subdetector(row)) {
+          next++;
+        } else {
+          rest.writeBytes(table, row * FragmentTable.ROW_BYTES, FragmentTable.ROW_BYTES);
+        }
+      }
+      return new Wanted(run, ByteBufUtil.getBytes(rest));
+    }
   }
 
   /**
@@ -518,15 +535,20 @@ public final class Payloads {
     return request.wanted();
   }
 
-  void onFetchEnded(Run run, FragmentTable wanted, boolean denied) {
+  void onFetchEnded(Run run, FragmentTable wanted, boolean denied, boolean allAsked) {
+    int most = allAsked ? DENIALS_UNTIL_DAMAGED : DENIALS_UNTIL_DAMAGED - 1;
     IntStream.range(0, wanted.count())
         .mapToObj(row -> run.events.get(wanted.event(row)))
         .filter(Objects::nonNull)
         .distinct()
         .forEach(
-            event ->
-                event.deniedFetches =
-                    (byte) (denied ? Math.min(DENIALS_UNTIL_DAMAGED, event.deniedFetches + 1) : 0));
+            event -> {
+              if (!denied) {
+                event.deniedFetches = 0;
+              } else if (event.deniedFetches < most) {
+                event.deniedFetches++;
+              }
+            });
   }
 
   /** Some of the lacking payloads that have yet to get this mark. There may be none this time. */

@@ -1,5 +1,7 @@
 package org.evbuf.server.maintenance;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Fitness;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
@@ -78,9 +81,15 @@ public final class PayloadRepair {
     LATE
   }
 
+  /** Keys of one run, and the sources to ask in turn if this one denies having them. */
+  private record Request(Payloads.Wanted wanted, List<Long> untried) {}
+
   private static final class Fetch {
-    /** The requests under way, by number. Each is for one run, and all went to one source. */
-    final Map<Long, Payloads.Wanted> requests = new TreeMap<>();
+    /** The requests under way, by number. All went to one source first. */
+    final Map<Long, Request> requests = new TreeMap<>();
+
+    /** Whether a read or a claim waits for them. */
+    boolean awaited;
 
     /** Whether any of those that went together has brought a payload. */
     boolean fruitful;
@@ -108,12 +117,12 @@ public final class PayloadRepair {
     }
 
     void end(EventMachine events, long answered, boolean denied) {
-      events.onFetchEnded(
-          Objects.requireNonNull(requests.remove(answered)), denied && !sparedSource);
+      Request request = Objects.requireNonNull(requests.remove(answered));
+      events.onFetchEnded(request.wanted, denied && !sparedSource, request.untried.isEmpty());
     }
 
     void giveUp(EventMachine events) {
-      requests.values().forEach(wanted -> events.onFetchEnded(wanted, false));
+      requests.values().forEach(request -> events.onFetchEnded(request.wanted, false, false));
       requests.clear();
     }
   }
@@ -321,23 +330,28 @@ public final class PayloadRepair {
       wanted = nextToUnpin(replica.payloads(), fetch);
     }
     if (wanted != null) {
-      fetch.nextMs = clockMs.getAsLong() + patienceMs(replica, source);
+      List<Long> inTurn = new ArrayList<>(sources);
+      Collections.rotate(inTurn, -sources.indexOf(source));
       fetch.fruitful = false;
-      request(replica, fetch, source, wanted);
-      if (need == Need.AWAITED) {
+      fetch.awaited = need == Need.AWAITED;
+      request(replica, fetch, inTurn, wanted);
+      if (fetch.awaited) {
         replica
             .payloads()
             .wantedByOtherReads(wanted.run(), store.sizes().chunkBytes() * 4)
-            .forEach(ofRun -> request(replica, fetch, source, ofRun));
+            .forEach(ofRun -> request(replica, fetch, inTurn, ofRun));
       }
     }
   }
 
-  private void request(EventReplica replica, Fetch fetch, long source, Payloads.Wanted all) {
+  private void request(EventReplica replica, Fetch fetch, List<Long> sources, Payloads.Wanted all) {
+    long source = sources.get(0);
+    long dueMs = clockMs.getAsLong() + patienceMs(replica, source);
+    fetch.nextMs = fetch.underWay() ? Math.max(fetch.nextMs, dueMs) : dueMs;
     // The answer comes on the source's own data link, which may work though this node's doesn't.
     boolean bulk = !peers.dataLinkStalled(source);
     Payloads.Wanted wanted = bulk ? all : all.first(MAX_KEYS_ON_CONTROL_LINK);
-    fetch.requests.put(++lastRequest, wanted);
+    fetch.requests.put(++lastRequest, new Request(wanted, sources.subList(1, sources.size())));
     PeerMessage request = new PeerMessage.WantPayloads(replica.group, lastRequest, wanted);
     peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
   }
@@ -441,7 +455,7 @@ public final class PayloadRepair {
     }
     load.onCopy(peers.transitMsOf(from), have.fragments().values().readableBytes());
     if (fetch.awaits(have.request())) {
-      fetch.end(events, have.request(), have.fragments().rows().count() == 0);
+      onAnswered(replica, fetch, have);
     } else if (bytes > 0) {
       fetch.giveUp(events);
     } else {
@@ -452,6 +466,22 @@ public final class PayloadRepair {
     fetch.fruitful |= bytes > 0;
     fetch.source = bytes > 0 && isRelieved(from) ? 0 : fetch.source;
     goOn(fetch);
+  }
+
+  /**
+   * One source's denial proves nothing, and it may go on giving other payloads, which keeps the
+   * turn with it. So if a caller waits, what the answer leaves out is asked of the next.
+   */
+  private void onAnswered(EventReplica replica, Fetch fetch, PeerMessage.HavePayloads have) {
+    Request request = Objects.requireNonNull(fetch.requests.get(have.request()));
+    FragmentTable given = have.fragments().rows();
+    boolean partial = given.count() < new FragmentTable(request.wanted.table()).count();
+    if (request.untried.isEmpty() || !partial || !fetch.awaited) {
+      fetch.end(replica.events(), have.request(), given.count() == 0);
+    } else {
+      fetch.requests.remove(have.request());
+      request(replica, fetch, request.untried, request.wanted.without(given));
+    }
   }
 
   public void onPutOff(PeerMessage.WantPayloadsLater later) {
