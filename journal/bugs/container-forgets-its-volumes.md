@@ -12,6 +12,6 @@ Meanwhile: point `XDG_STATE_HOME` at a lasting folder.
 
 **Cause.** The list of used volumes is kept in a place that doesn't last, and the archiver takes it for one that does.
 
-**Not tried.** The mount table shows that the list lies on an overlay, so the first start could refuse, as it does if it can write no list. That would stop every such container until it is given a lasting folder. Or the cluster could keep the list, by the archiver's name.
+**Not tried.** The mount table shows that the list lies on an overlay, so the first start could refuse, as it does if it can write no list. That would stop every such container until it is given a lasting folder. Refusing to write to an overlay at all would stop every trial in a container. Or the cluster could keep the list, by the archiver's name, which needs a new order that workers may give.
 
 **Test.** `VolumesTest.soDoTheyInAContainerThatLosesItsListAtARestart`, which is expected to fail.

@@ -8,10 +8,8 @@ Status: fixed
 
 **Cause.** The poll that was under way at the freeze ended after the thaw, with its old answers or a timeout, and was taken for the present.
 
-**Fix.** `Monitor` looks at its clock four times a second while it waits. After a step of 2 s it drops that poll and asks again.
-
-**Left.** A freeze in the few milliseconds between an answer and its display still has this effect.
+**Fix.** `Monitor` looks at its clock four times a second while it waits. After a step of 2 s it drops that poll and asks again. An answer is dated as it comes, so a freeze before its display stretches nothing either.
 
 **Cost.** None found.
 
-**Tests.** `BlameTest.whatWasAskedBeforeAFreezeIsNotTakenForThePresent` failed before.
+**Tests.** `BlameTest.whatWasAskedBeforeAFreezeIsNotTakenForThePresent` failed before. `MonitorTest.aFreezeBeforeItsDisplayDoesNotRedateAnAnswer` checks the date.

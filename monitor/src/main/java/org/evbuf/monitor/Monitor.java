@@ -32,6 +32,8 @@ public final class Monitor {
   private final ReadoutWatch readouts;
   private final HoarderWatch hoarders;
   private @Nullable Sample last;
+  private long answeredMs;
+  private long answeredDateMs;
 
   public Monitor(EvbufClient client) {
     this(
@@ -111,31 +113,47 @@ public final class Monitor {
     }
   }
 
+  /** The time of day at which the cluster was as {@link #next} last said. */
+  long answeredDateMs() {
+    return answeredDateMs;
+  }
+
   /** What it means that a status was refused so. */
   public static String whyUnreachable(EvbufException refusal) {
     return Diagnosis.unreachable(refusal).findings().get(0).text();
   }
 
   private Sample sample() throws InterruptedException, ExecutionException {
-    Sample sample = Sample.of(ask().get(), clockMs.getAsLong());
+    Sample sample = Sample.of(ask().get(), answeredMs);
     last = last == null ? sample : sample.following(last);
     return last;
   }
 
   /** An answer, or the lack of one, from before a freeze of this process says nothing of now. */
   private CompletableFuture<ClusterStatus> ask() throws InterruptedException {
-    long awakeMs = clockMs.getAsLong();
-    CompletableFuture<ClusterStatus> status = source.get();
+    while (true) {
+      answeredMs = clockMs.getAsLong();
+      CompletableFuture<ClusterStatus> status = source.get();
+      if (staysAwakeFor(status)) {
+        return status;
+      }
+    }
+  }
+
+  /** The answer is dated before the last look at the clock, so no later freeze can redate it. */
+  private boolean staysAwakeFor(CompletableFuture<ClusterStatus> status)
+      throws InterruptedException {
     CountDownLatch ended = new CountDownLatch(1);
     var unused = status.whenComplete((answer, failure) -> ended.countDown());
     for (boolean done = false; !done; ) {
       done = ended.await(AWAKE_CHECK_MS, TimeUnit.MILLISECONDS);
+      answeredDateMs = System.currentTimeMillis();
       long nowMs = clockMs.getAsLong();
-      if (nowMs - awakeMs >= FROZEN_MS) {
-        return source.get();
+      if (nowMs - answeredMs >= FROZEN_MS) {
+        return false;
       }
-      awakeMs = nowMs;
+      answeredMs = nowMs;
     }
-    return status;
+    return true;
   }
 }

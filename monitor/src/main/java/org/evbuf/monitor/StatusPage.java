@@ -42,6 +42,23 @@ public final class StatusPage implements AutoCloseable {
 
   interface Source {
     Summary next() throws InterruptedException;
+
+    /** When the last summary was true. */
+    default long dateMs() {
+      return System.currentTimeMillis();
+    }
+  }
+
+  record Monitored(Monitor monitor) implements Source {
+    @Override
+    public Summary next() throws InterruptedException {
+      return monitor.next();
+    }
+
+    @Override
+    public long dateMs() {
+      return monitor.answeredDateMs();
+    }
   }
 
   /** One moment of the charts. Its counts of events are null while any group has no owner. */
@@ -127,7 +144,7 @@ public final class StatusPage implements AutoCloseable {
     paths.put("/status.json", () -> status);
     paths.put("/view.json", () -> view);
     server = new HttpServer(address, credentials, paths, () -> new ReadoutMetrics(latest));
-    poller = new Poller("evbuf-page", POLL_MS, () -> publish(source.next()));
+    poller = new Poller("evbuf-page", POLL_MS, () -> publish(source.next(), source.dateMs()));
   }
 
   /**
@@ -138,7 +155,7 @@ public final class StatusPage implements AutoCloseable {
    */
   public static StatusPage start(
       EvbufClient client, InetSocketAddress address, Credentials credentials) throws IOException {
-    return new StatusPage(onMove -> new Monitor(client)::next, address, credentials, null);
+    return new StatusPage(onMove -> new Monitored(new Monitor(client)), address, credentials, null);
   }
 
   /** Likewise, for a page that keeps its history in a file, and follows a cluster formed anew. */
@@ -148,7 +165,7 @@ public final class StatusPage implements AutoCloseable {
     HistoryFile file = new HistoryFile(history);
     try {
       return new StatusPage(
-          onMove -> new Monitor(cluster, onMove)::next, address, credentials, file);
+          onMove -> new Monitored(new Monitor(cluster, onMove)), address, credentials, file);
     } catch (IOException | RuntimeException failure) {
       file.close();
       throw failure;
@@ -178,8 +195,7 @@ public final class StatusPage implements AutoCloseable {
     }
   }
 
-  private void publish(Summary summary) {
-    long nowMs = System.currentTimeMillis();
+  private void publish(Summary summary, long nowMs) {
     // An unknown state leaves the charts as they were: zeros would claim that nothing flowed.
     if (summary.state() != Summary.State.UNKNOWN) {
       known = new Known(Point.of(nowMs, summary.facts()), summary.facts());
