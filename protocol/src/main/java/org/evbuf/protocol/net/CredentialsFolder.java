@@ -7,6 +7,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +20,8 @@ import org.evbuf.protocol.Role;
 public final class CredentialsFolder {
   /** The authority's key, which only adding or renewing a host needs. */
   public static final String CA_KEY_FILE = "ca.key";
+
+  private static final Duration COARSEST_FILE_TIME = Duration.ofSeconds(2);
 
   private CredentialsFolder() {}
 
@@ -37,7 +42,9 @@ public final class CredentialsFolder {
     List<Path> files = new ArrayList<>();
     for (Map.Entry<String, String> host : Issuer.forHosts(keyring, keyFile, hosts).entrySet()) {
       Path file = HostKeys.fileOf(folder, host.getKey());
+      Instant replaced = lastChangeOf(file);
       write(file, host.getValue());
+      dateAfter(replaced, file);
       files.add(file);
     }
     return files;
@@ -81,7 +88,32 @@ public final class CredentialsFolder {
     files.putAll(filesOf(steps.get(1), List.of(set.keyrings(), old), set.hostPems()));
     files.putAll(filesOf(steps.get(2), set));
     writeNew(files);
+    Path previous = oldFolder;
+    for (Path step : steps) {
+      for (Path file : files.keySet()) {
+        if (file.startsWith(step)) {
+          dateAfter(lastChangeOf(previous.resolve(step.relativize(file))), file);
+        }
+      }
+      previous = step;
+    }
     return steps;
+  }
+
+  /**
+   * A file often has the size of the one that it replaces. So rsync and its like would pass it
+   * over, if its time weren't clearly later.
+   */
+  private static void dateAfter(Instant replaced, Path file) throws IOException {
+    FileTime earliest = FileTime.from(replaced.plus(COARSEST_FILE_TIME));
+    if (Files.getLastModifiedTime(file).compareTo(earliest) < 0) {
+      Files.setLastModifiedTime(file, earliest);
+    }
+  }
+
+  /** A file that doesn't exist counts as very old. */
+  private static Instant lastChangeOf(Path file) {
+    return Instant.ofEpochMilli(file.toFile().lastModified());
   }
 
   static void create(Path folder, Issuer.Issued set) throws IOException {

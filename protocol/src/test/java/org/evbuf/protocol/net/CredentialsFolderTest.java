@@ -240,4 +240,28 @@ class CredentialsFolderTest {
     await(() -> !last.password().equals(password));
     assertThat(programs).extracting(Credentials::password).containsOnly(password);
   }
+
+  /** Tools such as rsync tell files of one size apart only by the second of their last change. */
+  @Test
+  void eachFileIsLaterThanTheOneThatItReplaces() throws IOException {
+    Path previous = newSet("old", true);
+    for (Path step : CredentialsFolder.replace(previous, folder.resolve("next"), List.of())) {
+      try (Stream<Path> files = Files.walk(step)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          assertThat(secondOf(file))
+              .as(file.toString())
+              .isGreaterThan(secondOf(previous.resolve(step.relativize(file))));
+        }
+      }
+      previous = step;
+    }
+    long before = secondOf(HostKeys.fileOf(previous, "farm17"));
+    assertThat(CredentialsFolder.addHosts(previous, List.of("farm17")))
+        .singleElement()
+        .matches(file -> secondOf(file) > before);
+  }
+
+  private static long secondOf(Path file) {
+    return file.toFile().lastModified() / 1000;
+  }
 }
