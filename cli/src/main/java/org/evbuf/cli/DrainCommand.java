@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.Servers;
 import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
@@ -48,6 +49,7 @@ final class DrainCommand extends ClientCommand {
     Admin admin = client.admin();
     ClusterMap map = admin.map().join();
     Set<Long> ids = identities(map);
+    Set<String> addresses = addresses(map);
 
     if (undo) {
       // Each name stands for the last drain of its own nodes.
@@ -63,6 +65,9 @@ final class DrainCommand extends ClientCommand {
       left = awaitEmpty(admin, ids);
     } else if (!undo && left == 0) {
       left = replicasLeft(admin.status().join(), ids);
+    }
+    if (!undo && left == 0) {
+      requireNoUndrainedDisk(admin, ids, addresses);
     }
     String are = names().size() == 1 ? " is" : " are";
     String text =
@@ -84,6 +89,25 @@ final class DrainCommand extends ClientCommand {
 
   Set<Long> identities(ClusterMap map) {
     return idsOf(byName(map));
+  }
+
+  /** Unlike {@link #identities}, with the lost nodes of a server or zone. */
+  Set<String> addresses(ClusterMap map) {
+    Stream<String> inZones =
+        map.nodes().stream()
+            .filter(node -> zones.contains(node.zone()))
+            .map(ClusterMap.Node::address);
+    Servers servers = new Servers(map);
+    List<String> names = NodeNames.of(words);
+    Stream<String> named =
+        map.nodes().stream()
+            .filter(
+                node ->
+                    names.contains(servers.at(node.address()))
+                        || names.contains(node.address())
+                        || names.contains(Values.id(node.id())))
+            .map(ClusterMap.Node::address);
+    return Stream.concat(inZones, named).collect(Collectors.toSet());
   }
 
   private Stream<List<ClusterMap.Node>> byName(ClusterMap map) {
@@ -132,6 +156,17 @@ final class DrainCommand extends ClientCommand {
             .formatted(Values.count(shown, "replica"), name()));
   }
 
+  private static void requireNoUndrainedDisk(Admin admin, Set<Long> ids, Set<String> addresses)
+      throws InterruptedException {
+    UndrainedDisks disks = new UndrainedDisks(admin.status().join(), addresses);
+    for (long waitedMs = 0; disks.awaitReports() && waitedMs < PATIENCE_MS; waitedMs += POLL_MS) {
+      Thread.sleep(POLL_MS);
+      disks = new UndrainedDisks(admin.status().join(), addresses);
+    }
+    requireNothingSetAside(up(disks.status()), ids);
+    disks.requireNone();
+  }
+
   static void requireNothingSetAside(List<NodeReport> reports, Set<Long> ids) {
     for (NodeReport node : reports) {
       if (ids.contains(node.id())
@@ -168,7 +203,7 @@ final class DrainCommand extends ClientCommand {
         .count();
   }
 
-  private static List<NodeReport> up(ClusterStatus status) {
+  static List<NodeReport> up(ClusterStatus status) {
     return status.nodes().stream()
         .filter(heard -> heard.ageMs() < QUIET_MS)
         .map(Reply.Heard::report)

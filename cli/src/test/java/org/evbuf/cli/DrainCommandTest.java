@@ -1,17 +1,25 @@
 package org.evbuf.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Set;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainCommandTest {
+  private static final ClusterMap.Node FIRST = new ClusterMap.Node(1, "b:1", "d", false);
+  private static final ClusterMap.Node SECOND = new ClusterMap.Node(2, "b:2", "d", false);
+
   @Test
   void aNodeIsNotEmptyWhileALogNamesItThoughTheMapDoesNot() {
     ClusterMap map = LossesTest.mapOf(1);
@@ -39,5 +47,42 @@ class DrainCommandTest {
 
     assertThatThrownBy(() -> DrainCommand.replicasLeft(status, Set.of(7L)))
         .hasMessageContaining("don't empty n7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "b:2", "zone"})
+  void norIsOneThatIsShutOutHoweverItIsNamed(String name) {
+    ClusterMap map = mapOf(List.of(), FIRST, SECOND.shutOut());
+    DrainCommand drain = new DrainCommand();
+    drain.words = name.equals("zone") ? List.of() : List.of(name);
+    drain.zones = name.equals("zone") ? List.of("d") : List.of();
+    var disks = new UndrainedDisks(new ClusterStatus(map, 1, List.of()), drain.addresses(map));
+
+    assertThatThrownBy(disks::requireNone).hasMessageContaining("don't empty b:2:");
+  }
+
+  @Test
+  void norOneThatWillNotRejoin() {
+    var kept = new Unheard("b:2", ClusterStatus.Cause.UNTRUSTED, SalvageState.DISK_KEPT);
+    var status = new ClusterStatus(mapOf(List.of(), FIRST, SECOND), 1, List.of(), List.of(kept));
+
+    assertThatThrownBy(new UndrainedDisks(status, Set.of("b:2"))::requireNone)
+        .hasMessageContaining("don't empty b:2:");
+    assertThatNoException().isThrownBy(new UndrainedDisks(status, Set.of("b:1"))::requireNone);
+  }
+
+  @Test
+  void norOneThatIsSilentAfterASalvageUntilItIsDeclaredLost() {
+    ClusterMap.Group salvaged =
+        LossesTest.mapOf(1).groups().get(0).withHeir(new ClusterMap.Heir(1, 65));
+    ClusterMap map = mapOf(List.of(salvaged), FIRST.declaredLost(), SECOND);
+    var disks = new UndrainedDisks(new ClusterStatus(map, 1, List.of()), Set.of("b:1", "b:2"));
+
+    assertThatThrownBy(disks::requireNone).hasMessageContaining("don't empty b:2:");
+  }
+
+  private static ClusterMap mapOf(List<ClusterMap.Group> groups, ClusterMap.Node... nodes) {
+    return new ClusterMap(
+        1, 1, new ClusterMap.Shape(1, 1, 1), List.of(nodes), groups, List.of(), List.of());
   }
 }

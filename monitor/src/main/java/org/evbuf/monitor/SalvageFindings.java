@@ -4,9 +4,7 @@ import static org.evbuf.monitor.Words.named;
 import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.LoggedRun;
@@ -207,20 +205,10 @@ final class SalvageFindings {
     }
   }
 
-  /** One that runs is among the {@link #keptDisks}. A node that has its address has replaced it. */
+  /** One that runs is among the {@link #keptDisks}. */
   void shutOutNodes() {
-    Set<String> inUse =
-        map.nodes().stream()
-            .filter(node -> !node.retired())
-            .map(ClusterMap.Node::address)
-            .collect(Collectors.toSet());
     List<String> nodes =
-        map.nodes().stream()
-            .filter(ClusterMap.Node::missedSalvage)
-            .map(ClusterMap.Node::address)
-            .filter(address -> !inUse.contains(address) && !keptDisks.contains(address))
-            .distinct()
-            .toList();
+        map.shutOutAddresses().stream().filter(address -> !keptDisks.contains(address)).toList();
     if (!nodes.isEmpty()) {
       found.add(
           Finding.standing(

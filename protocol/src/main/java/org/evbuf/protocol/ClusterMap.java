@@ -2,6 +2,7 @@ package org.evbuf.protocol;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -264,6 +265,11 @@ public record ClusterMap(
       return Math.max(members.generation(), heir.isPresent() ? heir.get().generation : 0);
     }
 
+    /** Whether a salvage has ended its last generation, and no new one is known to have begun. */
+    public boolean awaitsHeir() {
+      return lastGeneration() > members.generation();
+    }
+
     public Group withTarget(List<Long> newTarget) {
       return new Group(
           id,
@@ -323,6 +329,18 @@ public record ClusterMap(
   /** The run's groups, by slot. */
   public int[] groupListOf(RunRecord run) {
     return groupLists.get(run.groupList());
+  }
+
+  /**
+   * Where the nodes that {@linkplain Node#missedSalvage missed a salvage} were, but for those that
+   * a later disk at their address has replaced, whatever has become of that.
+   */
+  public List<String> shutOutAddresses() {
+    Map<String, Node> holders = new LinkedHashMap<>();
+    nodes.forEach(
+        node ->
+            holders.merge(node.address, node, (older, newer) -> older.retired() ? newer : older));
+    return holders.values().stream().filter(Node::missedSalvage).map(Node::address).toList();
   }
 
   /** The groups of the run's stand-ins, by slot; or the homes again, if it has no judges. */
