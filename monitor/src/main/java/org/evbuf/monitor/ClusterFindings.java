@@ -94,7 +94,10 @@ final class ClusterFindings {
   }
 
   void majorities() {
-    List<Integer> lost = facts.groups().withoutMajority();
+    List<Integer> lost =
+        facts.groups().withoutMajority().stream()
+            .filter(group -> !map.groups().get(group).awaitsHeir())
+            .toList();
     if (!lost.isEmpty()) {
       found.add(
           acute(
@@ -105,7 +108,25 @@ final class ClusterFindings {
                       + (mayGoOnWithoutStopped() ? NEW_RUN : ""))
               .about(lost));
     }
+    unfinishedSalvages();
     restartWaits();
+  }
+
+  /** Once the map has named an heir, the return of the group's nodes no longer starts it. */
+  private void unfinishedSalvages() {
+    List<Integer> groups =
+        facts.groups().withoutMajority().stream()
+            .filter(group -> map.groups().get(group).awaitsHeir())
+            .toList();
+    if (!groups.isEmpty()) {
+      found.add(
+          acute(
+                  "unfinished salvage",
+                  groups.size(),
+                  "the salvage of " + named("group", groups) + " has begun, and is not finished",
+                  "Start every node that still has its disk. If that doesn't end it, run evbuf cluster salvage again.")
+              .about(groups));
+    }
   }
 
   private boolean mayGoOnWithoutStopped() {

@@ -43,6 +43,7 @@ final class Findings {
     moving.forEach(events::silent);
     facts.runs().forEach(readouts::silentAlone);
     facts.runs().forEach(run -> events.hoarders(run, hoarders));
+    facts.runs().forEach(stages::failing);
     facts.runs().forEach(stages::unattended);
     if (!stages.explainBacklog()) {
       events.farm();

@@ -31,7 +31,7 @@ final class NodeMetrics extends Metrics {
     node.gauge("healthy", "1 if the health check passes.", healthy ? 1 : 0);
     node.gauges(report.gauges());
     node.counters(report.counters());
-    node.replicas(report);
+    node.replicas(report, snapshot.map().shape().replicas());
     node.runs(report);
     node.busy(report.costs());
     node.failedPuts(report);
@@ -186,7 +186,7 @@ final class NodeMetrics extends Metrics {
     counter("damaged_fragments", "Fragments found damaged on disk.", sum.damagedFragments());
   }
 
-  private void replicas(NodeReport report) {
+  private void replicas(NodeReport report, int usualCopies) {
     Predicate<NodeReport.Replica> controller = replica -> replica.group() == ClusterMap.CONTROLLER;
     Predicate<NodeReport.Replica> owner = NodeReport.Replica::owner;
     Predicate<NodeReport.Replica> owned = owner.and(controller.negate());
@@ -201,8 +201,8 @@ final class NodeMetrics extends Metrics {
             owned.and(replica -> 2 * replica.copies() > replica.members().voters().size())));
     gauge(
         "owned_groups_short_of_copies",
-        "Owned groups with a voter that is silent or not whole.",
-        count(report, owned.and(replica -> replica.copies() < replica.members().voters().size())));
+        "Owned groups with fewer whole and answering voters than the cluster has replicas.",
+        count(report, owned.and(replica -> replica.copies() < usualCopies)));
   }
 
   private static double count(NodeReport report, Predicate<NodeReport.Replica> which) {

@@ -118,8 +118,9 @@ final class RunTotals {
         stuck,
         total.archivingFailed(),
         record.leftOut().stream()
-            .filter(span -> span.covers(LAST_EVENT))
+            .filter(span -> span.covers(LAST_EVENT) || span.covers(total.highestEvent()))
             .map(RunRecord.LeftOut::subdetector)
+            .distinct()
             .sorted()
             .toList(),
         total.spacing().roundedSpacing(),
@@ -161,7 +162,8 @@ final class RunTotals {
         total.events(),
         total.oldestMs(),
         Math.min(total.oldestMs(), total.sinceClaimMs()),
-        total.streams());
+        total.streams(),
+        total.failing());
   }
 
   private static Summary.@Nullable Blocks blocksOf(Blocks blocks) {

@@ -83,6 +83,34 @@ final class StageFindings {
         Math.min(100, 2 * share.percent()));
   }
 
+  /** If no filter at all finishes events, {@link EventFindings#farm} says so. */
+  void failing(Summary.Run run) {
+    for (Summary.Backlog backlog : run.backlogs()) {
+      if (isFailing(backlog)) {
+        String where =
+            (run.ledger().stages().isEmpty() ? "" : "stage " + backlog.stage() + " of ")
+                + "run "
+                + run.run();
+        found.add(
+            acute(
+                "failing farm for " + where,
+                backlog.failing(),
+                String.format(
+                    "the workers of %s keep failing on %s",
+                    where, count(backlog.failing(), "event")),
+                "Read the logs of the workers of " + where + ": they hang or fail."));
+      }
+    }
+  }
+
+  /** Such events back off, so they show in no queue's age. */
+  private boolean isFailing(Summary.Backlog backlog) {
+    return !backlog.stage().equals(ARCHIVE)
+        && !backlog.held()
+        && 2 * backlog.failing() > backlog.events()
+        && facts.perSecond().filtered() > 0;
+  }
+
   void unattended(Summary.Run run) {
     for (Summary.Backlog backlog : run.backlogs()) {
       if (isUnattended(run, backlog)) {
@@ -104,6 +132,7 @@ final class StageFindings {
     return !run.ledger().stages().isEmpty()
         && !backlog.stage().equals(ARCHIVE)
         && !backlog.held()
+        && !isFailing(backlog)
         && backlog.unclaimedMs() >= EventFindings.BACKLOG_AFTER_MS
         && facts.runs().stream()
             .flatMap(other -> other.backlogs().stream())
@@ -114,7 +143,7 @@ final class StageFindings {
                         && other.oldestMs() >= backlog.oldestMs());
   }
 
-  /** Whether events wait long for filters, but only in stages that have no worker. */
+  /** Whether events wait long for filters, but only in stages that lack working ones. */
   boolean explainBacklog() {
     List<Boolean> explained =
         facts.runs().stream()
@@ -123,7 +152,7 @@ final class StageFindings {
                     run.backlogs().stream()
                         .filter(backlog -> !backlog.stage().equals(ARCHIVE) && !backlog.held())
                         .filter(backlog -> backlog.oldestMs() >= EventFindings.BACKLOG_AFTER_MS)
-                        .map(backlog -> isUnattended(run, backlog)))
+                        .map(backlog -> isUnattended(run, backlog) || isFailing(backlog)))
             .toList();
     return explained.contains(true) && !explained.contains(false);
   }

@@ -132,7 +132,8 @@ public record Summary(
    *
    * @param lacking the subdetectors that recent events waited for in vain, the worst first
    * @param archivingFailed an archiver gave events back unwritten, and they still wait
-   * @param leftOut the subdetectors that an operator has taken out and not put back
+   * @param leftOut the subdetectors that an operator has taken out of its newest events, or of all
+   *     from one on
    * @param eventSpacing how far apart its newest events' numbers are; 0 if it has had too few
    * @param ranges whether their width suits that
    * @param unclaimedMs for how long events have been ready with no filter holding or claiming any
@@ -169,9 +170,16 @@ public record Summary(
    *
    * @param unclaimedMs for how long events have waited with no worker holding or claiming any
    * @param streams those of the oldest event, in the archivers' stage
+   * @param failing those on which its workers keep failing, while they finish no others
    */
   public record Backlog(
-      String stage, boolean held, long events, long oldestMs, long unclaimedMs, String streams) {}
+      String stage,
+      boolean held,
+      long events,
+      long oldestMs,
+      long unclaimedMs,
+      String streams,
+      long failing) {}
 
   /**
    * A run's blocks. The numbers are text, as JavaScript would round them.

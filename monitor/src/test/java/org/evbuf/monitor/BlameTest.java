@@ -229,7 +229,8 @@ class BlameTest {
             new NodeReport.Filtering(60_000, 60_000, 5, 0, List.of()),
             List.of(),
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            0);
     List<Reply.Heard> heard =
         cluster.status().nodes().stream()
             .map(Reply.Heard::report)

@@ -158,6 +158,26 @@ class DiagnosisTest {
   }
 
   @Test
+  void norIsItUntilTheRunHasPassedTheEndOfTheLeaveOut() {
+    cluster.leftOut = List.of(new RunRecord.LeftOut(4, 1000, 5000));
+    expect(
+        cluster.diagnose(), State.DEGRADED, FLOWING + ", but run 7 goes on without subdetector 4.");
+    cluster.highestEvent = 5001;
+    assertThat(cluster.diagnose().state()).isEqualTo(State.FLOWING);
+  }
+
+  @Test
+  void workersThatFailOnAStageAreNamedThoughOthersFinishEvents() {
+    cluster.filteringOfRun =
+        new NodeReport.Filtering(0, 0, 0, 0, List.of(new NodeReport.Backlog(0, 100, 0, 0, "", 90)));
+
+    assertThat(cluster.diagnose().findings())
+        .singleElement()
+        .matches(found -> found.text().equals("the workers of run 7 keep failing on 450 events"))
+        .matches(found -> found.advice().startsWith("Read the logs"));
+  }
+
+  @Test
   void failingOrAbsentArchiverIsNotIdle() {
     stopAll();
     cluster.kept = 10;
@@ -319,7 +339,8 @@ class DiagnosisTest {
             NodeReport.Filtering.NONE,
             List.of(),
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            0);
     heard.set(
         1,
         new Reply.Heard(

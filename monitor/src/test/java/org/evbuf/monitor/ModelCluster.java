@@ -69,6 +69,9 @@ final class ModelCluster {
   /** By group, unless it is 0. */
   final Map<Integer, Long> generations = new HashMap<>();
 
+  /** The groups for which the map has named an heir that has not begun. */
+  final Set<Integer> awaitingHeir = new HashSet<>();
+
   List<Long> otherRuns = List.of();
   boolean controllerUp = true;
   int arriving = 200;
@@ -90,10 +93,15 @@ final class ModelCluster {
   long lateCopyBytes;
   int replicas = 3;
 
+  /** Salvages have left every group with no more. */
+  int mostVoters = Integer.MAX_VALUE;
+
   /** Every copy of one of its payloads is damaged. */
   int damagedGroup = -1;
 
   boolean archivingFailed;
+  NodeReport.Filtering filteringOfRun = NodeReport.Filtering.NONE;
+  long highestEvent = 2_000;
   SeenEvents spacing = SeenEvents.NONE;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
@@ -261,6 +269,11 @@ final class ModelCluster {
             .toList(),
         IntStream.rangeClosed(0, nodes)
             .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))
+            .map(
+                group ->
+                    awaitingHeir.contains(group.id())
+                        ? group.withHeir(new ClusterMap.Heir(1, 65))
+                        : group)
             .toList(),
         List.of(groupsOfRun.length > 0 ? groupsOfRun : IntStream.rangeClosed(1, nodes).toArray()),
         Stream.concat(
@@ -279,7 +292,7 @@ final class ModelCluster {
 
   private Membership members(int group) {
     List<Long> voters =
-        IntStream.range(0, replicas)
+        IntStream.range(0, Math.min(replicas, mostVoters))
             .mapToObj(i -> Math.floorMod(group - 1 + i, nodes) + 1L)
             .toList();
     long index = 1 + (generations.getOrDefault(group, 0L) << Membership.GENERATION_SHIFT);
@@ -293,7 +306,9 @@ final class ModelCluster {
             .filter(voter -> !trust.containsKey(voter.intValue()))
             .toList();
     boolean owner =
-        !logged.containsKey(group) && up.size() > replicas / 2 && up.get(ownerSlot) == node;
+        !logged.containsKey(group)
+            && up.size() >= members(group).majority()
+            && up.get(ownerSlot) == node;
     boolean whole = group != damagedGroup;
     Membership members = logged.getOrDefault(group, members(group));
     return new NodeReport.Replica(
@@ -375,10 +390,11 @@ final class ModelCluster {
                 archivingFailed,
                 List.of(),
                 spacing,
-                NodeReport.Filtering.NONE,
+                filteringOfRun,
                 node == 1 ? overdue : List.of(),
                 quarantinedEvents,
-                holdup)),
+                holdup,
+                highestEvent)),
         changingOwner,
         recent(repairing > 0),
         costs(node),

@@ -83,6 +83,13 @@ class NodeEndpointTest {
   }
 
   @Test
+  void aGroupThatASalvageHasLeftWithOneVoterIsShortOfCopies() throws Exception {
+    cluster.mostVoters = 1;
+
+    assertThat(metrics().lines()).contains("evbuf_owned_groups_short_of_copies 1.0");
+  }
+
+  @Test
   void metricsCarryTheReportAndKeepTextAsText() throws Exception {
     assertThat(metrics().lines())
         .contains(

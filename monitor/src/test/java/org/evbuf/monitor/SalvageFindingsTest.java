@@ -2,11 +2,13 @@ package org.evbuf.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.RunSettings;
@@ -54,6 +56,38 @@ class SalvageFindingsTest {
 
     assertFinding(
         cluster.diagnose().findings(), "node buffer2:7400 missed a salvage", "evbuf dump");
+  }
+
+  @Test
+  void butNotOnceItWasReplacedThoughItsSuccessorHasGoneToo() {
+    ClusterStatus status = new ModelCluster(5).status();
+    ClusterMap map = status.map();
+    List<ClusterMap.Node> nodes = new ArrayList<>(map.nodes());
+    nodes.add(new ClusterMap.Node(6, "old:7400", "z", false).shutOut());
+    nodes.add(new ClusterMap.Node(7, "old:7400", "z", true).goneAway());
+    nodes.add(new ClusterMap.Node(8, "older:7400", "z", false).shutOut());
+    nodes.add(new ClusterMap.Node(9, "older:7400", "z", false).declaredLost());
+    ClusterMap later =
+        new ClusterMap(1, 1, map.shape(), nodes, map.groups(), map.groupLists(), map.runs());
+
+    Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(later, 1, status.nodes()), 0));
+
+    assertThat(summary.findings()).isEmpty();
+  }
+
+  @Test
+  void aSalvageWhoseHeirNeverBeganIsToBeRepeated() {
+    ModelCluster cluster = new ModelCluster(5);
+    cluster.down.addAll(List.of(1, 2));
+    cluster.awaitingHeir.add(1);
+
+    List<Finding> found = cluster.diagnose().findings();
+
+    assertFinding(
+        found.stream().filter(finding -> finding.text().contains("group 1")).toList(),
+        "the salvage of group 1 has begun, and is not finished",
+        "evbuf cluster salvage again");
+    assertThat(found).anyMatch(finding -> finding.text().equals("group 5 lacks a majority"));
   }
 
   @Test

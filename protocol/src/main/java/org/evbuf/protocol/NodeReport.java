@@ -190,14 +190,14 @@ public record NodeReport(
    * @param lacking by subdetector: how many events of the last few seconds waited over a second for
    *     it, or timed out without it; empty if none did
    * @param sinceCompleteMs since an event last got all its fragments
-   * @param archivingFailed an archiver released one of a group's events or lost it again, and none
-   *     has been archived there since
+   * @param archivingFailed it holds an event that an archiver released, or lost more than once
    * @param takenOver the parts of the ledger that a former owner's last report may still have too
    * @param spacing of the newest events, with the weight of all that have begun
    * @param overdue the oldest few claims that filters have held for far longer than their leases,
    *     or for long without a renewal
    * @param quarantined the numbers of a few such events, which are held or have only just gone
    * @param holdup present while it has unbuilt events in a group with a replica that is 85% full
+   * @param highestEvent of those that have begun, unsigned; 0 if none has
    */
   public record Run(
       long run,
@@ -211,7 +211,8 @@ public record NodeReport(
       Filtering filtering,
       List<Overdue> overdue,
       List<Long> quarantined,
-      Optional<Holdup> holdup) {
+      Optional<Holdup> holdup,
+      long highestEvent) {
     /** The most overdue claims, and the most quarantined events, that it names. */
     public static final int MOST_NAMED = 5;
 
@@ -229,7 +230,8 @@ public record NodeReport(
           Filtering.NONE,
           List.of(),
           List.of(),
-          Optional.empty());
+          Optional.empty(),
+          0);
     }
 
     /** A long lease is not renewed for long, so such a claim is measured by those that ended. */
@@ -260,7 +262,10 @@ public record NodeReport(
               .sorted(Long::compareUnsigned)
               .limit(MOST_NAMED)
               .toList(),
-          Stream.concat(holdup.stream(), other.holdup.stream()).reduce(Holdup::plus));
+          Stream.concat(holdup.stream(), other.holdup.stream()).reduce(Holdup::plus),
+          Long.compareUnsigned(highestEvent, other.highestEvent) > 0
+              ? highestEvent
+              : other.highestEvent);
     }
   }
 
@@ -316,15 +321,19 @@ public record NodeReport(
    * @param sinceClaimMs since a worker claimed from it: 0 while one holds a claim, and {@code
    *     Long.MAX_VALUE} if none is known to have
    * @param streams those of its oldest event, in the archivers' stage
+   * @param failing those on which workers keep failing, in the groups where they have lately
+   *     finished none of the stage's
    */
-  public record Backlog(int stage, long events, long oldestMs, long sinceClaimMs, String streams) {
+  public record Backlog(
+      int stage, long events, long oldestMs, long sinceClaimMs, String streams, long failing) {
     Backlog plus(Backlog other) {
       return new Backlog(
           stage,
           events + other.events,
           Math.max(oldestMs, other.oldestMs),
           Math.min(sinceClaimMs, other.sinceClaimMs),
-          oldestMs >= other.oldestMs ? streams : other.streams);
+          oldestMs >= other.oldestMs ? streams : other.streams,
+          failing + other.failing);
     }
   }
 

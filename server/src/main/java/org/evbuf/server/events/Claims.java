@@ -133,7 +133,7 @@ final class Claims {
     switch (action.kind()) {
       case RENEW -> renew(event);
       case RELEASE -> {
-        event.released = true;
+        event.run.setFailures(event, event.failures, true);
         if (rules == Rules.CURRENT) {
           fail(event);
         } else {
@@ -164,7 +164,7 @@ final class Claims {
       return false;
     }
     index.snapshot.touch(event);
-    event.released = false;
+    event.run.setFailures(event, event.failures, false);
     if (rules == Rules.CURRENT) {
       fail(event);
     } else {
@@ -176,13 +176,13 @@ final class Claims {
   /** The claim was released or ran out. The event backs off, or filters give up on it. */
   private void fail(Event event) {
     boolean filtering = event.isWithFilter();
-    // One lost lease is no fault of an archiver's: it was stopped, or the group was.
-    event.run.archivingFailed |= !filtering && (event.released || event.failures.count() > 0);
     index.count(RecentCounts.Count.FAILED_CLAIMS, filtering ? 1 : 0);
-    event.failures =
+    event.run.setFailures(
+        event,
         filtering
             ? event.failures.plus(event.worker, event.token, event.workerProven)
-            : event.failures.plusArchiver();
+            : event.failures.plusArchiver(),
+        event.released);
     if (filtering) {
       if (event.failures.count() == 1) {
         index.provenWorkers.onFirstFailure(event);
@@ -205,7 +205,7 @@ final class Claims {
 
   private void expireUnstamped(Event event) {
     if (event.isWithFilter()) {
-      event.failures = event.failures.plusUnstampedExpiry(event.worker);
+      event.run.setFailures(event, event.failures.plusUnstampedExpiry(event.worker), false);
       if (event.failures.confirmed() && event.failures.count() >= quarantineAfter(event)) {
         quarantine(event);
         return;
@@ -269,7 +269,6 @@ final class Claims {
     } else {
       event.run.archived++;
       index.blocks.onGoing(event, BlockTally.Fate.ARCHIVED);
-      event.run.archivingFailed = false;
       index.count(RecentCounts.Count.ARCHIVED, 1);
     }
     event.deleteToken = event.token;

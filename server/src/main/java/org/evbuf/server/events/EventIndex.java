@@ -135,7 +135,8 @@ final class EventIndex {
     event.laterAttempts = 0;
     event.dueMs = 0;
     // Archivers are told who failed on the event. A later filter starts afresh.
-    event.failures = event.isKept() ? event.failures.inNextQueue() : Failures.NONE;
+    event.run.setFailures(
+        event, event.isKept() ? event.failures.inNextQueue() : Failures.NONE, event.released);
     if (event.isKept()) {
       payloads.fetchSoon(event);
       count(RecentCounts.Count.KEPT, event.quarantined ? 0 : 1);

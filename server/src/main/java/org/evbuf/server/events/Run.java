@@ -244,9 +244,6 @@ final class Run extends Item {
   /** How long the last event that a filter finished had been held. It is not saved. */
   long lastHeldMs;
 
-  /** Whether an archiver has released an event, or lost one again, since one was archived. */
-  boolean archivingFailed;
-
   /** The events that were quarantined last, which may have gone since. */
   List<Event> lastQuarantined = List.of();
 
@@ -502,6 +499,18 @@ final class Run extends Item {
               .limit(NodeReport.Run.MOST_NAMED)
               .toList();
     }
+  }
+
+  /** What {@link #count} counts depends on both. */
+  void setFailures(Event event, Failures failures, boolean released) {
+    counts.add(event, -1);
+    event.failures = failures;
+    event.released = released;
+    counts.add(event, 1);
+  }
+
+  int failingIn(int stage) {
+    return counts.failingIn(stage);
   }
 
   Ledger ledger() {

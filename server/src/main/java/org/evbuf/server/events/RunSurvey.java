@@ -89,7 +89,7 @@ public final class RunSurvey {
         counted ? late(run, nowMs, quietMs) : NO_COUNTS,
         stuck(run, nowMs, counted),
         nowMs - run.completedMs,
-        run.archivingFailed && ledger.kept() + ledger.quarantined() > 0,
+        run.failingIn(Stages.ARCHIVE) > 0,
         nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
             ? List.of(new NodeReport.Share(group, ledger))
             : List.of(),
@@ -105,7 +105,8 @@ public final class RunSurvey {
             .filter(event -> event.state != EventState.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
             .map(event -> event.number)
             .toList(),
-        holdup);
+        holdup,
+        run.shares().stream().map(share -> share.highest).max(Long::compareUnsigned).orElse(0L));
   }
 
   private static List<NodeReport.Backlog> backlogs(Run run, long nowMs) {
@@ -120,7 +121,8 @@ public final class RunSurvey {
                 (long) run.eventsIn(stage) - run.claimedIn(stage),
                 first == null ? 0 : Math.max(0, nowMs - first.sinceMs),
                 claimedMs < 0 ? Long.MAX_VALUE : Math.max(0, nowMs - claimedMs),
-                first == null || stage != Stages.ARCHIVE ? "" : streamsOf(first)));
+                first == null || stage != Stages.ARCHIVE ? "" : streamsOf(first),
+                run.isServed(stage, nowMs) ? 0 : run.failingIn(stage)));
       }
     }
     return backlogs;

@@ -9,10 +9,14 @@ import org.evbuf.protocol.Stages;
 final class StageCounts {
   private final int[] waiting = new int[Stages.ARCHIVE + 1];
   private final int[] claimed = new int[Stages.ARCHIVE + 1];
+  private final int[] failing = new int[Stages.ARCHIVE + 1];
   private int filling;
   private int quarantined;
 
   void add(Event event, int change) {
+    if (isFailing(event)) {
+      failing[event.stage] += change;
+    }
     if (event.state == EventState.FILLING) {
       filling += change;
     } else if (event.quarantined && event.isKept()) {
@@ -22,6 +26,18 @@ final class StageCounts {
     } else if (event.state == EventState.CLAIMED) {
       claimed[event.stage] += change;
     }
+  }
+
+  /** One lost lease is no fault of a worker's. An archiver releases only what it can't write. */
+  private static boolean isFailing(Event event) {
+    return event.failures.count() > 0
+        && event.state != EventState.GONE
+        && (event.failures.suspect() || (event.isKept() && event.released));
+  }
+
+  /** Those on which the stage's workers keep failing, be they claimed, queued or backing off. */
+  int failingIn(int stage) {
+    return failing[stage];
   }
 
   /** With those that can't be claimed yet. */

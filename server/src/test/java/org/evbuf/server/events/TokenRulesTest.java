@@ -9,9 +9,11 @@ import static org.evbuf.protocol.Queue.KEPT;
 import static org.evbuf.protocol.Queue.READY;
 
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
@@ -141,8 +143,41 @@ class TokenRulesTest extends GroupFixture {
     for (boolean failed : List.of(false, true)) {
       grant(KEPT);
       pass(2 * leaseMs);
-      assertThat(event(0).run.archivingFailed).isEqualTo(failed);
+      assertThat(report().archivingFailed()).isEqualTo(failed);
     }
+  }
+
+  @Test
+  void itsFailureLastsUntilThatEventIsArchivedWhateverElseIs() {
+    fill(0);
+    fill(1);
+    act(grant(READY), KEEP);
+    act(grant(READY), KEEP);
+    Grant unwritten = grant(KEPT);
+    Grant written = grant(KEPT);
+    act(unwritten, RELEASE);
+    act(written, DELETE);
+    assertThat(report().archivingFailed()).isTrue();
+
+    act(grant(KEPT), DELETE);
+    assertThat(report().archivingFailed()).isFalse();
+  }
+
+  @Test
+  void anEventCountsAsFailingFromItsSecondFailureUntilItLeavesTheStage() {
+    fill(0);
+    for (long failing : List.of(0L, 1L, 1L)) {
+      act(grant(READY), RELEASE);
+      pass(1_000);
+      assertThat(report().filtering().backlogs().get(0).failing()).isEqualTo(failing);
+    }
+    act(grant(READY), KEEP);
+    assertThat(event(0).run.failingIn(0)).isZero();
+    assertThat(report().archivingFailed()).isFalse();
+  }
+
+  private NodeReport.Run report() {
+    return new RunSurvey(machine, 1).describe(RUN, 0, 0, Optional.empty());
   }
 
   @Test

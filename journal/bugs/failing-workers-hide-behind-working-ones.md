@@ -1,0 +1,11 @@
+# A failing stream, stage or run passes for healthy while others work
+
+Status: fixed
+
+The operator's tester, a model, found both forms. While one stream couldn't be written and another could, `EvbufArchiverFails` never fired, and a fifth of the statuses were green. While the workers of a second stage failed on every event, the status was green, or said to add workers.
+
+**The cause.** Events that fail back off, and so are in no queue's age. What was left to tell was a flag that any archived event cleared, and the rate of the whole farm, which the first stage kept up.
+
+**The fix.** Each group counts by stage the events on which workers keep failing, from its own state, so the count also outlasts a restart. An archiver fails for as long as such an event is held. A stage's filters fail if such events are most of it, in the groups where they have lately finished none.
+
+`TokenRulesTest.itsFailureLastsUntilThatEventIsArchivedWhateverElseIs` and `DiagnosisTest.workersThatFailOnAStageAreNamedThoughOthersFinishEvents` show it.
