@@ -193,7 +193,7 @@ public final class OwnershipPolicy {
                   && !(own.fitness().slow() && own.cold() && member.load.cold());
       if (leadership.commitLagTicks() > RESIGN_MS / Ticks.TICK_MS) {
         List<Long> successors =
-            members().filter(fitter.and(this::winsWithoutOwner)).map(Member::id).toList();
+            members().filter(fitter.and(this::commitsSoonerAsOwner)).map(Member::id).toList();
         if (!successors.isEmpty()) {
           LOG.warn("Resigning group {}, whose entries take too long to commit", replica.group);
           replica.resign(successors);
@@ -210,11 +210,15 @@ public final class OwnershipPolicy {
       }
     }
 
-    /** An owner that resigns has the longest log, and so can vote for no other. */
-    boolean winsWithoutOwner(Member member) {
+    /** If only this node's uplink is slow, it still serves as a follower, which mostly receives. */
+    boolean commitsSoonerAsOwner(Member member) {
+      boolean follows = own.fitness().reason() == Reason.SLOW_LINK;
       return replica
           .members()
-          .isQuorum(voter -> leadership.answers(voter) && !member.load.unreached().contains(voter));
+          .isQuorum(
+              voter ->
+                  (voter == peers.selfId() ? follows : leadership.answers(voter))
+                      && !member.load.unreached().contains(voter));
     }
 
     boolean mayHandOver() {

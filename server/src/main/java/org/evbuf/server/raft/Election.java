@@ -8,6 +8,7 @@ import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's votes: asks for them, counts those that it gets, and decides whether to give its own.
@@ -23,6 +24,9 @@ final class Election {
 
   /** It has stood in the present term, and has neither won nor followed anyone since. */
   private boolean standing;
+
+  /** Where the log ended when this replica resigned. See {@link #concedeTail}. */
+  private @Nullable Position concededTail;
 
   Election(
       long self, RaftLog<?> log, HardState hardState, SyncState<?> syncState, RestartWait wait) {
@@ -51,6 +55,18 @@ final class Election {
   /** Votes of the present term no longer count. */
   void end() {
     standing = false;
+  }
+
+  /**
+   * For a leader that resigns: until its log changes, it votes as if that ended at the commit
+   * index. It has committed nothing beyond, and a later leader commits with this replica's help
+   * only by appending to its log. Both hold only once its term's first entry has committed. A
+   * change of members is never conceded, since it is in force before it commits.
+   */
+  void concedeTail() {
+    if (log.termAt(log.commit()) == hardState.term() && log.members().index() <= log.commit()) {
+      concededTail = log.lastPosition();
+    }
   }
 
   void requestVotes(boolean pre) {
@@ -145,7 +161,8 @@ final class Election {
 
   /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
   private int leadOf(VoteRequest request) {
-    return new Position(request.lastIndex(), request.lastTerm())
-        .compareTo(wait.atLeastFloor(log.lastPosition()));
+    Position last = log.lastPosition();
+    Position own = last.equals(concededTail) ? log.positionAt(log.commit()) : last;
+    return new Position(request.lastIndex(), request.lastTerm()).compareTo(wait.atLeastFloor(own));
   }
 }

@@ -380,6 +380,7 @@ public final class RaftGroup<E extends LogEntry> {
   public void resign(List<Long> successors) {
     if (leadership != null) {
       leadership.askToStand(successors);
+      election.concedeTail();
       standAside();
     }
   }

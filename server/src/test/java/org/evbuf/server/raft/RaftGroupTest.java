@@ -113,6 +113,42 @@ class RaftGroupTest {
   }
 
   @Test
+  void aLeaderThatResignsVotesForAnyLogWithAllThatItCommitted() {
+    resignWithEntryThreeUncommitted();
+
+    assertThat(grants(2, new VoteRequest(2, false, 1, 0))).isFalse();
+    assertThat(grants(2, new VoteRequest(2, false, 2, 1))).isTrue();
+  }
+
+  @Test
+  void itStopsThatOnceItHasTakenALaterLeadersEntry() {
+    resignWithEntryThreeUncommitted();
+    host.follow(2, after(2, 3, 1), 2);
+    host.sync();
+
+    assertThat(grants(3, new VoteRequest(3, false, 3, 1))).isFalse();
+  }
+
+  @Test
+  void oneThatHasCommittedNothingConcedesNothing() {
+    host.follow(2, after(1, 1, 0), 1);
+    host.win(2);
+    raft.resign(List.of(3L));
+    host.take(VoteReply.class);
+
+    assertThat(grants(3, new VoteRequest(3, false, 1, 0))).isFalse();
+  }
+
+  private void resignWithEntryThreeUncommitted() {
+    Leadership<FakeHost.Entry> leadership = host.win(2);
+    host.sync();
+    host.ack(2, 0, 2);
+    leadership.propose(host.write(3, 1, null));
+    host.sync();
+    raft.resign(List.of(2L));
+  }
+
+  @Test
   void twoFollowersAreAMajorityWithoutTheirLeader() {
     host.win(2);
     host.ack(2, 0, 2);

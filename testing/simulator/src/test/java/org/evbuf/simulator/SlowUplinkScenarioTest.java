@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data links that move, but carry less than the 20 kB a second that each owner is given. */
 @Tag("slow")
@@ -74,14 +73,16 @@ class SlowUplinkScenarioTest {
   }
 
   @Test
-  void anOwnerStaysIfTheOthersAreNoMajority() {
+  void anOwnerResignsOnlyOnceIfTheOthersAreNoMajority() {
     nodes.get(1).kill();
     putFor(5_000);
-    List<Replica> owned = slow.replicas().stream().filter(Replica::leads).toList();
     network.throttleDataLinks(slow.host(), 10_000);
+    putFor(20_000);
+    long elections = scenario.electionsWon();
 
-    assertThat(putFor(20_000)).contains(Answer.UNKNOWN);
-    assertThat(owned).anyMatch(Replica::leads);
+    assertThat(slow.replicas()).noneMatch(Replica::leads);
+    assertThat(putFor(20_000)).containsOnly(Answer.SAVED);
+    assertThat(scenario.electionsWon()).isEqualTo(elections);
   }
 
   @Test
@@ -112,9 +113,6 @@ class SlowUplinkScenarioTest {
 
   /** The other living node could own all groups, and the slow one would then only receive. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-uplink-keeps-groups-beside-a-dead-node.md",
-      withExceptions = AssertionError.class)
   void theLoadIsSavedBesideADeadFollower() {
     nodes.get(1).kill();
     network.throttleDataLinks(slow.host(), 4_000);
