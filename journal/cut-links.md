@@ -3,7 +3,7 @@
 **The problem.** Two nodes can't reach each other, and each reaches all the rest. Testers showed three lasting results on real processes: [a slot refused its new events](bugs/cut-link-refuses-a-slot.md), [last copies never came, and drains never ended](bugs/cut-link-keeps-copies-away.md).
 No seed had shown them, since the simulator's lasting faults hit whole nodes. `CutLinkScenarioTest` now cuts each link in turn, and 16 of its 18 cases failed.
 
-**Options.** Only the last was built, so the others have no numbers.
+**Options.** Only the last was built at first, so the others have no numbers.
 
 | Option | For | Against |
 |---|---|---|
@@ -21,4 +21,4 @@ A link counts as cut once both its ends have reported for 5 s, and is remembered
 
 **A consequence.** `cluster wait` used to wait under a cut only because copies were missing. Now they come, so it has to look at the links itself.
 
-**Two faults.** A group of three whose only two living members are cut from each other [still waits](bugs/cut-link-beside-a-dead-node.md). Only the first option would mend that.
+**Two faults.** A group of three whose only two living members are cut from each other [needs the first option](bugs/cut-link-beside-a-dead-node.md). It was built later, for that case alone.

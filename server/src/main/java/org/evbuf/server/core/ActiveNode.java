@@ -378,6 +378,7 @@ final class ActiveNode implements NodeState {
     if (number % (2 * Ticks.PER_HEARTBEAT) == 0) {
       Set<Long> neighbours = replicas.neighbours();
       peers.keepInTouch(reportRelay.inTouch());
+      peers.planDetours(replicas.held().stream().map(Replica::members).toList());
       fitness.setNeighbours(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);

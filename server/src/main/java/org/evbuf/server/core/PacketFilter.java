@@ -65,6 +65,10 @@ final class PacketFilter {
   }
 
   void onPacket(Packet packet) {
+    onPacket(packet, false);
+  }
+
+  private void onPacket(Packet packet, boolean relayed) {
     long from = packet.from().id();
     long clusterId = cachedMap.map().clusterId();
     boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
@@ -125,12 +129,16 @@ final class PacketFilter {
       excluded |=
           message instanceof PeerMessage.RolledBack verdict && verdict.boot() == self.boot();
     }
-    if (!excluded && peers.hear(packet)) {
+    if (!excluded && peers.hear(packet, relayed)) {
       restart.onHeard(from);
       returnCheck.onHeard(from);
       controllerClient.onHealth(from, packet.health());
       for (PeerMessage message : packet.messages()) {
-        messages.onMessage(from, message);
+        if (message instanceof PeerMessage.Relayed carried) {
+          peers.onRelayed(carried).ifPresent(inner -> onPacket(inner, true));
+        } else {
+          messages.onMessage(from, message);
+        }
       }
     }
   }

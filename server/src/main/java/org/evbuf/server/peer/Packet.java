@@ -58,6 +58,7 @@ public record Packet(
         || first instanceof PeerMessage.State
         || first instanceof PeerMessage.HavePayloads
         || first instanceof PeerMessage.Held
+        || (first instanceof PeerMessage.Relayed relayed && relayed.bulk())
         || first instanceof PeerMessage.WantPayloadsLater;
   }
 

@@ -22,6 +22,10 @@ final class Peer {
   long resetAtMs;
 
   long largeProbeMs;
+
+  /** When its data link was last tried, while its data took a detour. */
+  long directProbeMs;
+
   Packet.Work work = Packet.Work.NONE;
   boolean loggedSick;
 
@@ -31,6 +35,10 @@ final class Peer {
   TransitDelay transit = new TransitDelay();
   int transitMs;
   int dataTransitMs;
+
+  /** When it sent the newest data that has come, by its clock. */
+  long newestDataMs = Long.MIN_VALUE;
+
   long congestedUntilMs = Long.MIN_VALUE;
 
   /** See {@link Packet.Timing#yourWayMs}. */
@@ -53,7 +61,11 @@ final class Peer {
     transitMs = transit.onMessage(timing.sentMs(), heardMs);
     if (packet.work().onDataLink()) {
       dataTransitMs = transitMs;
-      meter.onData(Packet.CODEC.size(packet), transitMs, heardMs);
+      // A link that was given up may go on delivering beside the next, and would inflate its rate.
+      if (timing.sentMs() >= newestDataMs) {
+        newestDataMs = timing.sentMs();
+        meter.onData(Packet.CODEC.size(packet), transitMs, heardMs);
+      }
     } else if (timing.sentMs() != 0) {
       wayMs = heardMs - timing.sentMs();
       if (knowsThisBoot && timing.yourWayMs() != Packet.Timing.UNTIMED) {

@@ -291,6 +291,17 @@ public sealed interface PeerMessage {
       List<ShareGossip.News> shares)
       implements PeerMessage {}
 
+  /**
+   * A packet that a third node passes on. See {@link PeerDetours}.
+   *
+   * @param missesYou the sender gets nothing straight from the receiver, on one link at least
+   * @param getsYours it does get the receiver's packets, by whichever way
+   */
+  @Tag(66)
+  record Relayed(
+      long from, long to, boolean bulk, boolean missesYou, boolean getsYours, byte[] packet)
+      implements PeerMessage {}
+
   /** Says nothing, and tests whether a link carries large packets. */
   @Tag(65)
   record Padding(byte[] zeros) implements PeerMessage {}

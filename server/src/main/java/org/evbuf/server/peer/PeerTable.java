@@ -5,12 +5,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
@@ -56,6 +58,7 @@ public final class PeerTable {
   private final Packet.Sender self;
   private final RollbackDetector rollbackDetector;
   private final PeerLinks links;
+  private final PeerDetours detours;
   private final LogWriter log;
   private final MapMachine map;
   private final LongSupplier clockMs;
@@ -87,6 +90,7 @@ public final class PeerTable {
     this.log = log;
     this.map = map;
     this.clockMs = clockMs;
+    detours = new PeerDetours(self.id(), this::ranMs);
   }
 
   public long selfId() {
@@ -123,7 +127,7 @@ public final class PeerTable {
   }
 
   /** Notes a packet, and says whether its messages may be acted on. */
-  public boolean hear(Packet packet) {
+  public boolean hear(Packet packet, boolean relayed) {
     Packet.Sender from = packet.from();
     boolean restarted = rollbackDetector.bootOf(from.id()) != from.boot();
     if (!rollbackDetector.accept(from, packet.sequence())) {
@@ -131,6 +135,9 @@ public final class PeerTable {
       return false;
     }
     Peer peer = peerOf(from.id());
+    if (!relayed) {
+      detours.onDirect(peer.id, packet.work().onDataLink());
+    }
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
     peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + RESET_MS);
@@ -142,6 +149,7 @@ public final class PeerTable {
     }
     if (restarted) {
       peer.transit = new TransitDelay();
+      peer.newestDataMs = Long.MIN_VALUE;
       peer.work = Packet.Work.NONE;
     }
     peer.note(packet, packet.yourBoot() == self.boot());
@@ -150,6 +158,25 @@ public final class PeerTable {
       waiting.add(peer);
     }
     return true;
+  }
+
+  /** Passes it on, or gives its packet if that is for this node and may be heard. */
+  public Optional<Packet> onRelayed(PeerMessage.Relayed relayed) {
+    long to = relayed.to();
+    if (to == self.id()) {
+      return detours.onRelayed(relayed)
+          ? Optional.of(Packet.CODEC.decode(relayed.packet()))
+          : Optional.empty();
+    }
+    if (live(to) && detours.via(to) == 0 && (!relayed.bulk() || canSendBulk(to))) {
+      sendNow(to, addressOf(to), relayed.bulk(), List.of(relayed));
+    }
+    return Optional.empty();
+  }
+
+  /** Call it with {@link #keepInTouch}, for the groups that this node holds. */
+  public void planDetours(Collection<Membership> groups) {
+    detours.plan(groups, node -> live(node) && !sick(node));
   }
 
   public Fitness ownFitness() {
@@ -281,8 +308,12 @@ public final class PeerTable {
   }
 
   public boolean canSendBulk(long to) {
-    String address = addressOf(to);
+    String address = addressOf(isDataDetoured(to) ? detours.via(to) : to);
     return !address.isEmpty() && links.canSendBulk(address);
+  }
+
+  private boolean isDataDetoured(long to) {
+    return detours.via(to) != 0 && detours.isMissedBy(to);
   }
 
   public void sendNow(long to, String address, boolean bulk, List<PeerMessage> messages) {
@@ -290,29 +321,45 @@ public final class PeerTable {
       Peer peer = peerOf(to);
       peer.link(bulk).onSent();
       peer.dataSentMs = bulk ? clockMs.getAsLong() : peer.dataSentMs;
-      links.send(
-          address,
-          bulk,
-          new Packet(
-              self,
-              map.map().clusterId(),
-              map.map().lineage().id(),
-              to,
-              log.durableSequence(),
-              rollbackDetector.bootOf(to),
-              health,
-              new Packet.Work(
-                  bulk,
-                  peer.control.received,
-                  peer.data.received,
-                  peer.data.stalled(),
-                  new Packet.Timing(
-                      clockMs.getAsLong(), peer.wayMs, peer.dataTransitMs, peer.meter.bytesPerS()),
-                  wantsLargeProbes,
-                  roomForRuns,
-                  hopsToController),
-              messages));
+      Packet packet = packetFor(peer, bulk, messages);
+      long via = bulk && !isDataDetoured(to) ? 0 : detours.via(to);
+      if (via != 0) {
+        PeerMessage relayed =
+            new PeerMessage.Relayed(
+                self.id(), to, bulk, detours.misses(to), live(to), Packet.CODEC.encode(packet));
+        sendNow(via, addressOf(via), bulk, List.of(relayed));
+      }
+      if (via == 0 || !bulk) {
+        links.send(address, bulk, packet);
+      } else if (clockMs.getAsLong() - peer.directProbeMs >= PROBE_MS) {
+        // Only this shows when the detour can end.
+        peer.directProbeMs = clockMs.getAsLong();
+        links.send(address, true, packet.with(LARGE_PROBE));
+      }
     }
+  }
+
+  private Packet packetFor(Peer peer, boolean bulk, List<PeerMessage> messages) {
+    long to = peer.id;
+    return new Packet(
+        self,
+        map.map().clusterId(),
+        map.map().lineage().id(),
+        to,
+        log.durableSequence(),
+        rollbackDetector.bootOf(to),
+        health,
+        new Packet.Work(
+            bulk,
+            peer.control.received,
+            peer.data.received,
+            peer.data.stalled(),
+            new Packet.Timing(
+                clockMs.getAsLong(), peer.wayMs, peer.dataTransitMs, peer.meter.bytesPerS()),
+            wantsLargeProbes,
+            roomForRuns,
+            hopsToController),
+        messages);
   }
 
   /** Sends each a packet in this turn, and so this node's health. */

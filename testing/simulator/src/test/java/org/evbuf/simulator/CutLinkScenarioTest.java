@@ -11,16 +11,16 @@ import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each link between two nodes fails in turn, for good, while all the others work. */
 @Tag("slow")
@@ -117,7 +117,6 @@ class CutLinkScenarioTest {
     scenario.drain();
   }
 
-  /** The next test has the groups that lie on both ends of the link and the dead node. */
   @ParameterizedTest
   @CsvSource({"5, 3", "6, 5"})
   void aRepairEnds(int nodes, int replicas) {
@@ -129,15 +128,12 @@ class CutLinkScenarioTest {
         (one, other) -> {
           SimNode dead = third(one, other);
           long id = dead.report().id();
-          List<Long> trio = List.of(one.report().id(), other.report().id(), id);
-          List<Integer> repairable =
-              scenario.cluster.map().groups().stream()
-                  .filter(group -> !trio.containsAll(group.members().voters()))
-                  .map(ClusterMap.Group::id)
-                  .toList();
           dead.kill();
           expect(
-              comesAbout(() -> repairable.stream().noneMatch(group -> hasVoter(group, id))),
+              comesAbout(
+                  () ->
+                      scenario.cluster.map().groups().stream()
+                          .noneMatch(group -> hasVoter(group.id(), id))),
               "the repair did not end",
               one,
               other);
@@ -148,20 +144,51 @@ class CutLinkScenarioTest {
     scenario.drain();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cut-link-beside-a-dead-node.md",
-      withExceptions = AssertionFailedError.class)
-  void aGroupIsRepairedThoughItsTwoLivingMembersAreCutFromEachOther() {
+  @ParameterizedTest
+  @EnumSource(Cut.class)
+  void aGroupIsRepairedThoughItsTwoLivingMembersAreCutFromEachOther(Cut cut) {
     start(7, 3, false);
     scenario.pass(12_000);
+    assertThat(savesARangeInEachSlot()).isTrue();
     List<SimNode> members = scenario.cluster.holdersOf(1);
     long dead = members.get(2).report().id();
 
-    Cut.BOTH_WAYS.make(scenario.simulation.network(), members.get(0).host(), members.get(1).host());
+    cut.make(scenario.simulation.network(), members.get(0).host(), members.get(1).host());
     members.get(2).kill();
 
     assertThat(comesAbout(() -> !hasVoter(1, dead))).isTrue();
+    assertThat(comesAbout(() -> isInNoGroup(dead))).isTrue();
+    scenario.pass(15_000);
+    assertThat(savesARangeInEachSlot()).isTrue();
+    scenario.drain();
+  }
+
+  /** With five replicas on five nodes, no repair ends the need for the detour. */
+  @ParameterizedTest
+  @EnumSource(Cut.class)
+  void itServesMeanwhileAndLeavesTheDetourOnceTheLinkWorks(Cut cut) {
+    start(5, 5, false);
+    scenario.pass(12_000);
+    List<SimNode> nodes = scenario.cluster.nodes();
+    Network network = scenario.simulation.network();
+    Runnable mend = cut.make(network, nodes.get(0).host(), nodes.get(1).host());
+    nodes.subList(3, 5).forEach(SimNode::kill);
+    scenario.pass(15_000);
+    assertThat(savesARangeInEachSlot()).isTrue();
+
+    mend.run();
+    scenario.pass(30_000);
+    List<PeerMessage> relayed = new ArrayList<>();
+    network.tap(
+        (from, to, message) -> {
+          if (message instanceof Packet packet) {
+            packet.messages().stream()
+                .filter(PeerMessage.Relayed.class::isInstance)
+                .forEach(relayed::add);
+          }
+        });
+    assertThat(savesARangeInEachSlot()).isTrue();
+    assertThat(relayed).isEmpty();
   }
 
   private void start(int nodes, int replicas, boolean standIns) {
