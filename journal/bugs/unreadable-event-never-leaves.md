@@ -16,4 +16,8 @@ If the event was kept, archivers claim and release it without end, and its intac
 **What was tried,** on paper. Copying the bytes forward copies the failed read, and loses a fragment whose error would have passed. So does any time limit, and so does an archiver that writes the rest and deletes the event.
 Reusing a segment around its bad blocks would free the room, but the log's batches and the side writers all assume a whole segment. It would not end a drain, which must give up the disk.
 
+The most promising way moves the bad blocks without reading them: a table under the segments swaps their addresses with those of unused blocks, so that many share one segment.
+But a start needs that table before it can read the log or the manifest, and a superblock has room for only about 300 swaps. A wrong table would spoil intact data, which is worse than this bug, so it was not built.
+Using a segment only up to its first bad block breaks the reserves, which count on any record fitting any free segment.
+
 **Test.** `UnreadableRoomScenarioTest.soDoThoseWithNoIntactCopy` is expected to fail. It covers only the room.
