@@ -1,15 +1,22 @@
-# A trigger that obeys the busy signal has puts refused if a readout is seconds behind
+# A trigger that obeys the busy signal has puts refused if a readout falls behind unseen
 
 Status: open
 
 Harm: stall
 
-Meanwhile: let writers resend, as they do by default. The fragments are saved once there is room.
+Meanwhile: let writers resend, as they do by default. The fragments are saved once there is room. A buffer whose tenth holds all the readouts' buffers is not affected.
 
-**Found by** three testers, all models, on crowded cores. One saw 50,543 refusals. None could repeat it at will, so the cause is inferred.
+**Found by** a fixer, a model, as what [the fix for stalls](stalls-outrun-the-signal.md) can't see.
 
-**Cause.** The signal leads by a tenth of a node, or by 1 s of its growth and the time that puts take there. It knows nothing of what was triggered and still waits in a writer or a gateway.
+**How it shows.** A readout gathers more than the buffer has room for, and then puts it. The nodes allow for that only if its client is linked to them, has shown its pace, and has been silent for under 30 s.
+So they miss a readout that is cut off as its run begins, a writer that can't reach its gateway, and a program that is late in calling `put`.
 
-**Not tried.** Writers would have to report their backlog, in all three libraries. That can't help a readout that is cut off, as in the test, since the cluster then hears what it would hear if nothing had been triggered. For that case the trigger itself would have to say what it has triggered.
+**Cause.** In those cases the cluster hears what it would hear if the readout had ended, or nothing had been triggered.
 
-**Test.** `SignalsLeadScenarioTest.theSignalAllowsForAReadoutThatIsSecondsBehind`, which is expected to fail.
+**Tried.** The nodes now ask their readouts, which covers stalls of disks, links and gateways.
+Counting a link that has closed as a late readout was rejected on paper: each readout that is killed or restarted would pause a small buffer's trigger for 30 s, and its successor's puts would count twice.
+Counting any silent readout as holding its whole buffer, of 64 MiB, would do the same at every failover.
+
+**What is left to try.** The trigger could say what it has triggered. That needs a new call in all three libraries, and helps no program that doesn't make it.
+
+**Test.** `SignalsLeadScenarioTest.theSignalAllowsForAReadoutThatIsSecondsBehind`, which is expected to fail. Its readout is cut off after its first put.

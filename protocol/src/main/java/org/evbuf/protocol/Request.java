@@ -43,6 +43,7 @@ public sealed interface Request {
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
         || this instanceof Locate
+        || this instanceof TellLag
         || this instanceof Probe
         || this instanceof Hears
         || this instanceof Forward
@@ -550,6 +551,18 @@ public sealed interface Request {
       if (writers.size() > WriterNews.MAX_PER_REPORT) {
         throw new IllegalArgumentException(
             "a report covers at most " + WriterNews.MAX_PER_REPORT + " writers");
+      }
+    }
+  }
+
+  /**
+   * Answers {@link Reply.RollCall} with the wait of the oldest unanswered put: {@link Reply.Done}.
+   */
+  @Tag(57)
+  record TellLag(int lagMs) implements Request {
+    public TellLag {
+      if (lagMs < 0) {
+        throw new IllegalArgumentException("a lag can't be negative");
       }
     }
   }

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlotFinder;
 import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Offers;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.events.Stamped;
@@ -25,7 +26,9 @@ import org.evbuf.server.replica.GroupCommit;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.session.LateReadouts;
 import org.evbuf.server.store.CheckedBytes;
+import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Refusals;
@@ -62,16 +65,23 @@ public final class PutHandler {
   private final GroupCommit groupCommit;
   private final Stats stats;
   private final PutDelay putDelay;
+  private final LateReadouts lateReadouts;
 
   private final FragmentHasher hasher = new FragmentHasher();
 
   public PutHandler(
-      LongSupplier clockMs, Space space, GroupCommit groupCommit, Stats stats, PutDelay putDelay) {
+      LongSupplier clockMs,
+      Space space,
+      GroupCommit groupCommit,
+      Stats stats,
+      PutDelay putDelay,
+      LateReadouts lateReadouts) {
     this.clockMs = clockMs;
     this.space = space;
     this.groupCommit = groupCommit;
     this.stats = stats;
     this.putDelay = putDelay;
+    this.lateReadouts = lateReadouts;
   }
 
   /** Returns how many bytes of values it appended, or {@link #NO_ENTRY}. */
@@ -125,6 +135,10 @@ public final class PutHandler {
     groupCommit.onPut(session, clockMs.getAsLong());
     append(owner, put.run(), admitted, answers, caller);
     room.onAppended(admitted.rows());
+    double events = (double) admitted.rows().count() / config.settings().subdetectors();
+    Room index = Offers.roomToBegin(config.settings()).times(events);
+    lateReadouts.onPut(
+        session, put.run(), index.plus(new Room(admittedBytes, 0)), clockMs.getAsLong());
     return admittedBytes;
   }
 

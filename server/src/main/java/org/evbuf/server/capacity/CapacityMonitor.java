@@ -16,6 +16,7 @@ import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.RoomLedger;
+import org.evbuf.server.session.LateReadouts;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.RoomForRuns;
@@ -41,6 +42,7 @@ public final class CapacityMonitor {
   private final MapMachine cachedMap;
   private final Replicas replicas;
   private final Supplier<NodeLoad> load;
+  private final LateReadouts lateReadouts;
 
   private final FillWarning warning = new FillWarning();
   private final ShareGauges shares = new ShareGauges();
@@ -57,6 +59,7 @@ public final class CapacityMonitor {
   private int fillPermille;
   private int shownPermille;
 
+  private boolean lagCouldFill;
   private boolean outgrown;
   private boolean overfull;
   private boolean crowdedByNumbers;
@@ -73,13 +76,15 @@ public final class CapacityMonitor {
       Space space,
       MapMachine cachedMap,
       Replicas replicas,
-      Supplier<NodeLoad> load) {
+      Supplier<NodeLoad> load,
+      LateReadouts lateReadouts) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.space = space;
     this.cachedMap = cachedMap;
     this.replicas = replicas;
     this.load = load;
+    this.lateReadouts = lateReadouts;
   }
 
   /** Whether the node is half full, or its disk or its index may have filled by a thousandth. */
@@ -192,17 +197,23 @@ public final class CapacityMonitor {
     long quarterBytes = Math.min(whole.diskBytes(), whole.heapBytes()) / 4;
     crowdedByNumbers = numbersBytes >= quarterBytes;
     crowdedByLedgers = ledgersBytes >= quarterBytes;
+    Backlog backlog = new Backlog(lateReadouts, cachedMap.map().shape().replicas());
     shares.survey(
         replicas.ofEvents(),
         whole.plus(new Room(excessOnDisk, excessBytes)),
+        backlog,
         load.get().expectedMs(),
         clockMs.getAsLong());
     replicas.ledger.setSharesFullOfDeleted(shares.fullOfDeleted());
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
         evenPermille - (int) movedInPermille,
+        backlog.permilleOf(whole),
         load.get().expectedMs(),
         clockMs.getAsLong());
+    lagCouldFill =
+        FillWarning.dependsOnLag(fillPermille, backlog.mostPermilleOf(whole))
+            || shares.lagCouldFillAny();
     if (warning.raised()) {
       // The level that keeps the warning up is the one to show.
       shownPermille = Math.max(shownPermille, Math.min(steadyPermille, BusySignal.FALL_PERMILLE));
@@ -362,6 +373,13 @@ public final class CapacityMonitor {
   /** Whether the trigger should pause for lack of space here. */
   public boolean nearlyFull() {
     return warning.raised() || intake != NodeHealth.Intake.ALL;
+  }
+
+  /**
+   * Whether readouts that fell behind could bring more than this node, or a share, has room for.
+   */
+  public boolean lagCouldFill() {
+    return lagCouldFill;
   }
 
   /** Of the runs that have a share, and events here. */

@@ -10,7 +10,7 @@ final class FillWarning {
    * A buffer that fills in seconds must warn earlier: when at its present growth it would be full
    * before the trigger has stopped and the puts under way have arrived.
    */
-  private static final int LOOK_AHEAD_MS = 1000;
+  static final int LOOK_AHEAD_MS = 1000;
 
   /**
    * A trigger that resumes does so at its earlier rate, while the trend still shows its pause. So
@@ -26,9 +26,9 @@ final class FillWarning {
   /**
    * The fill steps up as a segment is opened, which on a small store would pass for fast growth.
    * {@code evenPermille} doesn't. {@code putDelayMs} is how long puts now take, which is how many
-   * are under way.
+   * are under way. {@code latePermille} is what late readouts hold, which no growth shows.
    */
-  void update(int permille, int evenPermille, long putDelayMs, long nowMs) {
+  void update(int permille, int evenPermille, int latePermille, long putDelayMs, long nowMs) {
     double slope = trend.slope(evenPermille, nowMs);
     if (nowMs - steepestMs > STEEPEST_OF_MS) {
       steepest = 0;
@@ -40,7 +40,12 @@ final class FillWarning {
     double growth = (slope > 0 ? Math.max(slope, steepest) : slope) * (LOOK_AHEAD_MS + putDelayMs);
     raised =
         permille >= (raised ? BusySignal.FALL_PERMILLE : BusySignal.RISE_PERMILLE)
-            || permille + growth >= 1000;
+            || permille + latePermille + growth >= 1000;
+  }
+
+  /** Whether readouts that held so much would decide it. */
+  static boolean dependsOnLag(int permille, int mostLatePermille) {
+    return permille < BusySignal.RISE_PERMILLE && permille + mostLatePermille >= 1000;
   }
 
   boolean raised() {

@@ -22,20 +22,18 @@ final class ShareGauges {
     }
 
     int permilleOfShare(Room taken, Room whole) {
-      double part =
-          Math.max(
-              (double) taken.diskBytes() / Math.max(1, whole.diskBytes()),
-              (double) taken.heapBytes() / Math.max(1, whole.heapBytes()));
-      return (int) Math.min(1000, 1000 * part * 100 / sharePercent);
+      return (int) Math.min(1000, 1000 * taken.partOf(whole) * 100 / sharePercent);
     }
   }
 
   private final Map<Long, FillWarning> warnings = new HashMap<>();
   private final Map<Long, ShareSignal> signals = new TreeMap<>();
   private final Set<Long> fullOfDeleted = new HashSet<>();
+  private boolean lagCouldFillAny;
 
   /** {@code whole} is the node's room for events, taken or not. */
-  void survey(Iterable<EventReplica> replicas, Room whole, long putDelayMs, long nowMs) {
+  void survey(
+      Iterable<EventReplica> replicas, Room whole, Backlog backlog, long putDelayMs, long nowMs) {
     Map<Long, Use> uses = new TreeMap<>();
     for (EventReplica replica : replicas) {
       replica
@@ -50,16 +48,20 @@ final class ShareGauges {
     warnings.keySet().retainAll(uses.keySet());
     signals.keySet().retainAll(uses.keySet());
     fullOfDeleted.clear();
-    uses.forEach((run, use) -> update(run, use, whole, putDelayMs, nowMs));
+    lagCouldFillAny = false;
+    uses.forEach((run, use) -> update(run, use, whole, backlog, putDelayMs, nowMs));
   }
 
-  private void update(long run, Use use, Room whole, long putDelayMs, long nowMs) {
+  private void update(long run, Use use, Room whole, Backlog backlog, long putDelayMs, long nowMs) {
     int permille = use.permilleOfShare(use.room, whole);
     if (use.permilleOfShare(use.deleted, whole) > 500) {
       fullOfDeleted.add(run);
     }
     FillWarning warning = warnings.computeIfAbsent(run, first -> new FillWarning());
-    warning.update(permille, permille, putDelayMs, nowMs);
+    warning.update(
+        permille, permille, use.permilleOfShare(backlog.of(run), whole), putDelayMs, nowMs);
+    lagCouldFillAny |=
+        FillWarning.dependsOnLag(permille, use.permilleOfShare(backlog.mostOf(run), whole));
     ShareSignal last = signals.get(run);
     boolean usedUp =
         permille >= (last != null && last.usedUp() ? CapacityMonitor.RESUME_PERMILLE : 1000);
@@ -74,6 +76,10 @@ final class ShareGauges {
 
   Set<Long> fullOfDeleted() {
     return Set.copyOf(fullOfDeleted);
+  }
+
+  boolean lagCouldFillAny() {
+    return lagCouldFillAny;
   }
 
   boolean anyHalfUsed() {

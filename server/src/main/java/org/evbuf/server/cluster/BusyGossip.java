@@ -94,6 +94,11 @@ public final class BusyGossip {
     }
   }
 
+  /** Whether the run's trigger is told to pause. */
+  public boolean pauses(long run) {
+    return signal.busy() || shares().stream().anyMatch(share -> share.run() == run && share.busy());
+  }
+
   public BusySignal signal() {
     return signal;
   }

@@ -64,6 +64,7 @@ import org.evbuf.server.request.Tickets;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.scheduler.SyncDelay;
+import org.evbuf.server.session.LateReadouts;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.Superblock;
@@ -97,6 +98,7 @@ final class ActiveNode implements NodeState {
   private final OwnerAnnouncer announcer;
   private final FitnessMonitor fitness;
   private final OwnershipPolicy ownership;
+  private final LateReadouts lateReadouts = new LateReadouts();
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
@@ -179,7 +181,9 @@ final class ActiveNode implements NodeState {
         new OwnershipPolicy(
             clockMs, cachedMap, peers, replicas, fitness, load, putDelay, announcer::readouts);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
-    capacity = new CapacityMonitor(settings, clockMs, space, cachedMap, replicas, fitness::ownLoad);
+    capacity =
+        new CapacityMonitor(
+            settings, clockMs, space, cachedMap, replicas, fitness::ownLoad, lateReadouts);
     checkpointer =
         new Checkpointer(
             clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
@@ -290,7 +294,7 @@ final class ActiveNode implements NodeState {
             stats,
             putDelay,
             settings.address(),
-            new PutHandler(clockMs, space, groupCommit, stats, putDelay),
+            new PutHandler(clockMs, space, groupCommit, stats, putDelay, lateReadouts),
             replicas::ownerState,
             owners::ownerOf);
     ActionHandler actions = new ActionHandler(peers, stats);
@@ -354,9 +358,11 @@ final class ActiveNode implements NodeState {
       peers.setOwnHealth(capacity.health());
       controllerClient.reportSoon();
     }
+    lateReadouts.tick(gossip::pauses, capacity.lagCouldFill(), clockMs.getAsLong());
     // A survey is a fifth of a tick's work, so it is seldom made unless it may show something new.
     boolean surveyDue =
         (ticks - wroteAtTick < Ticks.PER_SECOND && capacity.needsSurvey())
+            || (capacity.lagCouldFill() && lateReadouts.any())
             || ticks % (Ticks.PER_SECOND / 2) == 0;
     if (surveyDue) {
       capacity.survey();

@@ -159,7 +159,8 @@ public final class RequestDispatcher {
   private static boolean boundsItself(Request request) {
     return request instanceof Request.Put
         || request instanceof Request.Compare
-        || request instanceof Request.Act;
+        || request instanceof Request.Act
+        || request instanceof Request.TellLag;
   }
 
   private void onOrder(
@@ -218,6 +219,9 @@ public final class RequestDispatcher {
         announcer.subscribe(session);
       }
       caller.accept(cachedMap.newsSince(fetch.knownVersion()));
+    } else if (request instanceof Request.TellLag lag) {
+      session.onLag(lag.lagMs());
+      caller.accept(new Reply.Done());
     } else if (request instanceof Request.NoteRefusals notice) {
       reporter.note(notice.runs());
       caller.accept(new Reply.Done());

@@ -23,6 +23,8 @@ public final class ClientSession {
   private long answeredCalls;
   private long sampledCalls;
   private long activeMs = Long.MIN_VALUE;
+  private boolean owesItsLag;
+  private int lagMs;
   private boolean paused;
   private boolean closed;
 
@@ -46,6 +48,27 @@ public final class ClientSession {
 
   public void showLife() {
     replies.send(link, Response.UNASKED, new Reply.Done());
+  }
+
+  void askForLag() {
+    owesItsLag = true;
+    announce(new Reply.RollCall());
+  }
+
+  public void onLag(int lagMs) {
+    owesItsLag = false;
+    this.lagMs = lagMs;
+  }
+
+  boolean owesItsLag() {
+    return owesItsLag;
+  }
+
+  /** 0 if it wasn't asked. */
+  int takeLagMs() {
+    int answerMs = lagMs;
+    lagMs = 0;
+    return answerMs;
   }
 
   public String address() {

@@ -18,6 +18,17 @@ public record Room(long diskBytes, long heapBytes) {
     return new Room(Math.min(diskBytes, other.diskBytes), Math.min(heapBytes, other.heapBytes));
   }
 
+  public Room times(double factor) {
+    return new Room((long) (diskBytes * factor), (long) (heapBytes * factor));
+  }
+
+  /** Its part of the whole, on disk or in the heap, whichever is more. */
+  public double partOf(Room whole) {
+    return Math.max(
+        (double) diskBytes / Math.max(1, whole.diskBytes),
+        (double) heapBytes / Math.max(1, whole.heapBytes));
+  }
+
   public Room dividedBy(int parts) {
     return new Room(diskBytes / parts, heapBytes / parts);
   }

@@ -14,7 +14,7 @@ class FillWarningTest {
     for (int i = 0; i < ticks; i++) {
       permille += permillePerTick;
       nowMs += 25;
-      warning.update(permille, permille, 0, nowMs);
+      warning.update(permille, permille, 0, 0, nowMs);
     }
     return warning.raised();
   }

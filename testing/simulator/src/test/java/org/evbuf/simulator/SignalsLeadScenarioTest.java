@@ -9,11 +9,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trigger fills a buffer in eight seconds, and obeys the busy signal as it hears it. */
@@ -37,10 +43,68 @@ class SignalsLeadScenarioTest {
   @Test
   void theSignalLeadsByMoreThanASilentGatewayHidesIt() {
     triggerUntilBusy();
-    for (int hiddenMs = 0; hiddenMs < SILENCE_MS; hiddenMs += GAP_MS) {
-      trigger();
-    }
+    triggerFor(SILENCE_MS);
     assertAllAreSaved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 3_000, 5_000})
+  void itAllowsForWhatIsTriggeredWhileAllDisksStall(int afterMs) {
+    triggerFor(afterMs);
+    scenario.cluster.nodes().forEach(node -> endAfter(6_000, node.disk().stall()));
+    triggerUntilBusy();
+    assertAllAreSaved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 3_000, 5_000})
+  void andWhileAReadoutIsCutOff(int afterMs) {
+    triggerFor(afterMs);
+    endAfter(12_000, cutOffReadout());
+    triggerUntilBusy();
+    assertAllAreSaved();
+  }
+
+  @Test
+  void aRunsShareDoesTheSame() {
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().changeRun(RUN, RunChange.NONE.withMaxFillPercent(60)));
+    triggerFor(2_000);
+    endAfter(12_000, cutOffReadout());
+    triggerUntilBusy();
+    assertAllAreSaved();
+  }
+
+  @Test
+  void aFarmThatKeptUpHidesNothing() {
+    scenario
+        .worker
+        .unchecked()
+        .workAsync(
+            WorkOptions.of(Queue.READY, 64),
+            claim -> CompletableFuture.completedFuture(Verdict.DELETE));
+    triggerFor(3_000);
+    endAfter(15_000, cutOffReadout());
+    CompletableFuture<?> rise = rise();
+    triggerFor(8_000);
+    assertThat(rise).isDone();
+  }
+
+  @Test
+  void aTriggerThatStopsByItselfRaisesNothing() {
+    CompletableFuture<?> rise = rise();
+    triggerFor(4_000);
+    scenario.pass(40_000);
+    assertThat(rise).isNotDone();
+  }
+
+  @Test
+  void aReadoutThatStaysSilentIsTakenForDead() {
+    triggerFor(2_000);
+    cutOffReadout();
+    triggerUntilBusy();
+    scenario.pass(30_000);
+    assertThat(scenario.await(scenario.worker.unchecked().busy()).busy()).isFalse();
   }
 
   @Test
@@ -49,16 +113,32 @@ class SignalsLeadScenarioTest {
       withExceptions = AssertionError.class)
   void theSignalAllowsForAReadoutThatIsSecondsBehind() {
     trigger();
-    List<Host> clients = scenario.simulation.clientHosts();
-    Runnable mend = scenario.simulation.network().isolate(List.of(clients.get(clients.size() - 1)));
-    scenario.simulation.timeline().afterMs(9_000, mend);
+    endAfter(9_000, cutOffReadout());
     triggerUntilBusy();
     assertAllAreSaved();
   }
 
+  private Runnable cutOffReadout() {
+    List<Host> clients = scenario.simulation.clientHosts();
+    return scenario.simulation.network().isolate(List.of(clients.get(clients.size() - 1)));
+  }
+
+  private void endAfter(int ms, Runnable mend) {
+    scenario.simulation.timeline().afterMs(ms, mend);
+  }
+
+  private CompletableFuture<?> rise() {
+    return scenario.worker.unchecked().awaitBusy(RUN, true, Duration.ofMinutes(1));
+  }
+
+  private void triggerFor(int ms) {
+    for (int passedMs = 0; passedMs < ms; passedMs += GAP_MS) {
+      trigger();
+    }
+  }
+
   private void triggerUntilBusy() {
-    CompletableFuture<?> rise =
-        scenario.worker.unchecked().awaitBusy(RUN, true, Duration.ofMinutes(1));
+    CompletableFuture<?> rise = rise();
     while (!rise.isDone()) {
       trigger();
     }

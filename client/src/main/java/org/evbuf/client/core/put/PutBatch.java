@@ -83,6 +83,9 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     if (put.value == null) {
       valueless.add(put);
     } else {
+      if (bytes == 0) {
+        sender.context.unsettledPuts.add(this);
+      }
       items.add(put);
       bytes += put.bytes();
     }
@@ -344,5 +347,8 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private void release(PendingPut put) {
     bytes -= put.bytes();
     destination.queuedPutBytes -= put.bytes();
+    if (bytes == 0) {
+      sender.context.unsettledPuts.remove(this);
+    }
   }
 }

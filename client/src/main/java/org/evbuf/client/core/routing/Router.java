@@ -79,7 +79,7 @@ public final class Router {
     } else if (news instanceof Reply.Forecast forecast) {
       holders.expect(forecast);
     } else if (news instanceof Reply.RollCall) {
-      node.tell(Request.Locate.PING);
+      node.tell(new Request.TellLag(context.lagMs()));
     }
   }
 

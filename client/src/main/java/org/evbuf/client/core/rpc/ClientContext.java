@@ -1,8 +1,10 @@
 package org.evbuf.client.core.rpc;
 
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -34,6 +36,9 @@ public final class ClientContext {
   public final DeadlineTimer deadlines;
   public final RttEstimator rtt = new RttEstimator();
   public final SlowestPuts slowestPuts = new SlowestPuts();
+
+  /** The batches of puts that await their answers, in the order in which they were begun. */
+  public final Set<RetryingCall> unsettledPuts = new LinkedHashSet<>();
 
   /** The cluster of the first map, with which the client stays; 0 until then. */
   public long clusterId;
@@ -78,6 +83,13 @@ public final class ClientContext {
   public Request.Age ageOf(long deadlineMs) {
     long leftMs = Math.max(0, Math.min(deadlineMs - nowMs(), timeoutMs()));
     return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs, nowMs());
+  }
+
+  /** How long the oldest unanswered put has waited, or 0. */
+  public int lagMs() {
+    return unsettledPuts.isEmpty()
+        ? 0
+        : ageOf(unsettledPuts.iterator().next().deadlineMs).waitedMs();
   }
 
   /** A half to one and a half times as long, so that many clients don't act in step. */

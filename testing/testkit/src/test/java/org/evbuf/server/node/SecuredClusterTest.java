@@ -42,6 +42,7 @@ class SecuredClusterTest {
           "Summarise",
           "CountTotals",
           "Probe",
+"TellLag",
           "Hears",
           "Forward");
   private static final Map<Role, Set<String>> OWN =

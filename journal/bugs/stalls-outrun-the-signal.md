@@ -1,0 +1,37 @@
+# An obedient trigger had puts refused after the disks or a gateway had stalled
+
+Status: fixed
+
+**Found by** three testers, all models, on crowded cores, and once by `TutorialIT`, with 4,692 refusals. None could repeat it at will. A fixer, a model, then did.
+
+**How it showed.** A trigger put 16 MB/s into three real nodes of 128M, with no farm, and obeyed the signal. A fault began at a fill of 45 to 75%.
+
+| Fault | Fills with refusals, of 5 | Most refusals | Fills with refusals, after the fix |
+|---|--:|--:|--:|
+| Every node's sync takes 2.5 s | 5 | 4,058 | 0 |
+| The readouts' gateway freezes for 2.5 s | 4 | 2,898 | 0 |
+
+Nodes that ran only 3% of the time had refusals in 1 fill of 5 before, and in 0 to 2 after. That is far beyond the promise, which ends at 2.5 times what the cluster can save.
+
+The tutorial's own case can't be replayed. Its readout is up to a second ahead, which is 200 events, and its refusals are those of 117. That CI run had disk stalls of 5 s.
+
+**Cause.** The signal led by a second of the fill's growth. A stall stops that growth, and so takes the lead away just as the backlog builds up.
+The nodes still answered the trigger, and `OVERLOADED` never rose since it goes by puts that have arrived or ended.
+
+**Fix.** A node asks its readouts five times a second how long their oldest unanswered put has waited (`LateReadouts`). One that is over 0.4 s behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile, and for a second more.
+That counts toward the fill of the node and of the run's share. A pace is measured against the readout's own progress, and not while the signal is up. So neither a backlog nor a pause lowers it.
+
+**What failed.** A first version asked only once. On those starved nodes an answer was lost, probably refused among thousands of calls, and the signal stayed up on an empty buffer. Answers are now never refused, and the question is repeated each second.
+
+**Rejected,** on paper.
+
+- A longer lead. A stall may begin before any growth shows, and a farm that keeps up hides all growth.
+- Taking any drop in the arrivals for a lag. It needs no message, but a trigger that stops by itself would raise the signal on a half-empty buffer.
+- Having readouts report bytes. A gateway doesn't know what its writers hold.
+
+**Cost.** Two small messages, five times a second, between each node and readout, but only while 30 s of puts would fill the node or a share, and that is under 90% full. So a buffer of ten minutes sends none.
+On a smaller one, a readout's machine that dies silently may raise the signal for up to 30 s. So may a group without an owner, for as long as its puts wait. Each put's batch updates one sum at its owner, and one set in its client.
+
+A backlog that no linked client knows of is [another bug](lagging-readout-outruns-the-signal.md).
+
+**Tests.** `SignalsLeadScenarioTest`, from `itAllowsForWhatIsTriggeredWhileAllDisksStall` on. Seven of its cases fail without the fix.
