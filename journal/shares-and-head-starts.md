@@ -20,7 +20,7 @@ A full node stops granting when its reserve is gone. A share has no reserve, so 
 A run with a share therefore gets no grant for a new event while its group holds a built one.
 One readout's resends [got past a share of half-built events](bugs/resends-get-past-a-share.md) too.
 
-The limit is soft: puts go on for the few ticks that the news takes. On the simulator's disks of 1 MB that can be the whole disk, so its readouts pause between puts when it judges shares.
+The news takes a few ticks, so [a credit](bugs/burst-overshoots-a-share.md) bounds what owners add meanwhile.
 
 ## A head start
 

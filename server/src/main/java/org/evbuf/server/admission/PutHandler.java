@@ -308,11 +308,10 @@ public final class PutHandler {
       }
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(config.run(), rows, row) : Answer.INVALID;
-      long event = rows.event(row);
       if (answer == null && room.isGranted(row)) {
-        codes[row] = ifNew == IfNew.STORE ? STORE : admit(queue, config, health, event, ifNew);
+        codes[row] = ifNew == IfNew.STORE ? STORE : admit(queue, config, health, rows, row, ifNew);
       } else if (answer == null && (room.has(row) || (room.mustAsk() && ifNew != IfNew.STORE))) {
-        codes[row] = admit(queue, config, health, event, ifNew);
+        codes[row] = admit(queue, config, health, rows, row, ifNew);
       } else if (answer == null) {
         codes[row] = refuseAsFull();
         room.onRefused(row);
@@ -346,15 +345,18 @@ public final class PutHandler {
   }
 
   /** The code of a fragment that would be stored, and that there is room for. */
-  private byte admit(PutQueue queue, RunConfig config, NodeHealth health, long event, IfNew ifNew) {
+  private byte admit(PutQueue queue, RunConfig config, NodeHealth health, FragmentTable rows, int row, IfNew ifNew) {
+    long event = rows.event(row);
     if (ifNew == IfNew.REFUSE || queue.isShed(config.run(), event)) {
       stats.shedFragments++;
       return refuse();
     } else if (ifNew == IfNew.RETRY) {
       return Reply.Answers.AGAIN;
     }
-    return queue.owner.queries().begun(config.run(), event)
-            || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
+    OwnerState owner = queue.owner;
+    boolean begun = owner.queries().begun(config.run(), event);
+    return (begun || owner.indexCredit.admit(config, event, health.indexCreditBytes()))
+            && owner.shareCredit.admit(config, event, begun, rows.length(row), health.whole())
         ? STORE
         : Reply.Answers.AGAIN;
   }

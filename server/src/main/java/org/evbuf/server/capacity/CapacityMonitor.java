@@ -51,6 +51,7 @@ public final class CapacityMonitor {
   private long storedBytes;
   private long comingBytes;
 
+  private Room wholeForShares = Room.NONE;
   private long indexRoomBytes;
   private long goneBytes;
 
@@ -198,9 +199,10 @@ public final class CapacityMonitor {
     crowdedByNumbers = numbersBytes >= quarterBytes;
     crowdedByLedgers = ledgersBytes >= quarterBytes;
     Backlog backlog = new Backlog(lateReadouts, cachedMap.map().shape().replicas());
+    wholeForShares = whole.plus(new Room(excessOnDisk, excessBytes));
     shares.survey(
         replicas.ofEvents(),
-        whole.plus(new Room(excessOnDisk, excessBytes)),
+        wholeForShares,
         backlog,
         load.get().expectedMs(),
         clockMs.getAsLong());
@@ -344,6 +346,7 @@ public final class CapacityMonitor {
         Math.min(ordinary.heapBytes(), Math.min(headroomBytes, ordinary.diskBytes()) / 2)
             / 4
             / groups,
+        wholeForShares,
         crowdedByNumbers,
         crowdedByLedgers,
         load.get());

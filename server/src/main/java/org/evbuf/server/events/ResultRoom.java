@@ -1,7 +1,7 @@
 package org.evbuf.server.events;
 
 import java.util.Objects;
-import java.util.function.LongToIntFunction;
+import java.util.function.LongPredicate;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Stages;
@@ -63,16 +63,16 @@ public final class ResultRoom {
   private Credit credit = new Credit(Long.MAX_VALUE, Long.MAX_VALUE);
   private int reserveBytes;
 
-  private LongToIntFunction sharePermille = run -> 0;
+  private LongPredicate atShare = run -> false;
 
   ResultRoom(EventIndex index) {
     this.index = index;
   }
 
-  /** Call it as an owner's term begins, with how much of its share each run has taken. */
-  public void takeOver(int reserveBytes, LongToIntFunction sharePermille) {
+  /** Call it as an owner's term begins, with a test for the runs that are at their share. */
+  public void takeOver(int reserveBytes, LongPredicate atShare) {
     this.reserveBytes = reserveBytes;
-    this.sharePermille = sharePermille;
+    this.atShare = atShare;
   }
 
   public void setCredit(Credit credit) {
@@ -137,7 +137,7 @@ public final class ResultRoom {
   }
 
   private boolean isAtShare(Run run) {
-    return sharePermille.applyAsInt(run.number) >= 1000;
+    return run.config().settings().hasShare() && atShare.test(run.number);
   }
 
   private long backlogAtShareBytes(Run run) {

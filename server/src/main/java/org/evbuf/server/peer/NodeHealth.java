@@ -16,6 +16,7 @@ import org.evbuf.server.store.Room;
  * @param ordinaryBytes how much one of its groups may put above its last reserve before hearing
  *     from it again
  * @param backlogBytes how much of that the results after one stage of a run may take in a group
+ * @param whole its room for events, taken or not, of which a run's share is a part
  * @param crowdedByNumbers whether the numbers of finished events take a quarter of its room
  * @param crowdedByLedgers whether the ledgers of blocks do
  */
@@ -29,6 +30,7 @@ public record NodeHealth(
     long goneShareBytes,
     long ordinaryBytes,
     long backlogBytes,
+    Room whole,
     boolean crowdedByNumbers,
     boolean crowdedByLedgers,
     NodeLoad load) {
@@ -43,6 +45,7 @@ public record NodeHealth(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
+          new Room(Long.MAX_VALUE, Long.MAX_VALUE),
           false,
           false,
           NodeLoad.UNKNOWN);
@@ -127,6 +130,7 @@ public record NodeHealth(
         goneShareBytes,
         ordinaryBytes,
         any,
+        whole,
         crowdedByNumbers,
         crowdedByLedgers,
         load);
@@ -144,6 +148,7 @@ public record NodeHealth(
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.min(ordinaryBytes, other.ordinaryBytes),
         Math.min(backlogBytes, other.backlogBytes),
+        whole.least(other.whole),
         crowdedByNumbers || other.crowdedByNumbers,
         crowdedByLedgers || other.crowdedByLedgers,
         load);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
@@ -68,6 +69,7 @@ public final class OwnerState {
   public final RangeHolders holders;
   public final RecentOrders recentOrders;
   public final IndexCredit indexCredit = new IndexCredit();
+  public final ShareCredit shareCredit;
 
   private final Store store;
   private final Space space;
@@ -98,8 +100,8 @@ public final class OwnerState {
       Stats stats,
       RoomLedger ledger,
       RulingRouter router,
+      LongToDoubleFunction likelySharePermille,
       EventReplica replica) {
-
     store = node.store();
     space = node.space();
     cachedMap = node.cachedMap();
@@ -111,10 +113,11 @@ public final class OwnerState {
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
     timers.followShares(peers.shares::fullForMs);
+    shareCredit = new ShareCredit(likelySharePermille);
     replica
         .events()
         .resultRoom()
-        .takeOver(store.sizes().resultReserveBytes(), peers.shares::fillPermille);
+        .takeOver(store.sizes().resultReserveBytes(), shareCredit::isSpent);
     reservations = new Reservations(node, ledger, replica, this::answeringMembers);
     grants =
         new RoomGrants(
@@ -220,6 +223,14 @@ public final class OwnerState {
   public ResultRoom resultRoom() {
     followCredit(health());
     return replica.events().resultRoom();
+  }
+
+  /** A result of the run has found room. */
+  public void onResultBooked(long run, int bytes) {
+    RunConfig config = queries().config(run);
+    if (config != null && config.settings().hasShare()) {
+      shareCredit.count(config, new Room(bytes, bytes), health().whole());
+    }
   }
 
   private void followCredit(NodeHealth health) {
@@ -558,6 +569,7 @@ public final class OwnerState {
     followCredit(health);
     holders.tick();
     indexCredit.age(replica.log());
+    shareCredit.age(replica.log());
     ordinaryRoom.age(replica.log());
     grants.tick(run -> health.nearlyFull() || hasUsedItsShare(run));
     if (!takesCalls || timersUnderWay > 0 || !takesCommand()) {

@@ -183,11 +183,24 @@ public final class Replicas {
     }
     OwnerState owner = owned.get(replica.group);
     if (owner == null || owner.term != replica.term()) {
-      owner = new OwnerState(node, stats, ledger, rulingRouter, events);
+      owner = new OwnerState(node, stats, ledger, rulingRouter, this::likelySharePermille, events);
       owned.put(replica.group, owner);
       stats.electionsWon++;
     }
     return owner;
+  }
+
+  /**
+   * The owners here share one credit, as a run's puts come to one group at a time. For each further
+   * copy, another node may be adding as much to the same replicas.
+   */
+  private double likelySharePermille(long run) {
+    double unseenPermille = 0;
+    for (OwnerState owner : owned.values()) {
+      unseenPermille += owner.lasts() ? owner.shareCredit.unseenPermille(run) : 0;
+    }
+    return node.peers().shares.fillPermille(run)
+        + unseenPermille * node.cachedMap().map().shape().replicas();
   }
 
   public List<OwnerState> ownerStates() {

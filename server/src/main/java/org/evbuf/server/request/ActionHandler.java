@@ -104,6 +104,7 @@ public final class ActionHandler {
       }
       if (booking != null) {
         bookings.add(booking);
+        owner.onResultBooked(action.run(), bytes);
         if (booking.borrowed) {
           borrowing.add(taken.size());
         }

@@ -3,9 +3,12 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -20,7 +23,8 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SeededRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs that have a share of the buffer. */
 public class ShareScenarioTest {
@@ -147,24 +151,45 @@ public class ShareScenarioTest {
     assertThat(putNext()).isEqualTo(Answer.SAVED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/burst-overshoots-a-share.md",
-      withExceptions = AssertionError.class)
-  void aBurstStaysNearItsShare() {
-    scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(1).withMaxFillPercent(5));
+  @ParameterizedTest
+  @CsvSource({"3, 1, 8000", "3, 64, 8000", "3, 1, 30000", "9, 1, 8000", "9, 64, 8000"})
+  void aBurstStaysNearItsShare(int nodes, int rangeWidth, int bytes) {
+    scenario = new Scenario(nodes, RunSettings.of(1).withRangeWidth(rangeWidth).withMaxFillPercent(5));
     List<EvbufClient> readouts =
         Stream.generate(() -> scenario.simulation.newClient(Role.READOUT).unchecked())
             .limit(16)
             .toList();
     readouts.forEach(readout -> scenario.await(readout.prepare(RUN)));
-    for (int round = 0; round < 6; round++) {
-      readouts.forEach(readout -> readout.put(RUN, nextEvent++, 0, FRAGMENT, result -> {}));
+    for (int round = 0; round < 2 * nodes; round++) {
+      readouts.forEach(readout -> readout.put(RUN, nextEvent++, 0, new byte[bytes], result -> {}));
       scenario.pass(2);
     }
     scenario.pass(10_000);
 
     assertThat(scenario.await(readouts.get(0).busy()).fillPermille()).isLessThan(150);
+  }
+
+  @Test
+  void soDoesABurstOfResults() {
+    scenario =
+        new Scenario(
+            3,
+            RunSettings.of(1)
+                .withRangeWidth(1)
+                .withStages(List.of("a", "b"))
+                .withHold("b", true)
+                .withMaxFillPercent(5));
+    EvbufClient client = scenario.simulation.operator().unchecked();
+    List<Claim> claims = new ArrayList<>();
+    ClaimOptions options = Scenario.options(Queue.READY).withLease(Duration.ofMinutes(5));
+    while (nextEvent < 120) {
+      assertThat(scenario.await(client.put(RUN, nextEvent, 0, new byte[1])).saved()).isTrue();
+      claims.add(scenario.await(client.claim(RUN, nextEvent++, options)).orElseThrow());
+    }
+    claims.forEach(claim -> claim.pass("b", new byte[950]));
+    scenario.pass(10_000);
+
+    assertThat(scenario.await(client.busy()).fillPermille()).isLessThan(70);
   }
 
   private void start(int nodes, RunSettings settings) {
