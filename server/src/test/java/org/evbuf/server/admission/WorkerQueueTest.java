@@ -66,6 +66,19 @@ class WorkerQueueTest {
   }
 
   @Test
+  void workersThatHaveCaughtUpYieldAgainOnlyToANewBurst() {
+    putsWaitMs = 5 * Load.FULL_MS;
+    eventsClaimedOfOneATick(10);
+    pass(2_000);
+    assertThat(eventsClaimedOfOneATick(4)).isGreaterThanOrEqualTo(4 * Ticks.PER_SECOND);
+
+    putsWaitMs = 0;
+    pass(2_000);
+    putsWaitMs = 5 * Load.FULL_MS;
+    assertThat(eventsClaimedOfOneATick(4)).isZero();
+  }
+
+  @Test
   void aFarmThatNeverHasToWaitForItsShareKeepsIt() {
     putsWaitMs = Load.FULL_MS;
     askedPerTick = 3;

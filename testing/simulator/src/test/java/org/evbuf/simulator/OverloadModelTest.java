@@ -7,31 +7,15 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and simulated times, which don't depend on the machine. */
 @Tag("slow")
 class OverloadModelTest {
-  /**
-   * The limits leave some room, since any change to the nodes deals the seeds anew. The last is a
-   * floor for the seed that fails below.
-   */
+  /** The limits leave some room, since any change to the nodes deals the seeds anew. */
   @ParameterizedTest
-  @CsvSource({"twice, 1, 6, 82", "slight, 2, 2, 88", "slight, 1, 1, 80"})
+  @CsvSource({"twice, 1, 6, 82", "slight, 1, 2, 88"})
   void everySeedFinishesWholeEventsAtNearlyTheCapacity(
       String load, int first, int last, int percent) {
-    demandNearlyTheCapacity(load, first, last, percent);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/overload-sometimes-finishes-less.md",
-      withExceptions = AssertionError.class)
-  void soDoesTheFirstSeedOfASlightOverload() {
-    demandNearlyTheCapacity("slight", 1, 1, 88);
-  }
-
-  private static void demandNearlyTheCapacity(String load, int first, int last, int percent) {
     long leastPerS = (long) OverloadModel.CAPACITY * percent / 100;
 
     assertThat(
