@@ -200,7 +200,13 @@ public class LostPayloadScenarioTest {
 
   @Test
   void aVoterWhoseLastWordWasThatItHasAllIsReplacedAndKeepsItsCopy() {
-    saveEventsOnDiskOnly(4);
+    saveTheFirst(4, 3);
+    // The scrub reads these next, which takes the first out of the cache.
+    for (int event = 1; event < EVENTS; event++) {
+      assertThat(scenario.put(event, 0, new byte[8_000])).isEqualTo(Answer.SAVED);
+    }
+    restartAfterACheckpoint();
+    scenario.pass(20_000); // Between two of its passes.
     SimNode away = scenario.followersOf(0).get(0);
     away.kill();
     scenario.cluster.allowTwoHistories();
@@ -675,11 +681,15 @@ public class LostPayloadScenarioTest {
 
   private void saveEventsOnDiskOnly(int nodes) {
     saveEvents(nodes, 3);
+    restartAfterACheckpoint();
+    scenario.pass(30_000);
+  }
+
+  private void restartAfterACheckpoint() {
     scenario.pass(10_000);
     // A checkpoint has it by now, and a restart takes it out of memory.
     scenario.cluster.nodes().forEach(SimNode::kill);
     scenario.cluster.nodes().forEach(SimNode::start);
-    scenario.pass(30_000);
   }
 
   private List<Long> learnersOn(SimNode node) {
