@@ -45,7 +45,10 @@ public sealed interface Reply {
   @Tag(126)
   record Forecast(int group, long run, int slot, long range) implements Reply, Announcement {}
 
-  /** The node asks for a {@link Request.TellLag}, since it can't tell an idle client from one that is cut off or behind. */
+  /**
+   * The node asks for a {@link Request.TellLag}, since it can't tell an idle client from one that
+   * is cut off or behind.
+   */
   @Tag(49)
   record RollCall() implements Reply, Announcement {}
 

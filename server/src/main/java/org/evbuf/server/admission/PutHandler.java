@@ -345,7 +345,13 @@ public final class PutHandler {
   }
 
   /** The code of a fragment that would be stored, and that there is room for. */
-  private byte admit(PutQueue queue, RunConfig config, NodeHealth health, FragmentTable rows, int row, IfNew ifNew) {
+  private byte admit(
+      PutQueue queue,
+      RunConfig config,
+      NodeHealth health,
+      FragmentTable rows,
+      int row,
+      IfNew ifNew) {
     long event = rows.event(row);
     if (ifNew == IfNew.REFUSE || queue.isShed(config.run(), event)) {
       stats.shedFragments++;

@@ -166,7 +166,10 @@ public final class WorkerQueue {
     }
     int yieldMs = load.waitMs() > Load.FULL_MS ? SATURATED_YIELD_MS : YIELD_MS;
     // Workers may catch up in the midst of an overload, which is no new burst.
-    yields = (yields || load.hasRoomToSpare()) && nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    yields =
+        (yields || load.hasRoomToSpare())
+            && nowMs - owedSinceMs < yieldMs
+            && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

@@ -201,11 +201,7 @@ public final class CapacityMonitor {
     Backlog backlog = new Backlog(lateReadouts, cachedMap.map().shape().replicas());
     wholeForShares = whole.plus(new Room(excessOnDisk, excessBytes));
     shares.survey(
-        replicas.ofEvents(),
-        wholeForShares,
-        backlog,
-        load.get().expectedMs(),
-        clockMs.getAsLong());
+        replicas.ofEvents(), wholeForShares, backlog, load.get().expectedMs(), clockMs.getAsLong());
     replicas.ledger.setSharesFullOfDeleted(shares.fullOfDeleted());
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,

@@ -95,6 +95,8 @@ public final class LateReadouts {
   }
 
   /**
+   * Takes the answers, and asks again.
+   *
    * @param paused whether a run's busy signal is up
    * @param matters whether any lag could fill this node. Otherwise nobody is asked.
    */
@@ -118,9 +120,7 @@ public final class LateReadouts {
     readouts.keySet().removeIf(ClientSession::closed);
     readouts
         .values()
-        .removeIf(
-            readout ->
-                readout.paces.isEmpty() || readout.sinceAskedMs > MOST_LAG_MS);
+        .removeIf(readout -> readout.paces.isEmpty() || readout.sinceAskedMs > MOST_LAG_MS);
   }
 
   public boolean any() {

@@ -154,7 +154,8 @@ public class ShareScenarioTest {
   @ParameterizedTest
   @CsvSource({"3, 1, 8000", "3, 64, 8000", "3, 1, 30000", "9, 1, 8000", "9, 64, 8000"})
   void aBurstStaysNearItsShare(int nodes, int rangeWidth, int bytes) {
-    scenario = new Scenario(nodes, RunSettings.of(1).withRangeWidth(rangeWidth).withMaxFillPercent(5));
+    scenario =
+        new Scenario(nodes, RunSettings.of(1).withRangeWidth(rangeWidth).withMaxFillPercent(5));
     List<EvbufClient> readouts =
         Stream.generate(() -> scenario.simulation.newClient(Role.READOUT).unchecked())
             .limit(16)

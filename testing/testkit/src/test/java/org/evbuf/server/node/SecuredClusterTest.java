@@ -42,7 +42,7 @@ class SecuredClusterTest {
           "Summarise",
           "CountTotals",
           "Probe",
-"TellLag",
+          "TellLag",
           "Hears",
           "Forward");
   private static final Map<Role, Set<String>> OWN =
