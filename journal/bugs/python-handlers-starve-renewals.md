@@ -1,4 +1,4 @@
-# Many Python handlers in native calls that keep the interpreter's lock lose their leases
+# Many Python handlers that each make several native calls which keep the interpreter's lock lose their leases
 
 Status: open
 
@@ -8,13 +8,12 @@ Meanwhile: Give such a filter one slot a process, since its handlers can't run s
 
 **Found by** the libraries' tester, a model.
 
-**How it shows.** With 32 slots, a lease of 3 s and one native call of 0.5 s an event, 18 to 32 of 100 verdicts got `STALE_TOKEN`. All events finished later.
+**How it shows.** With 16 handlers that each make a hundred calls of 0.1 s, the heartbeat all but stops. So it may if each first reads a file. Verdicts then get `STALE_TOKEN`, and the events finish later.
 
 **Cause.** Each heartbeat needs the lock several times, and waits behind all handlers each time.
 
-**What was weighed.** None of these was built.
+**What was tried.** No handler begins while a heartbeat is late. That ends [the case of one call](handlers-begin-past-a-late-heartbeat.md), but doesn't help once many are under way. The rest was only weighed.
 
-- Handlers could send heartbeats between events, or wait to begin while one is overdue. Neither helps once many are under way, as when each first reads a file, or makes many calls.
 - Many heartbeat threads would win the lock more often, but only by chance, since Python gives no thread priority.
 - A helper process could send them. But it can't tell many short calls from an interpreter that hangs. So the gateway would go on claiming ahead for a worker that can give nothing back, which breaks `AHEAD`.
 

@@ -25,6 +25,7 @@ OnError = Callable[[Claim, BaseException], object]
 # How long the gateway waits for news.
 _NEXT_WAIT_S = 1
 _RETRY_S = 0.1
+_LATE_HEARTBEATS = 1.5
 _HEARTBEATS_PER_STALL = 3
 # A stall lengthens the leases for so many times its own length.
 _STALLS_REMEMBERED = 12
@@ -91,6 +92,7 @@ class Worker:
         self._event_came = threading.Condition(self._lock)
         self._outcome_came = threading.Condition(self._lock)
         self._more_to_tell = threading.Condition(self._lock)
+        self._told = threading.Condition(self._lock)
         self._holds: dict[int, _Hold] = {}
         self._unstarted: deque[Claim] = deque()
         self._unreported: deque[tuple[int, Action, Outcome]] = deque()
@@ -100,7 +102,7 @@ class Worker:
         self._waking = False
         self._loop: int | None = None
         self._heartbeat_s: float | None = None
-        self._awake_at = time.monotonic()
+        self._awake_at = self._told_at = time.monotonic()
         self._stall_s = self._stalled_at = 0.0
         self._stopping = False
         self._give_up_at = math.inf
@@ -217,7 +219,7 @@ class Worker:
         # Claims may be under way on it. From now on the other link finds out if the loop is gone.
         self._news_link.outlast_silence()
         with self._lock:
-            self._awake_at = time.monotonic()
+            self._awake_at = self._told_at = time.monotonic()
             self._loop, self._heartbeat_s = loop, heartbeat_ms / 1000
             self._more_to_tell.notify()
 
@@ -296,6 +298,7 @@ class Worker:
                 self._waking = False
             claim = self._unstarted.popleft()
             self._wake_handler()
+            self._await_heartbeat()
         verdict = Action.give_back(claim) if self._stopping else self._decide(claim)
         with self._lock:
             self._undecided -= 1
@@ -309,6 +312,13 @@ class Worker:
             if self._ended:
                 self._give_up(claim.token)
         return True
+
+    def _await_heartbeat(self) -> None:
+        """A late one competes with every handler for the interpreter's lock, so no more begin."""
+        while self._loop and not self._stopping and (period_s := self._heartbeat_s):
+            if self._ended or time.monotonic() - self._told_at < _LATE_HEARTBEATS * period_s:
+                return
+            self._told.wait(period_s)
 
     def _decide(self, claim: Claim) -> Action | None:
         try:
@@ -355,6 +365,9 @@ class Worker:
                     self._done.clear()
                 news, self._untold = self._untold or [("ALIVE",)], []
             self._guard(self._send, loop, news)
+            with self._lock:
+                self._told_at = time.monotonic()
+                self._told.notify_all()
         self._tell_link.close()
         self._log.close()
 

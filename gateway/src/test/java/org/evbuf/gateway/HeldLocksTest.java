@@ -47,6 +47,20 @@ class HeldLocksTest {
   }
 
   @Test
+  void handlersWithOneLongNativeCallEachLeaveTheHeartbeatGoing() throws Exception {
+    try (ScriptedLoops gateway = new ScriptedLoops();
+        Driver worker =
+            Driver.start(
+                Language.PYTHON, "worker", gateway.environment(), 1, 32, 2_000, 600_000, "")) {
+      gateway.grant(Collections.nCopies(32, "stall=300 wait").toArray(String[]::new));
+      worker.await("begin");
+      assertThat(gateway.hearFor(Duration.ofSeconds(7)))
+          .filteredOn("EV.TELL 1 ALIVE"::equals)
+          .hasSizeGreaterThan(7);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/python-handlers-starve-renewals.md",
       withExceptions = AssertionError.class)
