@@ -8,7 +8,9 @@ Status: fixed
 
 **Cause.** Repeats were compared by CRC-32, which is the same for all values that end in their own. The buffer's hash avoids CRCs for that very reason.
 
-**Fix.** Repeats are compared byte for byte.
+**Fix.** Repeats are compared by the buffer's own hash, file by file.
+
+**What failed.** Comparing the bytes row by row reopened a file for each event, once the repeats lay in more than four others. A tester, a model, timed 55 s in place of 12.
 
 **Cost.** A replay reads every copy of a repeated fragment, and stops if any is damaged.
 

@@ -3,9 +3,9 @@ package org.evbuf.archive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.evbuf.protocol.FragmentHasher;
 
 /** Where a replay finds an event's fragments. The dumps of two nodes may each have only some. */
 final class ArchivedEvent {
@@ -15,28 +15,27 @@ final class ArchivedEvent {
   final long number;
   final List<Part> parts = new ArrayList<>();
   private final int subdetectors;
+
+  /** Only if several files have the event. */
+  private final long[] hashes;
+
   private final BitSet present = new BitSet();
   private final BitSet saved = new BitSet();
 
-  ArchivedEvent(long number, int subdetectors) {
+  ArchivedEvent(long number, int subdetectors, boolean repeated) {
+    hashes = new long[repeated ? subdetectors : 0];
     this.number = number;
     this.subdetectors = subdetectors;
   }
 
-  /** Fails if the row contradicts an earlier one. Other files are read through the source. */
-  void add(ArchiveFile file, int row, ReplaySource source) throws IOException {
+  /** Fails if the row contradicts an earlier one. */
+  void add(ArchiveFile file, int row) throws IOException {
     BitSet here = file.subdetectorsIn(row, Hdf5Layout.PRESENT);
     saved.or(file.subdetectorsIn(row, Hdf5Layout.LACKING));
     saved.or(file.subdetectorsIn(row, Hdf5Layout.DAMAGED));
-    for (Part other : parts) {
-      // CRCs won't do, as fragments that end in their own all share one.
-      for (int subdetector : other.subdetectors.stream().filter(here::get).toArray()) {
-        byte[] value = source.open(file.path).fragment(row, subdetector);
-        if (!Arrays.equals(value, source.open(other.file).fragment(other.row, subdetector))) {
-          throw new IOException(
-              "subdetector %d of event %s has one value in %s, and another in %s: replay each into a run of its own"
-                  .formatted(subdetector, Long.toUnsignedString(number), other.file, file.path));
-        }
+    if (hashes.length > 0) {
+      for (int subdetector : here.stream().toArray()) {
+        compare(file, row, subdetector);
       }
     }
     BitSet added = (BitSet) here.clone();
@@ -49,6 +48,23 @@ final class ArchivedEvent {
       parts.clear();
     }
     parts.add(new Part(file.path, row, parts.isEmpty() ? here : added));
+  }
+
+  /** As the buffer does. CRCs won't do, as fragments that end in their own all share one. */
+  private void compare(ArchiveFile file, int row, int subdetector) throws IOException {
+    byte[] value = file.fragment(row, subdetector);
+    long hash = FragmentHasher.hash(value, 0, value.length);
+    if (present.get(subdetector) && hashes[subdetector] != hash) {
+      Part other =
+          parts.stream()
+              .filter(part -> part.subdetectors.get(subdetector))
+              .findFirst()
+              .orElseThrow();
+      throw new IOException(
+          "subdetector %d of event %s has one value in %s, and another in %s: replay each into a run of its own"
+              .formatted(subdetector, Long.toUnsignedString(number), other.file, file.path));
+    }
+    hashes[subdetector] = hash;
   }
 
   boolean isWhole() {

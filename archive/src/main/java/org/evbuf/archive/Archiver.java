@@ -191,7 +191,11 @@ public final class Archiver {
       claiming.forEach(call -> call.cancel(false));
     }
     List<Runs.Stream> behind =
-        Stream.concat(writer.streamsBehind(), giants.streamsBehind())
+        Stream.of(
+                writer.streamsBehind(),
+                writer.streamsFailedWithin(PAUSE_MS),
+                giants.streamsBehind())
+            .flatMap(keys -> keys)
             .distinct()
             .map(key -> new Runs.Stream(key.run(), key.stream()))
             .toList();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,6 +54,8 @@ final class BatchWriter implements AutoCloseable {
   private final FileCounts counts;
   private final Runnable onFileEnded;
   private final Map<Batch.Key, FileInWriting> writing = new HashMap<>();
+
+  private final Map<Batch.Key, Long> failedNanos = new ConcurrentHashMap<>();
 
   /** Each waits for its stream's slow file. */
   private final List<Batch> queued = new ArrayList<>();
@@ -113,11 +116,23 @@ final class BatchWriter implements AutoCloseable {
         / 2;
   }
 
-  /**
-   * The streams that have a whole file waiting, so that more of their events would only pile up.
-   */
+  /** The streams whose file hangs, or that have another waiting. More events would only pile up. */
   Stream<Batch.Key> streamsBehind() {
-    return queued.stream().map(Batch::key);
+    Stream<Batch> hanging =
+        writing.values().stream().filter(file -> file.hung).map(file -> file.batch);
+    return Stream.concat(hanging, queued.stream()).map(Batch::key);
+  }
+
+  /** The streams that have just failed, whose backlog would keep claims from all others. */
+  Stream<Batch.Key> streamsFailedWithin(long ms) {
+    long sinceNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ms);
+    failedNanos.values().removeIf(atNanos -> atNanos - sinceNanos < 0);
+    return failedNanos.keySet().stream();
+  }
+
+  boolean isSlow(Batch.Key stream) {
+    FileInWriting file = writing.get(stream);
+    return file != null && file.slow;
   }
 
   /** Whether a batch of the stream would have to wait. */
@@ -228,6 +243,9 @@ final class BatchWriter implements AutoCloseable {
           batch.key().run(),
           failure.toString(),
           events.size());
+      if (!events.get(0).isGiant()) { // A giant also fails if it can't be read.
+        failedNanos.put(batch.key(), System.nanoTime());
+      }
       counts.onFailed(batch.key(), !(failure instanceof PartialFailure));
       var unused = settle(events, false);
       return;

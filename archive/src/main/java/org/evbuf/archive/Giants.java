@@ -2,6 +2,7 @@ package org.evbuf.archive;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -35,9 +36,13 @@ final class Giants implements AutoCloseable {
 
   /** The streams of which more claims would only wait. */
   Stream<Batch.Key> streamsBehind() {
-    return waiting.size() < MOST_WAITING
-        ? Stream.empty()
-        : waiting.stream().flatMap(each -> each.event.files().stream());
+    Stream<Waiting> crowd = waiting.size() < MOST_WAITING ? Stream.empty() : waiting.stream();
+    return Stream.concat(writer.streamsBehind(), crowd.map(this::slowestStreamOf));
+  }
+
+  private Batch.Key slowestStreamOf(Waiting giant) {
+    List<Batch.Key> streams = giant.event.files();
+    return streams.stream().filter(writer::isSlow).findFirst().orElse(streams.get(0));
   }
 
   /** Starts the files that the writer can take. It never waits. */

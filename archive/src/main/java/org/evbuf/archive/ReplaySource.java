@@ -32,6 +32,7 @@ final class ReplaySource implements AutoCloseable {
 
   final List<Entry> files = new ArrayList<>();
   private final Roaring64Bitmap events = new Roaring64Bitmap();
+  private final Roaring64Bitmap repeated = new Roaring64Bitmap();
   private final Map<Path, ArchiveFile> opened = new LinkedHashMap<>();
   private final LongIterator unsliced;
 
@@ -44,7 +45,7 @@ final class ReplaySource implements AutoCloseable {
     for (Path path : filesIn(paths, volumes)) {
       try (ArchiveFile file = ArchiveFile.open(path)) {
         for (int row = 0; row < file.events; row++) {
-          events.addLong(file.event(row));
+          (events.contains(file.event(row)) ? repeated : events).addLong(file.event(row));
         }
         files.add(
             new Entry(
@@ -104,8 +105,9 @@ final class ReplaySource implements AutoCloseable {
         if (slice.contains(file.event(row))) {
           found
               .computeIfAbsent(
-                  file.event(row), event -> new ArchivedEvent(event, file.subdetectors))
-              .add(file, row, this);
+                  file.event(row),
+                  event -> new ArchivedEvent(event, file.subdetectors, repeated.contains(event)))
+              .add(file, row);
         }
       }
     }
@@ -116,7 +118,7 @@ final class ReplaySource implements AutoCloseable {
         .toList();
   }
 
-  /** The file stays open until several others have been asked for. */
+  /** The file stays open until the next call, at least. */
   ArchiveFile open(Path path) throws IOException {
     ArchiveFile file = opened.remove(path);
     if (file == null) {

@@ -85,6 +85,8 @@ class BatchWriterTest {
     try (BatchWriter writer = writer(sync, 60_000)) {
       writer.write(kept(1, "jets"));
       writer.write(kept(2, "muons"));
+      await().atMost(PATIENCE).until(counts::failing);
+      assertThat(writer.streamsFailedWithin(60_000)).containsExactly(new Batch.Key(run, "jets"));
     }
     assertThat(counts.failing()).isTrue();
     assertThat(client.admin().ledger(run).join().archived()).isOne();
@@ -98,6 +100,7 @@ class BatchWriterTest {
     try (writer) {
       writer.write(kept(1, "jets"));
       await().atMost(PATIENCE).until(() -> !writer.hangs() && writer.hung());
+      assertThat(writer.streamsBehind()).containsExactly(new Batch.Key(run, "jets"));
       writer.write(kept(2, "jets"));
       writer.write(kept(3, "muons"));
       await().atMost(PATIENCE).until(() -> counts.totals().files() == 1);
