@@ -163,7 +163,7 @@ final class RunTotals {
         total.oldestMs(),
         Math.min(total.oldestMs(), total.sinceClaimMs()),
         total.streams(),
-        total.failing());
+        total.served() ? 0 : total.failing());
   }
 
   private static Summary.@Nullable Blocks blocksOf(Blocks blocks) {

@@ -14,6 +14,9 @@ final class StageFindings {
   private static final String ARCHIVE = "archive";
   private static final long UNARCHIVED_AFTER_MS = 30_000;
 
+  /** A worker waits between its failures. One that has claimed nothing for longer is gone. */
+  private static final long FAILING_WORKERS_PAUSE_MS = 30_000;
+
   /** Time enough for a shifter to end a hold. */
   private static final long WARNING_S = 600;
 
@@ -107,7 +110,8 @@ final class StageFindings {
   private boolean isFailing(Summary.Backlog backlog) {
     return !backlog.stage().equals(ARCHIVE)
         && !backlog.held()
-        && 2 * backlog.failing() > backlog.events()
+        && backlog.failing() > 0
+        && backlog.unclaimedMs() < FAILING_WORKERS_PAUSE_MS
         && facts.perSecond().filtered() > 0;
   }
 

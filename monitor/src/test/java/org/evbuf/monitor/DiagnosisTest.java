@@ -168,13 +168,20 @@ class DiagnosisTest {
 
   @Test
   void workersThatFailOnAStageAreNamedThoughOthersFinishEvents() {
-    cluster.filteringOfRun =
-        new NodeReport.Filtering(0, 0, 0, 0, List.of(new NodeReport.Backlog(0, 100, 0, 0, "", 90)));
+    cluster.filteringOfRun = withFailingEvents(true);
+    assertThat(cluster.diagnose().findings()).isEmpty();
+
+    cluster.filteringOfRun = withFailingEvents(false);
 
     assertThat(cluster.diagnose().findings())
         .singleElement()
-        .matches(found -> found.text().equals("the workers of run 7 keep failing on 450 events"))
+        .matches(found -> found.text().equals("the workers of run 7 keep failing on 10 events"))
         .matches(found -> found.advice().startsWith("Read the logs"));
+  }
+
+  private static NodeReport.Filtering withFailingEvents(boolean othersFinish) {
+    var backlog = new NodeReport.Backlog(0, 100, 0, 0, "", 2, othersFinish);
+    return new NodeReport.Filtering(0, 0, 0, 0, List.of(backlog));
   }
 
   @Test

@@ -321,11 +321,17 @@ public record NodeReport(
    * @param sinceClaimMs since a worker claimed from it: 0 while one holds a claim, and {@code
    *     Long.MAX_VALUE} if none is known to have
    * @param streams those of its oldest event, in the archivers' stage
-   * @param failing those on which workers keep failing, in the groups where they have lately
-   *     finished none of the stage's
+   * @param failing those on which workers keep failing
+   * @param served whether a worker has finished one in the last few seconds
    */
   public record Backlog(
-      int stage, long events, long oldestMs, long sinceClaimMs, String streams, long failing) {
+      int stage,
+      long events,
+      long oldestMs,
+      long sinceClaimMs,
+      String streams,
+      long failing,
+      boolean served) {
     Backlog plus(Backlog other) {
       return new Backlog(
           stage,
@@ -333,7 +339,8 @@ public record NodeReport(
           Math.max(oldestMs, other.oldestMs),
           Math.min(sinceClaimMs, other.sinceClaimMs),
           oldestMs >= other.oldestMs ? streams : other.streams,
-          failing + other.failing);
+          failing + other.failing,
+          served || other.served);
     }
   }
 

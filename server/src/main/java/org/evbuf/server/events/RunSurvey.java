@@ -122,7 +122,8 @@ public final class RunSurvey {
                 first == null ? 0 : Math.max(0, nowMs - first.sinceMs),
                 claimedMs < 0 ? Long.MAX_VALUE : Math.max(0, nowMs - claimedMs),
                 first == null || stage != Stages.ARCHIVE ? "" : streamsOf(first),
-                run.isServed(stage, nowMs) ? 0 : run.failingIn(stage)));
+                run.failingIn(stage),
+                run.isServed(stage, nowMs)));
       }
     }
     return backlogs;
