@@ -46,7 +46,7 @@ final class HeadStartRule {
               || mayHaveHadItsTurn(other, grant, settings)
               || !orders.firstStageOpenSince(other.askedAt)
               || !event.keys.stream().allMatch(key -> key.storedBefore(other.askedAt)),
-          "token %d went ahead of its turn",
+          "token %d went ahead of its head start or its wait",
           other.token);
     }
   }
