@@ -9,6 +9,7 @@ import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.evbuf.protocol.Role;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 
 /** The hosts, and what happens to packets between them. */
 public final class Network {
@@ -41,6 +42,7 @@ public final class Network {
   private final Map<String, Host> staleNames = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
+  private final Map<Long, Host> hostsOfNodes = new HashMap<>();
   private UnaryOperator<Packet> distortion = UnaryOperator.identity();
   private int linksMade;
 
@@ -149,9 +151,21 @@ public final class Network {
     taps.add(tap);
   }
 
+  /** The taps also see a packet that goes through a third node, as it sets out. */
   void onSend(Host from, Host to, Object message) {
     for (Tap tap : taps) {
       tap.onSend(from, to, message);
+    }
+    if (message instanceof Packet packet) {
+      hostsOfNodes.put(packet.from().id(), from);
+      for (PeerMessage each : packet.messages()) {
+        if (each instanceof PeerMessage.Relayed relayed && relayed.from() == packet.from().id()) {
+          Host target = hostsOfNodes.get(relayed.to());
+          if (target != null) {
+            onSend(from, target, Packet.CODEC.decode(relayed.packet()));
+          }
+        }
+      }
     }
   }
 
