@@ -19,7 +19,7 @@ To wait until nothing is left would miss large fragments, which stop fitting bef
 **Cost.** The readout waits until deleted events are forgotten. That is up to the retry window, or 5 minutes by default if they are within their share. `SPACE` waits with it, but for abandoned events.
 An owner with no room at all now looks up the refused fragments once more, if it is overdrawn.
 
-**Limits.** Drafts of the test still lost events by three other rules. One began [more events at once than the reserves hold](event-lacks-more-than-the-reserves.md).
-One sent again only every 6.6 s, so an event was taken for abandoned, and it needed so many windows that its [loans ended](strays-stop-the-last-resort.md).
+**Later.** Drafts of the test lost events by three other rules: they [lacked more than the reserves hold](event-lacks-more-than-the-reserves.md), were taken for abandoned, or saw their [loans end](strays-stop-the-last-resort.md).
+Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md). So none of those rules is left.
 
-**Test.** `SkewedReadoutsScenarioTest.norWhileThoseThatWereDeletedTakeAllTheReserves`.
+**Test.** `SkewedReadoutsScenarioTest.alsoWhileThoseThatWereDeletedTakeAllTheReserves`.

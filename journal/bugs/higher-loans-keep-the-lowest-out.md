@@ -15,6 +15,6 @@ After 47 to 192 of them the lowest couldn't begin, and hundreds were marked `SPA
 
 **Cost.** Readouts that send in falling order can have more than four loans in a group, up to [the node's bound](runs-together-overdraw-the-index.md). A new event in a full index costs a look at the lower ones, until four are counted.
 
-**Limit.** [Loans in other groups](loans-in-other-groups-keep-the-lowest-out.md) can still do it.
+**Later.** [Loans in other groups](loans-in-other-groups-keep-the-lowest-out.md) could do the same. Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md).
 
-**Tests.** `FrontsTest.aLoanThatIsRepaidGoesToTheLowestEventThatWaits` and `higherEventsThatBorrowedFirstDontKeepTheLowestOut`.
+**Test.** Today, `FullIndexScenarioTest.theLowestEventGetsRoom`.

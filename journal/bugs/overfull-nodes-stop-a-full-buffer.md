@@ -35,6 +35,6 @@ Calling a node overfull without a rest would move its groups whenever a grant is
 **Cost.** The fill shows the ends of lacking copies before they are made. A buffer that fills within seconds takes fewer large fragments, 69 for 77 at 60% of a segment, as it had no room for the others' copies.
 A fragment above 1/128 of a segment costs two more divisions when it is saved and freed, and each event's lengths are summed as it begins and once it is built. That wasn't timed.
 
-**What remains.** At 51% a node may still end just overfull, and then makes its last copy only once it has room. Real processes weren't tried.
+At 51% a node still ended just overfull, for [another cause](idle-log-takes-the-reserve.md). Real processes weren't tried.
 
 **Tests.** `LateCopyRoomScenarioTest`. Its first test fails without the two estimates, and `copiesThatNobodyHasSeenToLeaveRoomForGrants` without the third part.

@@ -24,6 +24,6 @@ Who gets a loan is unchanged. In both trials only skipped events were then given
 
 **Cost.** A few look-ups for each fragment that is offered to a full group. The abandoned events are given up `--full-after` after the readout is noticed, which in these trials was about 50 s after the buffer filled.
 
-**Limit.** It doesn't help if the reserves are [used up altogether](event-lacks-more-than-the-reserves.md), as a node then notes no refusals.
+**Later.** It didn't help if the reserves were [used up altogether](event-lacks-more-than-the-reserves.md). Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md). So no skipped event costs another its fragments.
 
-**Tests.** `SkewedReadoutsScenarioTest.onlySkippedEventsAreGivenUpThoughTheyHaveAllTheLoans` and `WaitsTest`. Drafts of the first passed without the fix, as they skipped more than a quarter of the events.
+**Test.** Today, `StoppedBufferScenarioTest.orThoseThatLateOnesSkipped`. Drafts of the first test passed without the fix, as they skipped more than a quarter of the events.

@@ -31,8 +31,7 @@ Leaving out only the fullest of them helps until a node dies.
 
 **Cost.** An overfull node stops fetching earlier, by its last reserve and a segment. Those fragments have only a majority's copies until it has room.
 
-**What remains.** An overfull node still gets payloads unasked while a commit needs it and the others count as following: for the seconds in which one is late but not yet stuck, while the owner's disk is late, or while a zone is out but running. No test shows a stop from that.
-A node could also use its reserve before it counted as overfull, which is [now fixed](overfull-nodes-stop-a-full-buffer.md).
+**Other ways to the same end** have their own files: [payloads that a commit needs](late-node-wears-an-overfull-one-away.md), which is open, and [late copies](overfull-nodes-stop-a-full-buffer.md), which is fixed.
 
 **Tests.** In `RoomGrantScenarioTest`, `alsoAfterPutsThatCompleteNothing` fails without the first part, and `alsoAfterSeveralSegmentsOfThem` without the second.
 `anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne` still passes.

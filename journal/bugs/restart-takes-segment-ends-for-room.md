@@ -14,6 +14,6 @@ Status: fixed
 
 **Cost.** The estimate can miss deleted bytes at a segment's end, fewer than its largest live piece. They come back when the segment is emptied. Each saved fragment tests one more flag.
 
-**Left.** An end that is longer than every piece before it still counts partly as deleted. Such pieces do pack tighter when they are copied.
+An end that is longer than every piece before it counts partly as deleted, and rightly: copying those pieces leaves a shorter end than the largest of them, so the room does come back. A node that hasn't restarted counts it too (`Space.gainBytes`).
 
 **Tests.** `SegmentEndsScenarioTest.norAreTheyAfterARestart` and `SegmentsTest.recoveryTellsDeletedPiecesFromTheUnusedEnd`.

@@ -141,6 +141,11 @@ public final class LogWriter {
     return Math.max(0, offset - segment.liveBytes);
   }
 
+  /** See {@link Segment#endBytes}, of the open one. */
+  long endBytes() {
+    return segment.endBytes;
+  }
+
   int openBytes() {
     return offset - batchStart - BatchHeader.BYTES;
   }

@@ -385,7 +385,18 @@ public final class Space {
 
   /** How many of them leave the last reserve whole, once all that is lacking has come. */
   public long roomAboveReserveBytes(long lackingBytes) {
-    return roomForBegunBytes() + inOpenSegmentsBytes() - lackingBytes;
+    return roomForBegunBytes() + inOpenSegmentsBytes() - lostOnClosingBytes() - lackingBytes;
+  }
+
+  /**
+   * Even an idle node's log goes on. What it writes beside the open segment's payloads stays there
+   * if it is too little to collect, or if they would leave as much unused elsewhere.
+   */
+  private long lostOnClosingBytes() {
+    LogWriter log = store.log();
+    return Math.min(
+        (long) log.roomBytes() + log.garbageBytes(),
+        Math.max(log.endBytes(), (long) (WORTHWHILE * segmentBytes)));
   }
 
   /** The last of that is for each group's lowest event. */

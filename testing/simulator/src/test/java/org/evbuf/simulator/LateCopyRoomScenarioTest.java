@@ -24,7 +24,7 @@ class LateCopyRoomScenarioTest {
   private FullBuffer buffer;
 
   @ParameterizedTest
-  @ValueSource(ints = {34, 40, 60})
+  @ValueSource(ints = {34, 40, 51, 60})
   void equalFragmentsGetAllTheirCopiesAndTheBufferDrains(int percent) {
     fillAtOnce(percent);
 

@@ -272,6 +272,25 @@ public class RoomGrantScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-node-wears-an-overfull-one-away.md",
+      withExceptions = AssertionError.class)
+  void alsoAfterThoseThatCameWhileAnotherNodeWasLate() {
+    makeBarelyOverfull();
+    long storedBytes = small.report().gauges().storedBytes();
+    for (int each = 1; each < LATE; each++) {
+      Runnable mend = scenario.simulation.network().lag(scenario.cluster.nodes().get(1).host(), 300);
+      buffer.readout(each, ids(RUN, 0, 3), 3, 7_000);
+      buffer.goOnFor(2_000, ROUND_MS);
+      mend.run();
+      buffer.goOnFor(3_000, ROUND_MS);
+    }
+    buffer.readouts.clear();
+    assertThat(small.report().gauges().storedBytes()).isEqualTo(storedBytes);
+    assertThatItIsBuiltWithoutALargeNode();
+  }
+
+  @Test
   void anOverfullNodeHoldsUpNoReadoutThatPutsOneByOne() {
     makeBarelyOverfull();
     assertThatItIsBuiltOneByOne();
