@@ -10,6 +10,7 @@ Meanwhile: let writers resend, as they do by default. The fragments are saved on
 
 **How it shows.** A readout gathers more than the buffer has room for, and then puts it. The nodes allow for that only if its client is linked to them, has shown its pace, and has been silent for under 30 s.
 So they miss a readout that is cut off as its run begins, a writer that can't reach its gateway, and a program that is late in calling `put`.
+They also miss a silent one beside a node that is too large to ask, or beside a readout of the same name.
 
 **Cause.** In those cases the cluster hears what it would hear if the readout had ended, or nothing had been triggered.
 

@@ -23,6 +23,9 @@ That counts toward the fill of the node and of the run's share. A pace is measur
 
 **What failed.** A first version asked only once. On those starved nodes an answer was lost, probably refused among thousands of calls, and the signal stayed up on an empty buffer. Answers are now never refused, and the question is repeated each second.
 
+A tester of the fix, a model, then cut a gateway from one node. Its puts went another way, but its old link stayed open there, and held the signal up for 30 s on an empty buffer.
+So a silent link now counts only while every neighbour that has readouts misses one too, and no other link answers for the same readouts' names. The test for that showed one more fault: the repeated question passed for a sign of life, so a client never gave up a link on which only its own calls were lost.
+
 **Rejected,** on paper.
 
 - A longer lead. A stall may begin before any growth shows, and a farm that keeps up hides all growth.
@@ -30,7 +33,7 @@ That counts toward the fill of the node and of the run's share. A pace is measur
 - Having readouts report bytes. A gateway doesn't know what its writers hold.
 
 **Cost.** Two small messages, five times a second, between each node and readout, but only while 30 s of puts would fill the node or a share, and that is under 90% full. So a buffer of ten minutes sends none.
-On a smaller one, a readout's machine that dies silently may raise the signal for up to 30 s. So may a group without an owner, for as long as its puts wait. Each put's batch updates one sum at its owner, and one set in its client.
+On a smaller one, a readout's machine that dies silently may raise the signal for up to 30 s. Each packet between nodes has one more flag. A group without an owner may raise it too, for as long as its puts wait. Each put's batch updates one sum at its owner, and one set in its client.
 
 A backlog that no linked client knows of is [another bug](lagging-readout-outruns-the-signal.md).
 

@@ -50,7 +50,7 @@ public sealed interface Reply {
    * is cut off or behind.
    */
   @Tag(49)
-  record RollCall() implements Reply, Announcement {}
+  record RollCall() implements Reply {}
 
   @Tag(102)
   record Probed(byte[] padding) implements Reply {

@@ -137,8 +137,7 @@ public final class PutHandler {
     room.onAppended(admitted.rows());
     double events = (double) admitted.rows().count() / config.settings().subdetectors();
     Room index = Offers.roomToBegin(config.settings()).times(events);
-    lateReadouts.onPut(
-        session, put.run(), index.plus(new Room(admittedBytes, 0)), clockMs.getAsLong());
+    lateReadouts.onPut(session, put, index.plus(new Room(admittedBytes, 0)), clockMs.getAsLong());
     return admittedBytes;
   }
 

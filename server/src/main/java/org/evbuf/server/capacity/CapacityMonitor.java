@@ -345,6 +345,7 @@ public final class CapacityMonitor {
         wholeForShares,
         crowdedByNumbers,
         crowdedByLedgers,
+        lateReadouts.hearsAll(),
         load.get());
   }
 

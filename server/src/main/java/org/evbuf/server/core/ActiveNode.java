@@ -98,7 +98,7 @@ final class ActiveNode implements NodeState {
   private final OwnerAnnouncer announcer;
   private final FitnessMonitor fitness;
   private final OwnershipPolicy ownership;
-  private final LateReadouts lateReadouts = new LateReadouts();
+  private final LateReadouts lateReadouts = new LateReadouts(this::anyNeighbourHearsAllReadouts);
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
@@ -403,6 +403,11 @@ final class ActiveNode implements NodeState {
     if (surveyDue) {
       compactor.plan(capacity.rests());
     }
+  }
+
+  private boolean anyNeighbourHearsAllReadouts() {
+    return replicas.neighbours().stream()
+        .anyMatch(id -> peers.live(id) && peers.healthOf(id).hearsAllReadouts());
   }
 
   private void saveSequences(Set<Long> neighbours) {

@@ -19,6 +19,7 @@ import org.evbuf.server.store.Room;
  * @param whole its room for events, taken or not, of which a run's share is a part
  * @param crowdedByNumbers whether the numbers of finished events take a quarter of its room
  * @param crowdedByLedgers whether the ledgers of blocks do
+ * @param hearsAllReadouts whether it has readouts, and misses none
  */
 public record NodeHealth(
     long mapVersion,
@@ -33,6 +34,7 @@ public record NodeHealth(
     Room whole,
     boolean crowdedByNumbers,
     boolean crowdedByLedgers,
+    boolean hearsAllReadouts,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -46,6 +48,7 @@ public record NodeHealth(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           new Room(Long.MAX_VALUE, Long.MAX_VALUE),
+          false,
           false,
           false,
           NodeLoad.UNKNOWN);
@@ -133,6 +136,7 @@ public record NodeHealth(
         whole,
         crowdedByNumbers,
         crowdedByLedgers,
+        hearsAllReadouts,
         load);
   }
 
@@ -151,6 +155,7 @@ public record NodeHealth(
         whole.least(other.whole),
         crowdedByNumbers || other.crowdedByNumbers,
         crowdedByLedgers || other.crowdedByLedgers,
+        hearsAllReadouts && other.hearsAllReadouts,
         load);
   }
 }

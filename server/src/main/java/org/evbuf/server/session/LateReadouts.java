@@ -1,16 +1,24 @@
 package org.evbuf.server.session;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import org.evbuf.protocol.Request;
 import org.evbuf.server.store.Room;
 
 /**
  * Estimates what has been triggered and has yet to get here. A node can't tell a readout that has
  * nothing to put from one that is held up, so it asks each how old its oldest unsaved put is. One
  * that is behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile.
- * See journal/bugs/stalls-outrun-the-signal.md.
+ *
+ * <p>A silent link may be one that its readout has left. So it counts only while no neighbour hears
+ * all its own readouts, and no other link here answers for the same names. See
+ * journal/bugs/stalls-outrun-the-signal.md.
  */
 public final class LateReadouts {
   /** A readout that is silent for this long is taken for dead. */
@@ -20,6 +28,12 @@ public final class LateReadouts {
 
   /** In case a question or its answer was lost. */
   private static final int ASK_AGAIN_MS = 1_000;
+
+  /** By then every neighbour has missed a readout that is silent to all. */
+  private static final int MISSED_BY_ALL_MS = 2_000;
+
+  /** A gateway's clients come and go, and a few of their names are enough. */
+  private static final int MOST_NAMES = 64;
 
   /** Of a longer pause of this node, the rest is not held against its readouts. */
   private static final int MAX_STEP_MS = 1_000;
@@ -54,6 +68,7 @@ public final class LateReadouts {
 
   private static final class Readout {
     final Map<Long, Pace> paces = new HashMap<>();
+    final Set<String> names = new HashSet<>();
 
     /** All that it was given before this time has been answered. */
     long caughtUpMs;
@@ -61,6 +76,7 @@ public final class LateReadouts {
     long askedMs;
     int answeredLagMs;
     long sinceAskedMs;
+    boolean seemsToHaveLeft;
 
     Readout(long nowMs) {
       caughtUpMs = nowMs;
@@ -69,6 +85,18 @@ public final class LateReadouts {
 
     long lagMs() {
       return answeredLagMs + sinceAskedMs;
+    }
+
+    boolean isSilent() {
+      return sinceAskedMs > LATE_MS;
+    }
+
+    boolean isLate() {
+      return lagMs() > LATE_MS && !seemsToHaveLeft;
+    }
+
+    boolean isGone() {
+      return paces.isEmpty() || sinceAskedMs > (seemsToHaveLeft ? MISSED_BY_ALL_MS : MOST_LAG_MS);
     }
 
     void onAnswer(int lagMs, LongPredicate paused) {
@@ -85,12 +113,22 @@ public final class LateReadouts {
   }
 
   private final Map<ClientSession, Readout> readouts = new LinkedHashMap<>();
+  private final BooleanSupplier anyNeighbourHearsAll;
   private long tickedMs;
+  private boolean hearsAll;
+
+  public LateReadouts(BooleanSupplier anyNeighbourHearsAll) {
+    this.anyNeighbourHearsAll = anyNeighbourHearsAll;
+  }
 
   /** The readout's fragments have entered the log, and will take so much room. */
-  public void onPut(ClientSession session, long run, Room taken, long nowMs) {
+  public void onPut(ClientSession session, Request.Put put, Room taken, long nowMs) {
     Readout readout = readouts.computeIfAbsent(session, first -> new Readout(nowMs));
-    Pace pace = readout.paces.computeIfAbsent(run, first -> new Pace());
+    if (readout.names.size() >= MOST_NAMES) {
+      readout.names.clear();
+    }
+    put.senders().forEach(sender -> readout.names.add(sender.name()));
+    Pace pace = readout.paces.computeIfAbsent(put.run(), first -> new Pace());
     pace.sinceAnswer = pace.sinceAnswer.plus(taken);
   }
 
@@ -118,20 +156,41 @@ public final class LateReadouts {
           }
         });
     readouts.keySet().removeIf(ClientSession::closed);
-    readouts
-        .values()
-        .removeIf(readout -> readout.paces.isEmpty() || readout.sinceAskedMs > MOST_LAG_MS);
+    judgeSilences();
+    readouts.values().removeIf(Readout::isGone);
+  }
+
+  private void judgeSilences() {
+    boolean anySilent = readouts.values().stream().anyMatch(Readout::isSilent);
+    hearsAll = !readouts.isEmpty() && !anySilent;
+    boolean heardElsewhere = anySilent && anyNeighbourHearsAll.getAsBoolean();
+    Set<String> heardNames = new HashSet<>();
+    if (anySilent) {
+      readouts.values().stream()
+          .filter(readout -> !readout.isSilent())
+          .forEach(readout -> heardNames.addAll(readout.names));
+    }
+    for (Readout readout : readouts.values()) {
+      readout.seemsToHaveLeft =
+          readout.isSilent()
+              && (heardElsewhere || !Collections.disjoint(heardNames, readout.names));
+    }
+  }
+
+  /** Whether it has readouts, and none has left a question unanswered. */
+  public boolean hearsAll() {
+    return hearsAll;
   }
 
   public boolean any() {
-    return readouts.values().stream().anyMatch(readout -> readout.lagMs() > LATE_MS);
+    return readouts.values().stream().anyMatch(Readout::isLate);
   }
 
   /** By run, what the late ones hold for this node's own groups, or will in so much more time. */
   public Map<Long, Room> heldWithin(int moreMs) {
     Map<Long, Room> byRun = new HashMap<>();
     for (Readout readout : readouts.values()) {
-      if (readout.lagMs() > LATE_MS) {
+      if (readout.isLate()) {
         readout.addPuts(readout.lagMs() + moreMs, byRun);
       }
     }

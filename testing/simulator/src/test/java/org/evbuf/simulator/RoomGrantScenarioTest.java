@@ -279,7 +279,8 @@ public class RoomGrantScenarioTest {
     makeBarelyOverfull();
     long storedBytes = small.report().gauges().storedBytes();
     for (int each = 1; each < LATE; each++) {
-      Runnable mend = scenario.simulation.network().lag(scenario.cluster.nodes().get(1).host(), 300);
+      Runnable mend =
+          scenario.simulation.network().lag(scenario.cluster.nodes().get(1).host(), 300);
       buffer.readout(each, ids(RUN, 0, 3), 3, 7_000);
       buffer.goOnFor(2_000, ROUND_MS);
       mend.run();

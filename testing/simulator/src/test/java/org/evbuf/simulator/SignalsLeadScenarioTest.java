@@ -6,6 +6,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
@@ -77,12 +78,7 @@ class SignalsLeadScenarioTest {
 
   @Test
   void aFarmThatKeptUpHidesNothing() {
-    scenario
-        .worker
-        .unchecked()
-        .workAsync(
-            WorkOptions.of(Queue.READY, 64),
-            claim -> CompletableFuture.completedFuture(Verdict.DELETE));
+    startFarm();
     triggerFor(3_000);
     endAfter(15_000, cutOffReadout());
     CompletableFuture<?> rise = rise();
@@ -95,6 +91,34 @@ class SignalsLeadScenarioTest {
     CompletableFuture<?> rise = rise();
     triggerFor(4_000);
     scenario.pass(40_000);
+    assertThat(rise).isNotDone();
+  }
+
+  /** The old link's end never reaches the node. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void norDoesALinkThatItsReadoutHasLeft(int node) {
+    startFarm();
+    triggerFor(2_000);
+    Host cutOff = scenario.cluster.nodes().get(node).host();
+    Set<Host> ends = Set.of(cutOff, readoutsHost());
+    scenario.simulation.network().cut((from, to) -> ends.contains(from) && ends.contains(to));
+    triggerFor(10_000);
+
+    CompletableFuture<?> rise = rise();
+    triggerFor(20_000);
+    assertThat(rise).isNotDone();
+  }
+
+  @Test
+  void norDoAllTheLinksOfAReadoutThatHasDialledAnew() {
+    startFarm();
+    triggerFor(2_000);
+    readoutsHost().silenceLinks();
+    triggerFor(10_000);
+
+    CompletableFuture<?> rise = rise();
+    triggerFor(20_000);
     assertThat(rise).isNotDone();
   }
 
@@ -119,8 +143,21 @@ class SignalsLeadScenarioTest {
   }
 
   private Runnable cutOffReadout() {
+    return scenario.simulation.network().isolate(List.of(readoutsHost()));
+  }
+
+  private Host readoutsHost() {
     List<Host> clients = scenario.simulation.clientHosts();
-    return scenario.simulation.network().isolate(List.of(clients.get(clients.size() - 1)));
+    return clients.get(clients.size() - 1);
+  }
+
+  private void startFarm() {
+    scenario
+        .worker
+        .unchecked()
+        .workAsync(
+            WorkOptions.of(Queue.READY, 64),
+            claim -> CompletableFuture.completedFuture(Verdict.DELETE));
   }
 
   private void endAfter(int ms, Runnable mend) {

@@ -13,7 +13,6 @@ import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Reply;
-import org.evbuf.protocol.Request;
 
 /** The sender for each group that the client has used. */
 public final class Router {
@@ -78,8 +77,6 @@ public final class Router {
       to(owns.group()).locator.onAnnouncement(node, owns, context.nowMs());
     } else if (news instanceof Reply.Forecast forecast) {
       holders.expect(forecast);
-    } else if (news instanceof Reply.RollCall) {
-      node.tell(new Request.TellLag(context.lagMs()));
     }
   }
 

@@ -329,6 +329,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (response.id() == Response.UNASKED && foreign) {
       return; // A sign of life doesn't say which cluster the node is in.
     }
+    if (response.reply() instanceof Reply.RollCall) {
+      // It is no sign that the node hears this client, but rather the opposite.
+      tell(new Request.TellLag(context.lagMs()));
+      return;
+    }
     denies = false;
     lastDenial = null;
     foreign = false;

@@ -76,6 +76,11 @@ public final class Host implements Link.Dialer, Link.Deputy {
     links.stream().filter(link -> link.bulk).forEach(SimLink::vanish);
   }
 
+  /** Likewise, all its links. */
+  public void silenceLinks() {
+    List.copyOf(links).forEach(SimLink::vanish);
+  }
+
   /** Ends the program. The operating system closes its connections. */
   public void kill() {
     program.end();
