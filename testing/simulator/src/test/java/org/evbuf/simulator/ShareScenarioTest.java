@@ -6,6 +6,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -187,9 +188,10 @@ public class ShareScenarioTest {
       assertThat(scenario.await(client.put(RUN, nextEvent, 0, new byte[1])).saved()).isTrue();
       claims.add(scenario.await(client.claim(RUN, nextEvent++, options)).orElseThrow());
     }
-    claims.forEach(claim -> claim.pass("b", new byte[950]));
+    List<? extends CompletableFuture<?>> passes = claims.stream().map(claim -> claim.pass("b", new byte[950])).toList();
     scenario.pass(10_000);
 
+    assertThat(passes).allMatch(CompletableFuture::isDone);
     assertThat(scenario.await(client.busy()).fillPermille()).isLessThan(70);
   }
 
