@@ -449,13 +449,13 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `NodeNamesTest` | A case moved to `PlannerTest` | Justified, but that demands [an open bug's](bugs/undone-node-is-never-missed.md) behaviour |
 | `ConditionHistoryTest` | The model holds an election when the majority returns | Slightly weaker: no case is left without one |
 | `SalvageScenarioTest.spareSaysWhatItLacks...` | It releases nodes 70 s after their return | The same assertions, but the need for 70 s is unexplained |
-| `ResultScenarioTest`, `ActiveRunsTest` | Deletes are sent together; another query is called | Not checked |
-| `WorkerScenariosTest.aKeepGoesThrough...` | A keep must succeed while the gateway has no memory, where it had to wait | Not checked |
-| `StuckRunsScenarioTest` | Two cases began to fail, and are now expected to | Not checked. They are [an open bug](bugs/two-stuck-runs-stop-a-third.md) |
+| `ResultScenarioTest`, `ActiveRunsTest` | Deletes are sent together; another query is called | Checked for 0.16.0: both justified, and as strict. Run again, the first one's old form fails on its own deletes, which take 50 ms each, and together outlast their lease of 1 s. The other's old query is gone, and the new one is what a tick now calls |
+| `WorkerScenariosTest.aKeepGoesThrough...` | A keep must succeed while the gateway has no memory, where it had to wait | Checked for 0.16.0. Right for the new rule, **but it had dropped a true case; restored:** a keep that finds the reserve taken too must wait, and cost no lease. It passes |
+| `StuckRunsScenarioTest` | Two cases began to fail, and are now expected to | Checked for 0.16.0, by reading: stricter. The same cases ran on ten seeds for one, and showed [a bug](bugs/two-stuck-runs-stop-a-third.md) that was then fixed |
 | `LostPayloadScenarioTest`, `DumpTest`, `RaftGroupTest`, `LateCopyScenarioTest`, `SuccessorScenarioTest`, `StandInEdgesScenarioTest`, `RestartSafetyTest`, `StoredLateCopiesTest`, `SickNodeScenarioTest`, `MachineSnapshotScenarioTest` | They demanded replaced rules, or their set-up held by luck | As strict |
 | `RestartScenarioTest` | The damage to a witness spares its manifest | **Weaker.** The old fault empties the disk, and [that bug's test](bugs/damaged-manifest-hides-a-disk.md) covers only the dump |
 | `FullBufferDrain` | It waits for as long as puts are saved | Justified, but looser: the wait has no bound as a whole |
-| `YoungGroupScenarioTest` | The late founder's disk is stalled, so that it stays empty | Not checked |
+| `YoungGroupScenarioTest` | The late founder's disk is stalled, so that it stays empty | Checked for 0.16.0, by reading: as strict. It builds the state that it had met by luck, and keeps every assertion |
 
 ## In 0.15.0
 
@@ -483,4 +483,4 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `StoppedPartnerScenarioTest`'s hundred hashed numbers | It pauses for 2 s after each 20 puts | Weaker. The lost case is [an open bug](bugs/hashed-numbers-wear-out-stand-ins.md) |
 | `OverloadModelTest` | One seed of eight began to fail, and is now expected to | The test is right, and shows [an open bug](bugs/overload-sometimes-finishes-less.md). At the checker's demand, that seed still has a floor |
 | `LostPayloadScenarioTest.aVoterWhoseReadsHang...` | The rot comes while the holders are down, as they had mended each other from their caches | The test was wrong, and its assertions stay. It no longer covers reads that begin to hang in a running voter |
-| `StoppedBufferScenarioTest.eventsThatEachLackMore...` | Its farm took one group's events in each round of 8 s, which came to 25.5 s against a limit of 25 | Probably wrong. A first change claimed before the clock started, and was weaker. The farm now claims until empty within each timed round, as the checker asked |
+| `StoppedBufferScenarioTest.eventsThatEachLackMore...` | Its farm took one group's events in each round of 8 s, which came to 25.5 s against a limit of 25 | Probably wrong. A first change claimed before the clock started, and was weaker. The farm now claims until empty within each timed round, as the checker asked. **Checked for 0.16.0: not justified.** Run again, the old form has rounds of 1.5 s, its farm has nothing left to claim, and the buffer stands still for over 100 s. The change hid [a bug](bugs/event-that-outgrows-the-last-reserve.md), which `OutgrownReserveScenarioTest` now shows |

@@ -274,6 +274,24 @@ class WorkerScenariosTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CPP", "PYTHON"})
+  void aKeepThatFindsEvenTheGatewaysReserveTakenCostsNoLease(Language language) throws Exception {
+    put(1, "wait keep=16000");
+    Gateway gateway = site.gateway(Role.WORKER);
+    environment = Map.of("EVBUF_GATEWAY", "127.0.0.1:" + gateway.address().getPort());
+    try (Driver worker = worker(language, 1, LEASE_MS, HOLD_MS)) {
+      worker.await("begin");
+      int allBytes = site.options(Role.WORKER).memoryBytes() + MemoryBudget.RESERVE_BYTES / 2;
+      gateway.memory.take(allBytes);
+      worker.send("go");
+      Thread.sleep(2 * LEASE_MS);
+      assertThat(worker.lines("outcome")).isEmpty();
+      gateway.memory.release(allBytes);
+      assertEachFinishedAtItsFirstTry(worker);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
   void aKeepGoesThroughThoughTheGatewayHasNoMemoryLeft(Language language) throws Exception {
     put(1, "wait keep=16000");
     Gateway gateway = site.gateway(Role.WORKER);
