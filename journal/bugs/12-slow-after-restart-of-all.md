@@ -10,7 +10,19 @@ Harm: stall
 
 **Cause.** Cold nodes must shake hands with every client, and work off the puts that readouts held, beside the new ones. The 13 false elections of that run are not explained.
 
-**What is left.** Only work on speed could end it, and none was tried for this release.
+**An attempt.** The model's calls were counted. Once puts are late, each batch draws two comparisons, one at each of its slot's groups, and about one ping or question about the owner. That is four calls in place of one, so the nodes never catch up.
+The client was changed to leave the comparisons out. These are the puts that ended unsaved from 10 to 12 s after the start, while 16,000 were made:
+
+| Client | Unsaved |
+|---|--:|
+| As it is | 16,024 |
+| Asks the other group only if the owner is silent | 13,426 |
+| Compares no batch that is in flight | 14,884 |
+| Both | 7,686 |
+
+None ended the collapse, and none was kept. The first question is how a range leaves a hung owner, and the second is how an overloaded one learns what to shed.
+
+**What is left.** The pings and questions, which then are as many as the puts, and work on speed.
 
 **Tests.** `StallScenarioTest.putsAreNormalTenSecondsAfterARestartOfAll`, marked as expected to fail. The model has no handshakes or cold code, so each frame costs 700 µs instead.
 Without the restart no put takes over 0.5 s. After it, puts still ran out their 5 s when the model ended, 16 s later. At 550 µs a frame it is normal after 6 s.

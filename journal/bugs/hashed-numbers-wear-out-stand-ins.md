@@ -16,7 +16,8 @@ Both give the numbers in between to the home for good.
 
 **The attempt.** A ruling for each event mended slow runs, and [collapsed the cluster](a-ruling-for-each-scattered-event.md) under fast ones.
 
-**Left to try.** Rulings on lists of ranges, which are forgotten after the retry window.
+**Left to try.** Rulings on lists of ranges, stored as compactly as finished events' numbers and charged to the run. They can't be forgotten after the retry window: a late repeat beside a stopped home would then begin its event again at the stand-in.
+So judges would need memory for each event, and a hashed run would end in `FULL` two or three times as soon.
 
 **Of the same cause.** A slot that has 16 spans begins no new stay at its stand-in while a judge has 32,768 in all. Only tens of thousands of changes of holder within open runs lead there.
 

@@ -14,6 +14,6 @@ The old owner waits for several election timeouts, wins, and finds the same entr
 
 **Fix.** Each node names the neighbours that it takes to be down. An owner resigns only to a member that reaches a majority without it. Otherwise it tries plain handovers.
 
-The stall where the slow node is needed for a majority is [a bug of its own](slow-uplink-keeps-groups-beside-a-dead-node.md).
+The stall where the slow node is needed for a majority was [a bug of its own](slow-uplink-keeps-groups-beside-a-dead-node.md), whose fix lets such an owner count itself.
 
 **Test.** `SlowUplinkScenarioTest.groupsHaveAnOwnerAlthoughTheFollowersCannotReachEachOther`. Before, some group had no owner for 35 of 40 s.

@@ -18,7 +18,7 @@ Redials wait their turn as first dials do. A link that waits for its turn is not
 With 4,000 links none is now lost, and the last unsaved put ended within about 2 s of the pause's end.
 
 **If the links really are lost,** their handshakes take what they take. After all four nodes were frozen for 4 s, that process saved 27%, 53% and 83% of its puts in three spells of 10 s, on one core of a crowded machine.
-It made 80 to 180 handshakes a second. Before waiting links were excused, detours and new dials crowded those out, and it made no progress.
+It made 80 to 180 handshakes a second. Before waiting links were excused, detours and new dials crowded those out, and it made no progress. A freeze [no longer loses them](frozen-cluster-costs-every-handshake.md).
 
 The gateway's own checks count their runs and not time, so by reading they don't have the mistake. Its links to the nodes are a client's.
 
