@@ -60,29 +60,6 @@ final class Judge {
     }
   }
 
-  /**
-   * Call until it says that the group has applied a pledge on these rounds. Only then may the
-   * stand-in rule AWAY on them.
-   *
-   * <p>An uncommitted entry may be replaced, and yet come back with a restored disk. Such an AWAY
-   * is harmless, since its pledge kept any later owner from replacing it with a HOME.
-   */
-  boolean pledge(Rulings.Slot slot, Rounds rounds, boolean urgent) {
-    boolean applied =
-        host.rulings().pledgesOf(slot).stream().anyMatch(each -> each.rounds().covers(rounds));
-    if (!applied) {
-      rule(slot, new RuledSpan(rounds, Ruling.PLEDGE), urgent);
-    }
-    return applied;
-  }
-
-  /** Makes the referee's ruling this group's own, however many spans that has. */
-  void adopt(Rulings.Slot slot, RuledSpan span, boolean urgent) {
-    if (!isSilenced()) {
-      propose(new Proposal(slot, span), urgent);
-    }
-  }
-
   /** A slot with few spans doesn't pay for another's. */
   private boolean isCrowded(Rulings.Slot slot, int spansOfAll) {
     return host.rulings().spanCount() >= spansOfAll && stored(slot).size() >= FEW_SPANS;

@@ -26,14 +26,6 @@ public record Rounds(long first, long last) {
     return first <= round && round <= last;
   }
 
-  boolean covers(Rounds other) {
-    return contains(other.first) && contains(other.last);
-  }
-
-  boolean overlaps(Rounds other) {
-    return first <= other.last && other.first <= last;
-  }
-
   /** Both, and the rounds between them. */
   Rounds and(Rounds other) {
     return new Rounds(Math.min(first, other.first), Math.max(last, other.last));

@@ -6,10 +6,5 @@ package org.evbuf.server.rulings;
  */
 public enum Ruling {
   HOME,
-  AWAY,
-  /**
-   * No ruling, and never told: the stand-in may rule {@link #AWAY} here, so its later owners must
-   * follow the referee.
-   */
-  PLEDGE
+  AWAY
 }

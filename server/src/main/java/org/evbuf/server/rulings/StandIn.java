@@ -1,7 +1,6 @@
 package org.evbuf.server.rulings;
 
 import java.util.List;
-import java.util.Optional;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.support.CoverageMark;
@@ -19,10 +18,6 @@ final class StandIn extends Candidate {
   private final int home;
   private final int own;
   private final int referee;
-
-  /** The pledges of earlier owners, which may have left an AWAY on some disk. */
-  private final List<RuledSpan> inherited;
-
   private long pingAtMs = Long.MIN_VALUE;
 
   StandIn(
@@ -38,7 +33,6 @@ final class StandIn extends Candidate {
     home = panel.home();
     own = panel.standIn();
     referee = panel.referee();
-    inherited = host.rulings().pledgesOf(slot);
   }
 
   @Override
@@ -76,10 +70,7 @@ final class StandIn extends Candidate {
       return true;
     }
     noteStall(want, home);
-    Optional<Rounds> bound = boundPartOf(want, stored);
-    if (bound.isPresent()) {
-      keepPledge(want, bound.get());
-    } else if (contacts.heardSince(home, want.sinceMs) || contacts.isSilent(home)) {
+    if (contacts.heardSince(home, want.sinceMs) || contacts.isSilent(home)) {
       choose(want);
     }
     if (!contacts.heardSince(home, want.sinceMs) && host.nowMs() >= pingAtMs) {
@@ -87,27 +78,6 @@ final class StandIn extends Candidate {
       send(Part.HOME, home, new RulingMessage.Ping());
     }
     return false;
-  }
-
-  /** After a give-up no pledge binds: an AWAY that did follow it was lost with its guests. */
-  private Optional<Rounds> boundPartOf(Want want, RuledSpans stored) {
-    return inherited.stream()
-        .map(RuledSpan::rounds)
-        .filter(want.rounds::overlaps)
-        .flatMap(pledged -> stored.gaps(pledged.within(want.rounds)).stream())
-        .findFirst()
-        .filter(any -> !host.mayHaveLostRulings(slot.run()));
-  }
-
-  private void keepPledge(Want want, Rounds bound) {
-    List<Rounds> unheard = heard.gaps(bound);
-    if (unheard.isEmpty()) {
-      for (RuledSpan span : heard.overlapping(bound)) {
-        judge.adopt(slot, new RuledSpan(span.rounds().within(bound), span.ruling()), want.urgent());
-      }
-    } else if (want.takeSend(host.nowMs())) {
-      send(Part.REFEREE, referee, new RulingMessage.Ask(unheard.get(0), want.urgent()));
-    }
   }
 
   /** Readouts send a range where the one before went, unless they hear otherwise in time. */
@@ -136,10 +106,6 @@ final class StandIn extends Candidate {
     }
     if (takes && want.takeSend(host.nowMs())) {
       ask(Part.REFEREE, referee, want);
-      if (!contacts.isSilent(referee)) {
-        // It commits while the referee's ruling does.
-        judge.pledge(slot, want.rounds, want.urgent());
-      }
     }
     boolean awaitsReferee =
         takes && !contacts.isSilent(referee) && host.nowMs() - want.sinceMs < Contacts.SILENT_MS;
@@ -160,13 +126,10 @@ final class StandIn extends Candidate {
     return want.agreed;
   }
 
-  /** An AWAY here comes only from the referee's. So it shows that both judges have ruled so. */
+  /** The only way to an AWAY here. So it shows that both judges have ruled so. */
   private void followReferee(Want want) {
     for (RuledSpan span : heard.overlapping(want.rounds)) {
       if (span.ruling() == Ruling.AWAY) {
-        if (!judge.pledge(slot, want.rounds, want.urgent())) {
-          continue;
-        }
         (contacts.isSilent(home) ? CoverageMark.AWAY_FROM_SILENT : CoverageMark.AWAY_FROM_UNFIT)
             .reached();
       }

@@ -188,7 +188,8 @@ public class ShareScenarioTest {
       assertThat(scenario.await(client.put(RUN, nextEvent, 0, new byte[1])).saved()).isTrue();
       claims.add(scenario.await(client.claim(RUN, nextEvent++, options)).orElseThrow());
     }
-    List<? extends CompletableFuture<?>> passes = claims.stream().map(claim -> claim.pass("b", new byte[950])).toList();
+    List<? extends CompletableFuture<?>> passes =
+        claims.stream().map(claim -> claim.pass("b", new byte[950])).toList();
     scenario.pass(10_000);
 
     assertThat(passes).allMatch(CompletableFuture::isDone);
