@@ -13,6 +13,6 @@ The holder applies the mark, which [turns its copies into damaged ones](restart-
 
 **Fix.** While a voter is silent, those that are gone for good count with it. So at least half of the voters must say that they lack a payload before it is marked.
 
-**Cost.** With one voter of three gone and another hung, such a fragment [held up the repair](hung-voter-holds-up-a-repair.md), until it got a mark of its own.
+**Cost.** With one voter of three gone and another hung, a fragment that really is unreadable [holds up the repair](hung-voter-holds-up-a-repair.md) until the hung one answers or is given up.
 
 **Test.** `LostPayloadScenarioTest.intactCopiesOnAHungDiskAreNotCalledDamaged`.

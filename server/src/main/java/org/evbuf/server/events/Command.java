@@ -148,13 +148,6 @@ public sealed interface Command {
   @Tag(71)
   record MarkOutOfReach(Payloads.Wanted payloads) implements Command {}
 
-  /**
-   * As {@link MarkOutOfReach}, but too few answered to show any damage: the voters that saved these
-   * payloads may all be silent or gone.
-   */
-  @Tag(72)
-  record MarkUnheard(Payloads.Wanted payloads) implements Command {}
-
   /** Every survivor of a salvage has denied having these payloads, so their fragments go. */
   @Tag(106)
   record DropDenied(Payloads.Wanted payloads) implements Command {}

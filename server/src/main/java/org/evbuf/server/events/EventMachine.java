@@ -258,8 +258,6 @@ public final class EventMachine implements StateMachine {
       index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
     } else if (command instanceof Command.MarkOutOfReach away) {
       index.payloads.mark(runOf(away.payloads().run()), away.payloads(), LossMark.OUT_OF_REACH);
-    } else if (command instanceof Command.MarkUnheard unheard) {
-      index.payloads.mark(runOf(unheard.payloads().run()), unheard.payloads(), LossMark.UNHEARD);
     } else if (command instanceof Command.DropDenied denied) {
       index.salvage.drop(denied.payloads());
     } else if (command instanceof Command.EndSalvage) {

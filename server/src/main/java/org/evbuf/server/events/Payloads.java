@@ -75,7 +75,6 @@ public final class Payloads {
   private long lackingEndBytes;
   private long lostBytes;
   private long lostOnAllBytes;
-  private long unheardBytes;
   private long lackingDigest;
   private long damagedFragments;
   private boolean onlyReplica;
@@ -105,7 +104,7 @@ public final class Payloads {
 
   /** What a repair has yet to fetch. That leaves out the payloads that no copy can be read of. */
   public long pendingBytes() {
-    return lackingBytes - Math.max(lostBytes - unheardBytes, onlyReplica ? damaged.bytes() : 0);
+    return lackingBytes - Math.max(lostBytes, onlyReplica ? damaged.bytes() : 0);
   }
 
   /** About how much the copies of all that it lacks will leave unused, at the ends of segments. */
@@ -133,22 +132,10 @@ public final class Payloads {
     return lostBytes > 0 || fetchedAtLastLost > savedFetchedBytes;
   }
 
-  /** Whether it lacks a payload whose holders may merely be silent. */
-  public boolean lacksUnheard() {
-    return unheardBytes > 0;
-  }
-
-  /** A few of the events of which it lacks a payload, other than such a one. */
+  /** A few of the events of which it lacks a payload. */
   public List<NodeReport.EventId> lackingEvents(int most) {
-    if (unheardBytes == lackingBytes) {
-      return List.of();
-    }
     return lacking
         .events()
-        .filter(
-            event ->
-                IntStream.range(0, event.subdetectors)
-                    .anyMatch(each -> event.lacks(each) && !unheard(event, each)))
         .limit(most)
         .map(event -> new NodeReport.EventId(event.run.number, event.number))
         .sorted(
@@ -231,7 +218,6 @@ public final class Payloads {
       LossMark mark = event.lossMark(subdetector);
       lostBytes += mark != LossMark.NONE ? (long) sign * length : 0;
       lostOnAllBytes += mark == LossMark.LOST ? (long) sign * length : 0;
-      unheardBytes += mark == LossMark.UNHEARD ? (long) sign * length : 0;
       lackingDigest += sign * digestOf(event) * weightOf(subdetector);
     }
   }
@@ -271,15 +257,10 @@ public final class Payloads {
     return event.lacks(subdetector) && !event.markedLost(subdetector);
   }
 
-  private static boolean unheard(Event event, int subdetector) {
-    return event.lossMark(subdetector) == LossMark.UNHEARD;
-  }
-
   boolean seemsLost(Event event, int subdetector) {
     return uncached(event, subdetector)
         && !awaitsSurvivor(event, subdetector)
-        && (onlyReplica
-            || (event.deniedFetches >= DENIALS_UNTIL_DAMAGED && !unheard(event, subdetector)));
+        && (onlyReplica || event.deniedFetches >= DENIALS_UNTIL_DAMAGED);
   }
 
   /** Whether all of the event's payloads are at hand. */

@@ -306,11 +306,11 @@ public final class Leadership<E extends LogEntry> {
 
   /** How many voters answer, take entries, and lack at most late copies, or what all lack. */
   public int copies() {
-    return (holders.countsAsCopy(host.payloadStatus(), host.lackingDigest()) ? 1 : 0)
+    return (holders.repaired(host.payloadStatus(), host.lackingDigest()) ? 1 : 0)
         + followers.countVoters(
             follower ->
                 follower.match > 0
-                    && holders.countsAsCopy(follower.status, follower.lackingDigest)
+                    && holders.repaired(follower.status, follower.lackingDigest)
                     && follower.live()
                     && !follower.stuck());
   }

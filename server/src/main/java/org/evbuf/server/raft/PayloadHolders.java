@@ -4,13 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.evbuf.server.support.Ticks;
 
 /** What a leader knows of the members that hold the payloads. */
 public final class PayloadHolders {
-  /** A mark makes holders read their copies again, so a short silence gets none. */
-  private static final int UNHEARD_TICKS = 10 * Ticks.PER_SECOND;
-
   private final long self;
   private final RaftLog<?> log;
   private final RaftHost<?> host;
@@ -28,11 +24,6 @@ public final class PayloadHolders {
   /** Whether every member said that it lacks those, the learners too. */
   private boolean lostOnAll;
 
-  /** Whether a whole majority is silent or gone, so that an intact payload may seem lost. */
-  private boolean unheard;
-
-  private int unheardTicks;
-
   PayloadHolders(
       long self,
       RaftLog<?> log,
@@ -48,7 +39,6 @@ public final class PayloadHolders {
 
   void tick(long releasedIndex) {
     ownDisk.tick(durableIndex, releasedIndex);
-    unheardTicks = unheard ? Math.min(unheardTicks + 1, UNHEARD_TICKS) : 0;
   }
 
   void onDurable(long index) {
@@ -71,9 +61,8 @@ public final class PayloadHolders {
             .toList();
     long silent = others.stream().filter(isSilent).count();
     long gone = voters.stream().filter(goneForGood::test).count();
-    unheard = silent > 0 && (silent + gone) * 2 > voters.size();
     boolean allLack =
-        (!unheard || unheardTicks == UNHEARD_TICKS)
+        (silent == 0 || (silent + gone) * 2 <= voters.size())
             && others.stream().allMatch(isSilent.or(each -> each.lackingDigest == digest));
     lostOnAll = followers.stream().noneMatch(isSilent.or(each -> each.lackingDigest != digest));
     outOfReachDigest = allLack ? digest : 0;
@@ -88,11 +77,6 @@ public final class PayloadHolders {
   /** Whether they were {@link #foundOutOfReach}, and no member may have an intact copy. */
   public boolean foundLostOnAll() {
     return foundOutOfReach() && lostOnAll;
-  }
-
-  /** Whether they were {@link #foundOutOfReach} on the word of too few to show any damage. */
-  public boolean foundUnheard() {
-    return foundOutOfReach() && unheard;
   }
 
   /** Whether they were {@link #foundLost}, and every later leader will know that too. */
@@ -178,11 +162,6 @@ public final class PayloadHolders {
   /** Whether a replica that reports this has no repair left that could succeed. */
   boolean repaired(PayloadStatus status, long lackingDigest) {
     return status != PayloadStatus.REPAIRING || areLost(lackingDigest);
-  }
-
-  /** As {@link #repaired}, but a payload that a silent member may have intact is still missed. */
-  boolean countsAsCopy(PayloadStatus status, long lackingDigest) {
-    return status != PayloadStatus.REPAIRING || (areLost(lackingDigest) && !host.lacksUnheard());
   }
 
   private boolean selfComplete() {

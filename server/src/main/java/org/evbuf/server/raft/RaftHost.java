@@ -43,9 +43,6 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether the log says either of any payload that this replica lacks, or has yet to save. */
   boolean lacksLost();
 
-  /** Whether it lacks one of which the log says only that its holders were silent. */
-  boolean lacksUnheard();
-
   DamagedShare damagedShare();
 
   /** The member needs entries that are gone. Repeats until the member has been given the state. */

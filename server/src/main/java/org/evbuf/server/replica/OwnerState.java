@@ -549,12 +549,14 @@ public final class OwnerState {
         || !holders.foundOutOfReach()) {
       return;
     }
-    LossMark ofSome = holders.foundUnheard() ? LossMark.UNHEARD : LossMark.OUT_OF_REACH;
-    LossMark mark = onAll ? LossMark.LOST : ofSome;
-    Payloads.Wanted lost = payloads.nextUnmarked(mark, store.sizes().stepEvents());
+    Payloads.Wanted lost =
+        payloads.nextUnmarked(
+            onAll ? LossMark.LOST : LossMark.OUT_OF_REACH, store.sizes().stepEvents());
     if (lost != null) {
       timersUnderWay++;
-      propose(mark.commandFor(lost), reply -> timersUnderWay--);
+      propose(
+          onAll ? new Command.MarkLost(lost) : new Command.MarkOutOfReach(lost),
+          reply -> timersUnderWay--);
     }
   }
 

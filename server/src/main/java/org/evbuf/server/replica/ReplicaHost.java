@@ -147,11 +147,6 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   }
 
   @Override
-  public boolean lacksUnheard() {
-    return replica instanceof EventReplica events && events.payloads().lacksUnheard();
-  }
-
-  @Override
   public DamagedShare damagedShare() {
     return replica instanceof EventReplica events ? events.damagedShare() : DamagedShare.NONE;
   }

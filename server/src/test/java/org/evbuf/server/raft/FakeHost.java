@@ -167,11 +167,6 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
-  public boolean lacksUnheard() {
-    return false;
-  }
-
-  @Override
   public DamagedShare damagedShare() {
     return DamagedShare.NONE;
   }
