@@ -12,6 +12,8 @@ Status: fixed
 
 **What was weighed.** A node's clock could keep its offset for a whole boot. But then no restart would correct a wrong date, which also decides between two heirs of a salvage.
 
+**What failed.** At first any two readings of one boot were compared. A tester, a model, gave two nodes of a machine different uptimes, as clones have, and a run of 40 s was stopped for an hour. A reading is now compared only with the same node's.
+
 **Cost.** A time out lasts longer by the time for which the cluster is down. A node's report has 16 bytes more, and its record in the map 8.
 
 **A like case** is [a limit](only-the-date-spans-a-reboot.md).

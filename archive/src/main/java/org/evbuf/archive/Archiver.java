@@ -191,11 +191,7 @@ public final class Archiver {
       claiming.forEach(call -> call.cancel(false));
     }
     List<Runs.Stream> behind =
-        Stream.of(
-                writer.streamsBehind(),
-                writer.streamsFailedWithin(PAUSE_MS),
-                giants.streamsBehind())
-            .flatMap(keys -> keys)
+        Stream.concat(writer.streamsBehind(), giants.streamsBehind())
             .distinct()
             .map(key -> new Runs.Stream(key.run(), key.stream()))
             .toList();

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,7 +54,7 @@ final class BatchWriter implements AutoCloseable {
   private final Runnable onFileEnded;
   private final Map<Batch.Key, FileInWriting> writing = new HashMap<>();
 
-  private final Map<Batch.Key, Long> failedNanos = new ConcurrentHashMap<>();
+  private final FailedStreams failed;
 
   /** Each waits for its stream's slow file. */
   private final List<Batch> queued = new ArrayList<>();
@@ -80,6 +79,7 @@ final class BatchWriter implements AutoCloseable {
     leastMs = (long) LEASES_PER_FILE * options.leaseMs() + options.shipTime().toMillis();
     ships = options.shipper().isPresent();
     mostHeldBytes = 2 * batchBytes + Runtime.getRuntime().maxMemory() / 4;
+    failed = new FailedStreams(options.fileMs());
     this.files = files;
     this.stored = stored;
   }
@@ -116,18 +116,12 @@ final class BatchWriter implements AutoCloseable {
         / 2;
   }
 
-  /** The streams whose file hangs, or that have another waiting. More events would only pile up. */
+  /** The streams whose file hangs or has failed, or that have another waiting. */
   Stream<Batch.Key> streamsBehind() {
     Stream<Batch> hanging =
         writing.values().stream().filter(file -> file.hung).map(file -> file.batch);
-    return Stream.concat(hanging, queued.stream()).map(Batch::key);
-  }
-
-  /** The streams that have just failed, whose backlog would keep claims from all others. */
-  Stream<Batch.Key> streamsFailedWithin(long ms) {
-    long sinceNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ms);
-    failedNanos.values().removeIf(atNanos -> atNanos - sinceNanos < 0);
-    return failedNanos.keySet().stream();
+    return Stream.concat(
+        Stream.concat(hanging, queued.stream()).map(Batch::key), failed.resting().stream());
   }
 
   boolean isSlow(Batch.Key stream) {
@@ -186,7 +180,7 @@ final class BatchWriter implements AutoCloseable {
   }
 
   private void begin(Batch batch) {
-    if (writing.containsKey(batch.key())) {
+    if (writing.containsKey(batch.key()) || failed.isTooCostlyToTry(batch.key())) {
       var unused = settle(batch.events(), false);
       return;
     }
@@ -235,8 +229,10 @@ final class BatchWriter implements AutoCloseable {
 
   private void store(Batch batch) {
     List<Event> events = batch.events();
+    long beganNanos = System.nanoTime();
     try {
       storeLacking(batch);
+      failed.onStored();
     } catch (IOException | RuntimeException | Error failure) {
       LOG.error(
           "Can't write a file of run {} ({}); its {} events stay in the buffer",
@@ -244,7 +240,8 @@ final class BatchWriter implements AutoCloseable {
           failure.toString(),
           events.size());
       if (!events.get(0).isGiant()) { // A giant also fails if it can't be read.
-        failedNanos.put(batch.key(), System.nanoTime());
+        long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+        failed.onFailed(batch.key(), ships ? tookMs : 0);
       }
       counts.onFailed(batch.key(), !(failure instanceof PartialFailure));
       var unused = settle(events, false);

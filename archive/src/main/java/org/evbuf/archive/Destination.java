@@ -3,6 +3,7 @@ package org.evbuf.archive;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +22,8 @@ sealed interface Destination {
   final class UploadFailure extends IOException {
     private static final long serialVersionUID = 1;
 
-    private UploadFailure(IOException cause, boolean removed) {
-      super(cause.getMessage() + (removed ? ", and the command has removed the file" : ""), cause);
+    private UploadFailure(IOException cause) {
+      super(cause.getMessage(), cause);
     }
   }
 
@@ -66,15 +67,16 @@ sealed interface Destination {
         Path whole = file.toAbsolutePath();
         new ArchiveFolder(whole.resolveSibling("")).addCopy(whole, whole);
       }
-      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-        return Leaving.tryLock(channel, false) && ship(file, name);
+      try (FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        return Leaving.tryLock(channel, false) && ship(file, channel, name);
       }
     }
 
-    private boolean ship(Path file, Path name) throws IOException {
+    private boolean ship(Path file, FileChannel bytes, Path name) throws IOException {
       Path leaving = Leaving.begin(file);
       try {
-        upload(leaving, name);
+        upload(leaving, bytes, name);
         if (Files.exists(file, NOFOLLOW_LINKS)) {
           throw new IOException("its place in the storage is this one, or another mover has it");
         }
@@ -87,11 +89,26 @@ sealed interface Destination {
       }
     }
 
-    private void upload(Path leaving, Path name) throws UploadFailure {
+    private void upload(Path leaving, FileChannel bytes, Path name) throws UploadFailure {
       try {
         shipper.ship(leaving, name);
       } catch (IOException failure) {
-        throw new UploadFailure(failure, Files.notExists(leaving));
+        throw new UploadFailure(restored(leaving, bytes, failure));
+      }
+    }
+
+    /** A command may have removed the only copy, as gzip does, before it failed. */
+    private static IOException restored(Path leaving, FileChannel bytes, IOException failure) {
+      Path whole = leaving.toAbsolutePath();
+      try {
+        if (Files.notExists(whole) && Files.isDirectory(whole.resolveSibling(""))) {
+          new ArchiveFolder(whole.resolveSibling(""))
+              .add(whole, draft -> Channels.newInputStream(bytes).transferTo(draft));
+        }
+        return failure;
+      } catch (IOException another) {
+        return new IOException(
+            failure.getMessage() + ", and its file can't be put back: " + another, failure);
       }
     }
   }

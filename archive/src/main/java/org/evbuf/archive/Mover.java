@@ -153,6 +153,7 @@ public final class Mover {
       ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
       leaveUnread(listing);
       List<List<Path>> files = new ArrayList<>(listing.files());
+      noteVolumes(files);
       // Manifests go last, so that one that has arrived vouches for its files.
       files.sort(Comparator.comparing(paths -> Manifest.isAt(paths.get(0))));
       for (List<Path> paths : files) {
@@ -173,6 +174,18 @@ public final class Mover {
       // A listing may miss a file that another mover renames meanwhile, so it takes two.
       for (int look = 0; look < 2 && failures == 0 && !missed.isEmpty(); look++) {
         lookAgain();
+      }
+    }
+
+    /** So that one which goes away doesn't pass for emptied. */
+    private void noteVolumes(List<List<Path>> files) {
+      for (Path folder :
+          files.stream().map(paths -> paths.get(0).resolveSibling("")).distinct().toList()) {
+        try {
+          volumes.require(folder);
+        } catch (IOException failure) {
+          leave(folder, failure);
+        }
       }
     }
 

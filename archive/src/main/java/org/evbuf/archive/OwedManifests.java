@@ -1,5 +1,7 @@
 package org.evbuf.archive;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,7 +30,7 @@ final class OwedManifests {
       covered.add(each.toRealPath());
       for (Path path : List.of(each.toAbsolutePath(), each.toRealPath())) {
         for (Path above = path; above != null; above = above.getParent()) {
-          if (Files.isDirectory(above.resolve(BlockNotes.FOLDER))) {
+          if (Files.exists(above.resolve(BlockNotes.FOLDER), NOFOLLOW_LINKS)) {
             archives.add(above.toRealPath());
           }
         }

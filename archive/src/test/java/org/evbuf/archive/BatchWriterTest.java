@@ -84,9 +84,10 @@ class BatchWriterTest {
         };
     try (BatchWriter writer = writer(sync, 60_000)) {
       writer.write(kept(1, "jets"));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> writer.streamsBehind().anyMatch(new Batch.Key(run, "jets")::equals));
       writer.write(kept(2, "muons"));
-      await().atMost(PATIENCE).until(counts::failing);
-      assertThat(writer.streamsFailedWithin(60_000)).containsExactly(new Batch.Key(run, "jets"));
     }
     assertThat(counts.failing()).isTrue();
     assertThat(client.admin().ledger(run).join().archived()).isOne();
@@ -124,6 +125,22 @@ class BatchWriterTest {
       await().atMost(PATIENCE).until(() -> !writer.hangs() && !writer.hung());
     }
     assertThat(waited).isFalse();
+  }
+
+  @Test
+  void anUploadThatTimedOutIsNotTriedAgainBeforeAnotherStreams() throws IOException {
+    Shipper shipper =
+        new Shipper(
+            "case {name} in *jets*) sleep 99;; esac; test -s {file}", Duration.ofSeconds(4));
+    ArchiveFolder folder = new ArchiveFolder(out);
+    folder.shipWith(shipper);
+    BlockFiles files = new BlockFiles(client.admin(), folder);
+    ArchiveOptions options = ArchiveOptions.of(out).withShipper(shipper);
+    List<Batch> batches = List.of(kept(1, "jets"), kept(2, "jets"), kept(3, "muons"));
+    try (BatchWriter writer = new BatchWriter(files, stored, counts, options, 0, () -> {})) {
+      batches.forEach(writer::write);
+    }
+    assertThat(counts.totals()).matches(all -> all.failedFiles() == 1 && all.files() == 1);
   }
 
   private static ArchiveFolder.Sync hangingForJets(CompletableFuture<Void> thaw) {

@@ -121,6 +121,12 @@ class ManifestTest {
     assertThat(owedIn(out.resolve(part))).containsExactly("block 0 of run 7");
   }
 
+  @Test
+  void notesThatAreOutOfSightMayBeOwedToo() throws IOException {
+    Files.createSymbolicLink(out.resolve(BlockNotes.FOLDER), out.resolve("absent"));
+    assertThatThrownBy(() -> owedIn(out)).hasMessageContaining(BlockNotes.FOLDER);
+  }
+
   private static List<String> owedIn(Path folder) throws IOException, InterruptedException {
     return OwedManifests.of(folder, Volumes.local().mounts());
   }

@@ -47,9 +47,11 @@ class MovingFilesTest {
 
   @Test
   void aCommandThatFailsAfterRemovingItsFileIsAFailure() throws IOException {
-    Events.store(kept, "muons", LongStream.of(1), 1);
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    byte[] bytes = Files.readAllBytes(file);
     Shipper shipper = new Shipper("gzip {file}; false {name}", Duration.ofMinutes(1));
     assertThat(Mover.shipping(kept, shipper).moveAll().failures()).isOne();
+    assertThat(file).hasBinaryContent(bytes);
   }
 
   @Test

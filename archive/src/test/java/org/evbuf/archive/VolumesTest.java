@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +111,19 @@ class VolumesTest {
     Files.move(stream.getParent(), top.resolve("away"));
     assertThat(ArchiveListing.of(top.resolve("out"), volumes().mounts()).unread())
         .containsOnlyKeys(stream);
+  }
+
+  @Test
+  void aMoverMissesAStreamsVolumeOnWhichItHasSeenFiles() throws IOException {
+    Path out = top.resolve("out");
+    Path file = storeIn(start(out));
+    list("mounts", file.getParent());
+    Shipper refusing = new Shipper("false {file} {name}", Duration.ofMinutes(1));
+    Mover mover = new Mover(out, new Destination.Remote(refusing), volumes(), HangWatch.PATIENCE);
+    mover.moveAll();
+    unmount();
+    Files.delete(file);
+    assertThat(mover.moveAll().failures()).isOne();
   }
 
   @Test

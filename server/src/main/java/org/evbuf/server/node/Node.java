@@ -1,5 +1,7 @@
 package org.evbuf.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -169,7 +171,7 @@ public final class Node implements AutoCloseable {
                   new KernelProcessors(Path.of("/"), clockMs),
                   dumped,
                   options.nextOnServer(),
-                  bootClock());
+                  bootClock(options.advertise()));
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
@@ -190,10 +192,13 @@ public final class Node implements AutoCloseable {
     return () -> startMs + (System.nanoTime() - startNs) / 1_000_000;
   }
 
-  private static Supplier<Boot> bootClock() {
+  /**
+   * Clones of a running machine share its boot's id but not its clock, so each node has its own.
+   */
+  private static Supplier<Boot> bootClock(String address) {
     try {
       String text = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
-      long id = UUID.fromString(text.strip()).getLeastSignificantBits();
+      long id = UUID.nameUUIDFromBytes((text + address).getBytes(UTF_8)).getLeastSignificantBits();
       return () -> new Boot(id, System.nanoTime() / 1_000_000);
     } catch (IOException notLinux) {
       return () -> Boot.UNKNOWN;
