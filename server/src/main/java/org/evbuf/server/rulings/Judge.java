@@ -1,6 +1,7 @@
 package org.evbuf.server.rulings;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.evbuf.server.support.CoverageMark;
 
@@ -48,7 +49,7 @@ final class Judge {
       return;
     }
     Rounds rounds = span.rounds();
-    if (span.ruling() == Ruling.AWAY
+    if (span.ruling() != Ruling.HOME
         && isCrowded(slot, host.maxSpans())
         && stored(slot).at(rounds.first() - 1) != Ruling.AWAY
         && stored(slot).at(rounds.first()) != Ruling.AWAY) {
@@ -58,6 +59,30 @@ final class Judge {
     } else {
       propose(new Proposal(slot, span), urgent);
     }
+  }
+
+  /**
+   * Follows each applied pledge on these rounds with its ruling, and says whether any is still
+   * open. Until none is, the rounds must get no other ruling.
+   *
+   * <p>An uncommitted entry may be replaced, and yet come back with a restored disk. An AWAY that
+   * does so is harmless: its pledge was committed, so no HOME replaced it. A pledge that does so
+   * proves nothing, but gives no right either.
+   */
+  boolean redeemPledges(Rulings.Slot slot, Rounds rounds) {
+    Ruling ruling = host.mayHaveLostRulings(slot.run()) ? Ruling.HOME : Ruling.AWAY;
+    List<RuledSpan> open =
+        host.rulings().pledgesOf(slot).stream().filter(pledge -> pledges(pledge, rounds)).toList();
+    if (!isSilenced()) {
+      open.forEach(
+          pledge -> propose(new Proposal(slot, new RuledSpan(pledge.rounds(), ruling)), true));
+    }
+    return !open.isEmpty()
+        || underWay.stream().anyMatch(each -> each.slot.equals(slot) && pledges(each.span, rounds));
+  }
+
+  private static boolean pledges(RuledSpan span, Rounds rounds) {
+    return span.ruling() == Ruling.PLEDGE && span.rounds().overlaps(rounds);
   }
 
   /** A slot with few spans doesn't pay for another's. */

@@ -26,6 +26,10 @@ public record Rounds(long first, long last) {
     return first <= round && round <= last;
   }
 
+  boolean overlaps(Rounds other) {
+    return first <= other.last && other.first <= last;
+  }
+
   /** Both, and the rounds between them. */
   Rounds and(Rounds other) {
     return new Rounds(Math.min(first, other.first), Math.max(last, other.last));

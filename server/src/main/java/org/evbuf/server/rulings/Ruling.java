@@ -6,5 +6,10 @@ package org.evbuf.server.rulings;
  */
 public enum Ruling {
   HOME,
-  AWAY
+  AWAY,
+  /**
+   * No ruling yet, and never told: the stand-in's promise of an {@link #AWAY}, which keeps every
+   * later owner from ruling {@link #HOME}.
+   */
+  PLEDGE
 }

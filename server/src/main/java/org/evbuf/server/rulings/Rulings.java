@@ -1,6 +1,7 @@
 package org.evbuf.server.rulings;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -38,12 +39,29 @@ public final class Rulings {
     final Slot slot;
     final RuledSpans spans = new RuledSpans();
 
+    /** Those that have yet to be followed by rulings on all their rounds. */
+    final List<RuledSpan> pledges = new ArrayList<>();
+
     OfSlot(Slot slot) {
       this.slot = slot;
     }
 
+    void add(RuledSpan span) {
+      if (span.ruling() == Ruling.PLEDGE) {
+        pledges.add(span);
+      } else {
+        spans.fill(span);
+      }
+      pledges.removeIf(pledge -> spans.gaps(pledge.rounds()).isEmpty());
+    }
+
+    int size() {
+      return spans.size() + pledges.size();
+    }
+
     Saved saved() {
-      return new Saved(slot, List.copyOf(spans.overlapping(Rounds.ALL)));
+      return new Saved(
+          slot, Stream.concat(spans.overlapping(Rounds.ALL).stream(), pledges.stream()).toList());
     }
 
     @Override
@@ -73,9 +91,9 @@ public final class Rulings {
   public void apply(Slot slot, RuledSpan span) {
     if (!isClosed(slot.run())) {
       OfSlot item = bySlot.computeIfAbsent(slot, OfSlot::new);
-      spanCount -= item.spans.size();
-      item.spans.fill(span);
-      spanCount += item.spans.size();
+      spanCount -= item.size();
+      item.add(span);
+      spanCount += item.size();
       snapshot.touch(item);
     }
   }
@@ -94,7 +112,7 @@ public final class Rulings {
   public void dropClosed() {
     for (OfSlot item : List.copyOf(bySlot.values())) {
       if (closedRuns.test(item.slot.run())) {
-        spanCount -= item.spans.size();
+        spanCount -= item.size();
         snapshot.remove(item);
         bySlot.remove(item.slot);
       }
@@ -104,6 +122,11 @@ public final class Rulings {
   RuledSpans of(Slot slot) {
     OfSlot item = bySlot.get(slot);
     return item == null ? new RuledSpans() : item.spans;
+  }
+
+  public List<RuledSpan> pledgesOf(Slot slot) {
+    OfSlot item = bySlot.get(slot);
+    return item == null ? List.of() : List.copyOf(item.pledges);
   }
 
   public int spanCount() {
@@ -134,9 +157,10 @@ public final class Rulings {
   public Item read(ByteBuf in) {
     Saved saved = CODEC.read(in);
     OfSlot item = bySlot.computeIfAbsent(saved.slot, OfSlot::new);
-    spanCount += saved.spans.size() - item.spans.size();
+    spanCount += saved.spans.size() - item.size();
     item.spans.clear();
-    saved.spans.forEach(item.spans::fill);
+    item.pledges.clear();
+    saved.spans.forEach(item::add);
     return item;
   }
 }

@@ -70,6 +70,9 @@ final class StandIn extends Candidate {
       return true;
     }
     noteStall(want, home);
+    if (judge.redeemPledges(slot, want.rounds)) {
+      return false;
+    }
     if (contacts.heardSince(home, want.sinceMs) || contacts.isSilent(home)) {
       choose(want);
     }
@@ -126,15 +129,15 @@ final class StandIn extends Candidate {
     return want.agreed;
   }
 
-  /** The only way to an AWAY here. So it shows that both judges have ruled so. */
+  /** The only way to a pledge, and so to an AWAY. That shows that both judges have ruled so. */
   private void followReferee(Want want) {
     for (RuledSpan span : heard.overlapping(want.rounds)) {
       if (span.ruling() == Ruling.AWAY) {
         (contacts.isSilent(home) ? CoverageMark.AWAY_FROM_SILENT : CoverageMark.AWAY_FROM_UNFIT)
             .reached();
       }
-      judge.rule(
-          slot, new RuledSpan(span.rounds().within(want.rounds), span.ruling()), want.urgent());
+      Ruling own = span.ruling() == Ruling.AWAY ? Ruling.PLEDGE : Ruling.HOME;
+      judge.rule(slot, new RuledSpan(span.rounds().within(want.rounds), own), want.urgent());
     }
   }
 

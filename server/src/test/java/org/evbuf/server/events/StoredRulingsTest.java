@@ -49,6 +49,19 @@ class StoredRulingsTest {
   }
 
   @Test
+  void aCheckpointKeepsAPledgeUntilAllItsRoundsAreRuledOn() {
+    Rulings.Slot slot = new Rulings.Slot(1, 1);
+    RuledSpan pledge = new RuledSpan(new Rounds(4, 5), Ruling.PLEDGE);
+    apply(new Command.Rule(slot, pledge));
+    rule(1, 4);
+    assertThat(reloaded().rulings().pledgesOf(slot)).containsExactly(pledge);
+
+    rule(1, 5);
+    assertThat(reloaded().rulings().pledgesOf(slot)).isEmpty();
+    assertThat(machine.rulings().spanCount()).isEqualTo(1);
+  }
+
+  @Test
   void aStandInHasGapsInBothItsSlots() {
     List<ClusterMap.Group> groups =
         IntStream.range(0, 4)

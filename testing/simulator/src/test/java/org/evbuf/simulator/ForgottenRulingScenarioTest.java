@@ -4,18 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Role;
+import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.rulings.Doubts;
+import org.evbuf.server.rulings.Rulings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.SimDisk;
-import org.evbuf.simulator.world.Violation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of the two disks that have a judge's ruling, one is rolled back and one is declared lost. */
 class ForgottenRulingScenarioTest {
@@ -90,9 +92,6 @@ class ForgottenRulingScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/replaced-ruling-comes-back.md",
-      withExceptions = Violation.class)
   void norDoesAStandInThatGetsAReplacedAwayBack() {
     SimNode restored = slot.ownerOf(slot.standIn);
     List<SimNode> followers = slot.followersOf(slot.standIn);
@@ -127,6 +126,41 @@ class ForgottenRulingScenarioTest {
     assertThat(put(event, "second")).isNotEqualTo(Answer.SAVED);
   }
 
+  /** The AWAY that followed the pledge is on the old owner's disk alone, and may come back. */
+  @Test
+  void aNewOwnerKeepsAPledgeThoughTheHomeIsFitAgain() {
+    SimNode restored = slot.ownerOf(slot.standIn);
+    List<SimNode> followers = slot.followersOf(slot.standIn);
+    Runnable mendHome = separate(scenario.cluster.holdersOf(slot.home));
+    scenario.pass(3_000);
+    Runnable mend = withholdEntriesFrom(followers, () -> hasOpenPledge(restored));
+    assertThat(put(event, "unruled")).isNotEqualTo(Answer.SAVED);
+    assertThat(hasOpenPledge(restored)).isTrue();
+
+    restored.kill();
+    mend.run();
+    mendHome.run();
+    scenario.passUntil(() -> followers.stream().anyMatch(this::leadsTheStandIn));
+    separate(scenario.cluster.holdersOf(slot.referee));
+    scenario.pass(3_000);
+
+    assertThat(put(event, "first")).isEqualTo(Answer.SAVED);
+    assertThat(followers)
+        .anyMatch(node -> standInOn(node).queries().begun(RUN, event))
+        .noneMatch(this::hasOpenPledge);
+  }
+
+  private boolean hasOpenPledge(SimNode node) {
+    RunConfig config = Objects.requireNonNull(standInOn(node).queries().config(RUN));
+    Rulings.Slot key = new Rulings.Slot(RUN, config.duties().guestSlot());
+    return !standInOn(node).events().rulings().pledgesOf(key).isEmpty();
+  }
+
+  private EventReplica standInOn(SimNode node) {
+    return (EventReplica)
+        node.replicas().stream().filter(each -> each.group == slot.standIn).findAny().orElseThrow();
+  }
+
   private boolean leadsTheStandIn(SimNode node) {
     return node.replicas().stream()
         .anyMatch(replica -> replica.group == slot.standIn && replica.leads());
@@ -134,12 +168,17 @@ class ForgottenRulingScenarioTest {
 
   /** Those of the stand-in's log. */
   private Runnable withholdEntriesFrom(List<SimNode> nodes) {
+    return withholdEntriesFrom(nodes, () -> true);
+  }
+
+  private Runnable withholdEntriesFrom(List<SimNode> nodes, BooleanSupplier now) {
     List<Long> ids = nodes.stream().map(node -> node.report().id()).toList();
     return simulation
         .network()
         .distort(
             packet ->
                 ids.contains(packet.to())
+                        && now.getAsBoolean()
                         && packet.messages().stream()
                             .anyMatch(
                                 message ->
