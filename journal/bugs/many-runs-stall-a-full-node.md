@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `SupplyHistory` keeps each answer until the history changes. The time asked about is rounded to the history's step, so that all runs ask the same.
 
-**Limit.** Each check still passes over the spans of runs that filters have asked for, at most 256. The tester also saw reads of 1 s in a buffer that wasn't full, with the nodes in `CapacityMonitor.survey`. That is unchanged.
+The last resort, and with it this check, [is gone since](../full-buffer.md). The tester also saw slow reads in a buffer that wasn't full, which is [another bug](runs-with-events-slow-every-tick.md).
 
-**Test.** `SupplyHistoryTest.askingForEachOfManyRunsTakesOnePass`.
+**Test.** `SupplyHistoryTest` went with the class.

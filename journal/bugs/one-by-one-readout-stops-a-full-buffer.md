@@ -20,7 +20,10 @@ and then waits for each next one. In five stalls on real processes that cost no 
 So a lone offer was kept from beginning an event in a group that has half-built ones. That test then passed, as did `SkewedReadoutsScenarioTest`. It was not kept: it does nothing for events that have begun, which fill the same room once a third readout lies between the two.
 And most cases of `RoomGrantScenarioTest` set themselves up by such a lone offer, so they could no longer show that grants work.
 
-**What is left to try.** Only the lowest event of a whole node could get that room. Or `PUT` could say which other fragments of the event its sender holds, which such a readout would have to tell its library.
+Two more rules were tried in the simulator. Giving that room only to the lowest event of the groups that a node owns left the test with a full index failing.
+Giving it only to the lowest of the whole cluster passed that test, but the trial read the other owners' memory. It also can't help the second test, whose one event already is the lowest.
+
+**What is left to try.** The owners could gossip each run's lowest offered event. Or `PUT` could say which other fragments of the event its sender holds, which such a readout would have to tell its library.
 
 **Tests.** `FullIndexScenarioTest.alsoIfTheLateReadoutPutsItsSubdetectorsOneByOne` is expected to fail. `SkewedReadoutsScenarioTest.alsoIfOneOfThemPutsSeveralSubdetectorsOneByOne` passes.
 `RoomGrantScenarioTest.norDoesOneThatIsNotQuiteOverfull` is expected to fail too: one small node that is not quite overfull stops such a readout.

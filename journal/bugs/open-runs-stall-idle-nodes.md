@@ -12,6 +12,6 @@ Status: fixed
 
 **Rejected.** A lower limit on open runs for such clusters, which would promise less. Counters that each step keeps up to date: one missed place would falsify the accounts of space for good, while this list is made anew at each change.
 
-**A cost that stays.** A tick still visits each run that has events in the group.
+Runs that do have events are [another bug](runs-with-events-slow-every-tick.md).
 
 **Tests.** `ActiveRunsTest`.

@@ -10,6 +10,7 @@ Harm: stall
 
 **Cause.** It is the price of two fixes, which keep more of a disk in reserve: [bug 44](44-checkpoints-eat-the-reserve.md) and [bug 47](47-completing-fragments-refused.md).
 
-**Tried.** Nothing. Both reserves protect data, which comes before capacity.
+**Tried.** The last reserve was cut from two segments to one. The 800 events still didn't fit, and four cases of `LateCopyRoomScenarioTest` failed: in three every node ended overfull, and in one the buffer stopped.
+The reserve for checkpoints wasn't cut, since a node that can't write one can't start again.
 
 **Test.** `ReturningFullScenarioTest.alsoWith800HalfBuiltEventsOn40Segments`, which is expected to fail. The same events fit on 42 segments.

@@ -9,17 +9,33 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ActiveRunsTest extends GroupFixture {
   @Test
   void openRunsWithoutEventsAddLittleToATick() {
     put(0, 0);
-    long aloneNs = cpuOfTicksNs();
+    long aloneNs = cpuOfTicksNs(50_000);
     for (long run = RUN + 1; run <= 2_048; run++) {
       propose(new Command.Configure(new RunConfig(run, SETTINGS, 1, 0, 1, false, List.of())));
     }
 
-    assertThat(cpuOfTicksNs()).isLessThan(10 * aloneNs);
+    assertThat(cpuOfTicksNs(50_000)).isLessThan(10 * aloneNs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/runs-with-events-slow-every-tick.md",
+      withExceptions = AssertionError.class)
+  void norDoRunsWhoseEventsOnlyWait() {
+    put(0, 0);
+    long aloneNs = cpuOfTicksNs(50_000) / 10;
+    for (long run = RUN + 1; run <= 2_048; run++) {
+      propose(new Command.Configure(new RunConfig(run, SETTINGS, 1, 0, 1, false, List.of())));
+      propose(new Command.Put(run, fragment(0, 0, "").table()));
+    }
+
+    assertThat(cpuOfTicksNs(5_000)).isLessThan(10 * aloneNs);
   }
 
   @Test
@@ -46,10 +62,10 @@ class ActiveRunsTest extends GroupFixture {
     return machine.queries().footprint().heldBytes();
   }
 
-  private long cpuOfTicksNs() {
+  private long cpuOfTicksNs(int ticks) {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNs = threads.getCurrentThreadCpuTime();
-    for (int tick = 0; tick < 50_000; tick++) {
+    for (int tick = 0; tick < ticks; tick++) {
       timers.due(Long.MAX_VALUE, 1000);
       machine.queries().heldEvents();
       machine.queries().unheldEvents();

@@ -31,7 +31,7 @@ class LargeResultsScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "A group's reserve for a stage holds one such result",
+      value = "journal/bugs/large-results-drain-slowly.md",
       withExceptions = AssertionError.class)
   void aFullBufferDrainsAtLeastAThirdAsFastAsOneWithRoom() {
     assertThat(drainMs(true)).isLessThan(3 * drainMs(false));
