@@ -69,11 +69,11 @@ class WorkerQueueTest {
   void workersThatHaveCaughtUpYieldAgainOnlyToANewBurst() {
     putsWaitMs = 5 * Load.FULL_MS;
     eventsClaimedOfOneATick(10);
-    pass(2_000);
+    passWithoutClaims(2_000);
     assertThat(eventsClaimedOfOneATick(4)).isGreaterThanOrEqualTo(4 * Ticks.PER_SECOND);
 
     putsWaitMs = 0;
-    pass(2_000);
+    passWithoutClaims(2_000);
     putsWaitMs = 5 * Load.FULL_MS;
     assertThat(eventsClaimedOfOneATick(4)).isZero();
   }
@@ -154,6 +154,13 @@ class WorkerQueueTest {
 
   private void claim(int bytes) {
     queue.submit(session, () -> delivering.add(queue.deliver(bytes, reply -> {})), refusals::add);
+  }
+
+  /** The claims that were still waiting end, and count no more. */
+  private void passWithoutClaims(int durationMs) {
+    pass(durationMs);
+    delivering.forEach(delivery -> delivery.accept(Refusals.NO_ROOM));
+    delivering.clear();
   }
 
   private void pass(int durationMs) {
