@@ -21,7 +21,7 @@ Until 0.13.0 a full group had one reserve for each stage, less all results in th
 1. A run that has room for new events has room for results.
 2. Otherwise the backlog may take a quarter of the group's part of the room above the last reserve. Each stuck run so leaves most of that to the next.
    At its share a run also gets no more than a sixteenth of its payloads and results, or 34 KiB if that is more.
-3. Failing that, a result borrows from its stage's reserve, if the backlog is within 34 KiB, or within 17 KiB beside other runs. The reserve has 17 KiB for each run with events in the group, counted as two to eight. Nothing is lent for a held stage.
+3. Failing that, a result borrows from its stage's reserve of 34 KiB, if the backlog is within that, or within half of it beside other runs. Nothing is lent for a held stage.
    The entry says which results borrow, and the event owes the reserve until its result is replaced or deleted. Every replica sets aside what is not lent.
 4. A verdict without room waits. But it *gives way*, and gets `FULL` at once, if another run has events for the same workers, has lately had some, or has room for new ones. So it does after a minute in which its stage has had only refusals, since a run that has ended in this group may have events in others.
    A loop that serves several runs then gives the event back.

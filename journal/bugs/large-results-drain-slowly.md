@@ -10,7 +10,7 @@ Meanwhile: obey the busy signal.
 
 **How it showed.** Three nodes of 128M were full of 3,040 events of 24 KB. Each passed three stages with results of 16 KiB, and was kept. With one worker a stage, they drained at about 2.5 events a second for the 80 s that were watched.
 
-**Likely cause.** A run's part of a group's reserve holds one such result. The other verdicts get `FULL` until that event has moved on.
+**Likely cause.** A group's reserve for a stage holds one such result. The other verdicts get `FULL` until that event has moved on.
 
 **Tried.** A full group now gives results [a part of the room above its last reserve](../room-for-results.md). On three nodes of 128M, 1,810 events of 40 KB then passed three such stages in 37 s.
 The test still fails. Its buffer is full of another run, so the drain frees no room, and only a few results are under way at a time.

@@ -80,8 +80,7 @@ final class PutRoom {
 
   /** An index that the credit covers is counted there. */
   private Room roomFor(int entryBytes, Room index) {
-    Room entry =
-        new Room(space.takenByEntryBytes(entryBytes), 0).plus(owner.reserveForEventOf(run));
+    Room entry = new Room(space.takenByEntryBytes(entryBytes), 0);
     return index.heapBytes() <= health.indexCreditBytes() ? entry : entry.plus(index);
   }
 

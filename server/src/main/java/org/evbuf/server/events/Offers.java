@@ -55,7 +55,6 @@ public final class Offers {
   }
 
   final Run run;
-  private final ResultRoom results;
   private final IntToLongFunction diskBytesOfLength;
   private final int maxUnbegun;
   private final NavigableMap<Long, OfEvent> byEvent = new TreeMap<>(Long::compareUnsigned);
@@ -70,7 +69,6 @@ public final class Offers {
   public Offers(
       EventMachine machine, long run, IntToLongFunction diskBytesOfLength, int stepEvents) {
     this.run = Objects.requireNonNull(machine.index.runs.active(run));
-    results = machine.resultRoom();
     this.diskBytesOfLength = diskBytesOfLength;
     maxUnbegun = this.run.fewerIfWide(stepEvents);
   }
@@ -182,11 +180,7 @@ public final class Offers {
   /** What it takes to build a covered event. */
   public Room roomFor(long event) {
     Room fragments = new Room(offeredBytes(event), 0);
-    return begun(event)
-        ? fragments
-        : fragments
-            .plus(roomToBegin(run.config().settings()))
-            .plus(results.roomForEventOf(run.number));
+    return begun(event) ? fragments : fragments.plus(roomToBegin(run.config().settings()));
   }
 
   /** What an event's index takes. */

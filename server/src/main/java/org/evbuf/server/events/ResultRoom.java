@@ -2,12 +2,9 @@ package org.evbuf.server.events;
 
 import java.util.Objects;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Stages;
-import org.evbuf.server.store.Room;
-import org.evbuf.server.store.Space;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *       within a part of the room that is left. Only a result's end lowers that, wherever a
  *       quarantine or a kept span moves its event, and it counts against no other run.
  *   <li>With nothing left, a stage with a small backlog <em>borrows</em> from a reserve that every
- *       replica has set aside, with a part for each of a few runs. The event owes that reserve
- *       until the result ends.
+ *       replica has set aside. The event owes that reserve until the result ends.
  * </ol>
  *
  * <p>Archivers need no room. Once the later stages are empty, a stage has no backlog and all its
@@ -34,12 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class ResultRoom {
   /** At its share, a run's backlog may be this much smaller than all that it holds. */
   private static final int HELD_PER_BACKLOG = 16;
-
-  /** A stage's reserve has a part for each run that has events here, within these bounds. */
-  private static final int LEAST_PARTS = 2;
-
-  /** Thousands of tiny runs would otherwise fill a node with reserves. */
-  private static final int MOST_PARTS = 8;
 
   /** A stage that has had only refusals for so long waits for more than an archiver's next file. */
   private static final int STUCK_MS = 60_000;
@@ -154,19 +144,12 @@ public final class ResultRoom {
     return Math.max(reserveBytes, (run.payloadBytes + run.results.bytes()) / HELD_PER_BACKLOG);
   }
 
-  /** Beside other runs, one gets only its own part, since its results may stay for good. */
+  /** Beside other runs, one gets half of it, since its results may stay for good. */
   private boolean fitsReserve(Run run, int stage, long bytes) {
-    long owedBytes =
-        Math.max(run.results.backlogBytes(stage), run.results.owedBytes(stage)) + bytes;
-    long takenBytes = lentBytes(stage) + bookedLoanBytes[stage] + bytes;
-    return owedBytes <= partOf(reserveBytes)
-        ? takenBytes <= MOST_PARTS * partOf(reserveBytes)
-        : index.active.inUse().size() == 1 && Math.max(owedBytes, takenBytes) <= reserveBytes;
-  }
-
-  /** It holds the largest result. */
-  private static long partOf(int reserveBytes) {
-    return reserveBytes / LEAST_PARTS;
+    long backlogBytes = run.results.backlogBytes(stage);
+    int mostBytes = index.active.inUse().size() == 1 ? reserveBytes : reserveBytes / 2;
+    return (backlogBytes == 0 || backlogBytes + bytes <= mostBytes)
+        && lentBytes(stage) + bookedLoanBytes[stage] + bytes <= reserveBytes;
   }
 
   private long lentBytes(int stage) {
@@ -181,35 +164,9 @@ public final class ResultRoom {
   public long unlentBytes(int reserveBytes) {
     long bytes = 0;
     for (int stage = 0; stage < index.active.mostFilterStages(); stage++) {
-      long lentBytes = lentBytes(stage);
-      long partsBytes = 0;
-      for (Run run : index.active.inUse()) {
-        if (run.events.heldCount() > 0 && stage < run.stages().filters()) {
-          partsBytes += Math.max(0, partOf(reserveBytes) - run.results.owedBytes(stage));
-        }
-      }
-      long leftBytes = Math.min(partsBytes, MOST_PARTS * partOf(reserveBytes) - lentBytes);
-      bytes += Math.max(0, Math.max(leftBytes, reserveBytes - lentBytes));
+      bytes += Math.max(0, reserveBytes - lentBytes(stage));
     }
     return bytes;
-  }
-
-  /** The most that the reserves grow by as an event of the run begins. Only a first one pays. */
-  public long growthForEventOf(long number, int reserveBytes) {
-    Run run = index.runs.active(number);
-    if (run != null && run.events.heldCount() > 0) {
-      return 0;
-    }
-    int stages = run == null ? Stages.MOST_FILTERS : run.stages().filters();
-    boolean hasItsPart =
-        index.active.all().size() + (run == null ? 1 : 0) <= LEAST_PARTS
-            && IntStream.range(0, stages).allMatch(stage -> lentBytes(stage) == 0);
-    return hasItsPart ? 0 : stages * partOf(reserveBytes);
-  }
-
-  /** What that takes of a node, for an owner. */
-  public Room roomForEventOf(long number) {
-    return new Room(Space.takenByIndexBytes(growthForEventOf(number, reserveBytes)), 0);
   }
 
   private boolean fits(Run run, int stage, long bytes) {

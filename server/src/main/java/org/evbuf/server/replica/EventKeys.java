@@ -31,10 +31,6 @@ final class EventKeys {
     return true;
   }
 
-  boolean hasAnyOf(long run) {
-    return wordsByRun.containsKey(run);
-  }
-
   boolean contains(long run, long event) {
     return (around(run, event) & (1L << event)) != 0;
   }

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.LongUnaryOperator;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
@@ -36,7 +35,6 @@ final class IndexGrowth {
   private record Counted(byte[] encoded, @Nullable Stamped decoded, Share share) {}
 
   private final Queries state;
-  private final LongUnaryOperator reserveGrowth;
 
   private final Deque<Counted> entries = new ArrayDeque<>();
 
@@ -48,10 +46,8 @@ final class IndexGrowth {
 
   private long bytes;
 
-  /** {@code reserveGrowth} is what a run's next event adds to the reserves for results. */
-  IndexGrowth(Queries state, LongUnaryOperator reserveGrowth) {
+  IndexGrowth(Queries state) {
     this.state = state;
-    this.reserveGrowth = reserveGrowth;
   }
 
   long bytes() {
@@ -86,7 +82,6 @@ final class IndexGrowth {
   }
 
   private Share shareOfPut(long run, FragmentTable rows) {
-    long reserveBytes = beginning.hasAnyOf(run) ? 0 : reserveGrowth.applyAsLong(run);
     LongList events = new LongArrayList();
     long previous = 0;
     long counted = 0;
@@ -108,7 +103,7 @@ final class IndexGrowth {
         config == null
             ? ofNewRuns.getOrDefault(run, Footprint.ofSavedEvent(Limits.MAX_SUBDETECTORS))
             : Footprint.ofSavedEvent(config.settings());
-    return new Share(events.size() * eachBytes + reserveBytes, run, events);
+    return new Share(events.size() * eachBytes, run, events);
   }
 
   private static Share shareOfActions(

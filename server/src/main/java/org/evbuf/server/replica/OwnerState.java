@@ -225,11 +225,6 @@ public final class OwnerState {
     return replica.events().resultRoom();
   }
 
-  /** See {@link ResultRoom#roomForEventOf}. */
-  public Room reserveForEventOf(long run) {
-    return replica.events().resultRoom().roomForEventOf(run);
-  }
-
   /** A result of the run has found room. */
   public void onResultBooked(long run, int bytes) {
     RunConfig config = queries().config(run);

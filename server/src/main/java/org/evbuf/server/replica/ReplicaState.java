@@ -130,10 +130,7 @@ public final class ReplicaState<M extends StateMachine> {
 
   private @Nullable IndexGrowth growthOf(RaftLog<StoredEntry> log) {
     if (growth == null && machine instanceof EventMachine events) {
-      growth =
-          new IndexGrowth(
-              events.queries(),
-              run -> events.resultRoom().growthForEventOf(run, resultReserveBytes));
+      growth = new IndexGrowth(events.queries());
       for (StoredEntry entry : log.between(log.commit(), log.lastIndex())) {
         growth.add(entry.command);
       }

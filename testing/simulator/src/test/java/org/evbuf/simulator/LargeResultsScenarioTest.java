@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class LargeResultsScenarioTest {
   private static final Layout LAYOUT = Layout.of(3, 1);
-  private static final byte[] RESULT = new byte[LAYOUT.sizes().resultReserveBytes() / 2 - 64];
+  private static final byte[] RESULT = new byte[LAYOUT.sizes().resultReserveBytes() / 2];
   private static final long CLOGGED_RUN = RUN + 1;
   private static final int EVENTS = 100;
   private static final int SLOTS = 8;

@@ -193,29 +193,13 @@ class StuckRunsScenarioTest {
   }
 
   @Test
-  void theLastReserveHasRoomForTheFirstResultsOfEightRuns() {
-    demandRoomForEachFirstResult(10, 8);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "journal/bugs/stuck-runs-can-owe-a-whole-reserve.md",
       withExceptions = AssertionError.class)
   void theLastReserveHasRoomForEachRunsFirstResult() {
-    demandRoomForEachFirstResult(0, 30);
-  }
-
-  /** The held runs come first, and take all the room but the reserves. */
-  private void demandRoomForEachFirstResult(int heldRuns, int stuckRuns) {
-    int runs = heldRuns + stuckRuns;
     start(RunSettings.of(9).withRangeWidth(1));
-    for (long run = OTHER; run < OTHER + runs; run++) {
-      buffer.open(
-          run,
-          RunSettings.of(1)
-              .withRangeWidth(1)
-              .withStages(STAGES)
-              .withHold("b", run < OTHER + heldRuns));
+    for (long run = OTHER; run < OTHER + 30; run++) {
+      buffer.open(run, RunSettings.of(1).withRangeWidth(1).withStages(STAGES));
       putSmall(run, 12, 1);
     }
     buffer.clog(RUN, 0);
@@ -226,15 +210,13 @@ class StuckRunsScenarioTest {
       }
     }
 
-    for (long run = OTHER; run < OTHER + runs; run++) {
+    for (long run = OTHER; run < OTHER + 30; run++) {
       List<Answer> answers = new ArrayList<>();
       for (int event = 0; event < 12; event++) {
         answers.add(pass(claim(run).get(0), 950));
         scenario.pass(200);
       }
-      if (run >= OTHER + heldRuns) {
-        assertThat(answers).as("run %d", run).contains(Answer.OK);
-      }
+      assertThat(answers).as("run %d", run).contains(Answer.OK);
     }
   }
 
