@@ -1,7 +1,7 @@
 package org.evbuf.server.capacity;
 
 import java.util.Map;
-import org.evbuf.server.session.LateReadouts;
+import org.evbuf.server.metrics.LateReadouts;
 import org.evbuf.server.store.Room;
 
 /**

@@ -6,9 +6,10 @@ import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.LagSource;
 
 /** One client's link, with the calls that it has under way. */
-public final class ClientSession {
+public final class ClientSession implements LagSource {
   private static final int MAX_WAITING_CALLS = 4096;
 
   public final TransitDelay transit = new TransitDelay();
@@ -50,7 +51,8 @@ public final class ClientSession {
     replies.send(link, Response.UNASKED, new Reply.Done());
   }
 
-  void askForLag() {
+  @Override
+  public void askForLag() {
     owesItsLag = true;
     announce(new Reply.RollCall());
   }
@@ -60,12 +62,13 @@ public final class ClientSession {
     this.lagMs = lagMs;
   }
 
-  boolean owesItsLag() {
+  @Override
+  public boolean owesItsLag() {
     return owesItsLag;
   }
 
-  /** 0 if it wasn't asked. */
-  int takeLagMs() {
+  @Override
+  public int takeLagMs() {
     int answerMs = lagMs;
     lagMs = 0;
     return answerMs;
@@ -116,6 +119,7 @@ public final class ClientSession {
     closed = true;
   }
 
+  @Override
   public boolean closed() {
     return closed;
   }

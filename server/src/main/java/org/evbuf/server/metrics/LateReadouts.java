@@ -1,4 +1,4 @@
-package org.evbuf.server.session;
+package org.evbuf.server.metrics;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.store.Room;
+import org.evbuf.server.support.LagSource;
 
 /**
  * Estimates what has been triggered and has yet to get here. A node can't tell a readout that has
@@ -112,7 +113,7 @@ public final class LateReadouts {
     }
   }
 
-  private final Map<ClientSession, Readout> readouts = new LinkedHashMap<>();
+  private final Map<LagSource, Readout> readouts = new LinkedHashMap<>();
   private final BooleanSupplier anyNeighbourHearsAll;
   private long tickedMs;
   private boolean hearsAll;
@@ -122,7 +123,7 @@ public final class LateReadouts {
   }
 
   /** The readout's fragments have entered the log, and will take so much room. */
-  public void onPut(ClientSession session, Request.Put put, Room taken, long nowMs) {
+  public void onPut(LagSource session, Request.Put put, Room taken, long nowMs) {
     Readout readout = readouts.computeIfAbsent(session, first -> new Readout(nowMs));
     if (readout.names.size() >= MOST_NAMES) {
       readout.names.clear();
@@ -155,7 +156,7 @@ public final class LateReadouts {
             session.askForLag();
           }
         });
-    readouts.keySet().removeIf(ClientSession::closed);
+    readouts.keySet().removeIf(LagSource::closed);
     judgeSilences();
     readouts.values().removeIf(Readout::isGone);
   }
