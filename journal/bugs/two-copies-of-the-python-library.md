@@ -11,8 +11,10 @@ On a cluster with Python 3.11, 25 of 50 fragments were saved and none was report
 
 **Cause.** Each copy knew only its own writers, but a process has one end. The later copy replaced the earlier one's step before `os._exit`, and the first to see SIGTERM's mark cleared it and ended the process.
 
-**Fix.** All copies keep their open writers in one set, so whichever meets the end closes them all.
+**Fix.** The copy that hears SIGTERM closes the writers of all. At any other end, each closes its own.
 
-**Cost.** Two attributes on `sys`, and three private methods that later versions must keep. A copy of 0.15.0 or earlier takes no part.
+**What failed.** At first all copies shared one set of writers. A tester, a model, found that a later copy then closed the first one's before the program's exit functions had put (`test_a_later_copy_of_the_library_leaves_the_writer_to_exit_functions`).
+
+**Cost.** An attribute on `sys`, which later versions must keep. A copy of 0.15.0 or earlier takes no part.
 
 **Tests.** In `test_ending.py`, `test_a_terminated_child_whose_second_copy_has_the_fragment` failed before. `test_a_child_with_writers_from_two_copies_of_the_library` has a child that returns.

@@ -144,6 +144,15 @@ print("ended with", child.exitcode, file=sys.stderr)
 """
         self.assert_child_closes(program, "CONFLICT event 5.*ended with 0")
 
+    def test_a_later_copy_of_the_library_leaves_the_writer_to_exit_functions(self) -> None:
+        self.assert_loss_is_printed("""
+import atexit
+atexit.register(put, new_writer())
+for name in [name for name in sys.modules if name.startswith("evbuf")]:
+    del sys.modules[name]
+import evbuf
+""")
+
     def test_a_terminated_child_whose_second_copy_has_the_fragment(self) -> None:
         self.assert_child_closes("""
 def read_out():

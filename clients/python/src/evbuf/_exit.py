@@ -22,7 +22,7 @@ from evbuf._wakeup import Wakeup
 _AFTER_PROGRAMS_FINALIZERS = -1000
 _EXIT_THREAD = "evbuf-exit"
 
-_PASSED: threading.Event = vars(sys).setdefault("_evbuf_end_has_passed", threading.Event())
+_PASSED = threading.Event()
 
 
 class Closer:
@@ -79,9 +79,7 @@ class Closer:
         self._changed.notify_all()
 
 
-# A process has one end, so all copies of the library in it share these. A copy of another version
-# may call their `begin`, `wait` and `abandon`.
-_CLOSERS: set[Closer] = vars(sys).setdefault("_evbuf_closers", set())
+_CLOSERS: set[Closer] = set()
 
 
 class _Backstop:
@@ -182,6 +180,22 @@ def _programs_threads() -> list[threading.Thread]:
     ]
 
 
+def _close_own() -> None:
+    _PASSED.set()
+    closers = _CLOSERS.copy()
+    for closer in closers:
+        closer.begin()
+    if closers and on_main_thread():
+        _abandon_on_ctrl_c()
+    for closer in closers:
+        closer.wait()
+
+
+# Only one copy of the library in a process hears SIGTERM, so it closes the others' writers too.
+_COPIES: list[Callable[[], None]] = vars(sys).setdefault("_evbuf_copies", [])
+_COPIES.append(_close_own)
+
+
 @atexit.register
 def _close_all() -> None:
     """Registered at import, so the program's later exit functions run first, and may put.
@@ -190,15 +204,11 @@ def _close_all() -> None:
     """
     while True:
         try:
-            _PASSED.set()
-            closers = _CLOSERS.copy()
-            for closer in closers:
-                closer.begin()
-            if closers and on_main_thread():
-                _abandon_on_ctrl_c()
-            for closer in closers:
-                closer.wait()
-            _termination.die_if_terminated()
+            _close_own()
+            if _termination.is_terminated():
+                for close in _COPIES:
+                    close()
+                _termination.die_if_terminated()
             return
         except (KeyboardInterrupt, SystemExit):
             pass

@@ -43,6 +43,10 @@ def is_guarded() -> bool:
     return _guard is not None and signal.getsignal(SIGTERM) == _guard.handle
 
 
+def is_terminated() -> bool:
+    return _guard is not None and _guard.terminated
+
+
 def die_if_terminated() -> None:
     if _guard and _guard.terminated:
         _guard.die()
