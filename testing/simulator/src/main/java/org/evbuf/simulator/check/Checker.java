@@ -455,8 +455,7 @@ public final class Checker {
       } else if (answer != Answer.UNKNOWN) {
         event.require(
             answer == Answer.NO_MAJORITY || answer == Answer.FULL, "%s got %s", kind, answer);
-        if (answer == Answer.FULL
-            && !(needsRoom && run(event.run).wasFullSince(sentMs, lastFullMs))) {
+        if (answer == Answer.FULL && !needsRoom) {
           refusals.onFull(event, kind, sentMs);
         }
         lease.onRefused(kind);

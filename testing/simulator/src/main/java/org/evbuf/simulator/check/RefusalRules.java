@@ -108,14 +108,11 @@ public final class RefusalRules {
     }
   }
 
-  /** For an action that needs no room, or had it. */
+  /** For an action that needs no room. */
   void onFull(EventHistory event, Action.Kind kind, long sentMs) {
     if (enforced && !overload.mayHaveHeldUp(sentMs)) {
       throw new Violation(
-          Violation.Rule.EVERY_EVENT_FINISHES,
-          "%s: %s got FULL with room, and in no overload",
-          event,
-          kind);
+          Violation.Rule.EVERY_EVENT_FINISHES, "%s: %s got FULL in no overload", event, kind);
     }
   }
 }

@@ -72,7 +72,7 @@ final class RunHistory {
   }
 
   /** Whether a node, or this run's share of one, has shown 85% since about then. */
-  boolean wasFullSince(long sinceMs, long nodeLastFullMs) {
+  private boolean wasFullSince(long sinceMs, long nodeLastFullMs) {
     return Math.max(nodeLastFullMs, shareLastFullMs) >= sinceMs - STALE_FILL_MS;
   }
 
