@@ -19,14 +19,14 @@ A limit came back unless a replaced rule explains it. "Read" marks a verdict tha
 | Python's endings | They passed for a limit | [An open bug](bugs/odd-endings-of-python-lose-the-buffer.md) with an expected failure. [One is fixed](bugs/two-copies-of-the-python-library.md) |
 | C++'s `close` in a handler, `AnchoredFileTest`, `LateOrdersTest`, `ReplayTest`, `MovingFilesTest` | Each old form demands what a limit's proof rules out | Left. The proofs hold |
 | A real archiver's claims on a slow link | Its pacer moved into the client, where `SlowLinkTest` has the same limit | **Not restored.** No test has both together |
-| 300 seeds try about 210 small clusters | | **Not restored.** Of 430 seeds at `636ccb28`, seed 336 stalls with two stuck runs, like [a bug that was open](bugs/stuck-runs-can-owe-a-whole-reserve.md) |
+| 300 seeds try about 210 small clusters | | **Not restored.** Of 430 seeds at `636ccb28`, seed 336 stalls with two stuck runs, like [a bug that was open](bugs/stuck-runs-can-owe-a-whole-reserve.md). After its fix, over 300 seeds from 300 on showed no such stall |
 
 ## The checkers' excuses
 
 | Excuse | Outcome |
 |---|---|
 | `SPACE`, for good once anything had shown 85% | **Tightened.** That must have been since about when the event began, and the event must be as old as `--full-after`. `TIMED_OUT` now needs its age too |
-| `FULL` for any keep or pass | **Tightened.** It needs an overload, or a node or share at 85% since about when it was sent |
+| `FULL` for any keep or pass | Tried, and undone. A rule that asked for a node or share at 85% failed 2 of about 650 seeds. In seed 635 of `ebb67d83` a node at 68% had no credit. In seed 421 an owner took a run to be at its share in a burst, though no gauge showed that. Whether those refusals were needed was not traced |
 | `HeadStartRule` checked no starvation | **Tightened,** for runs without a head start too |
 | It skips runs with `--claim-after` | Tried, and left. Seed 417 showed an event that was passed 51 ms after its time. It returns to its queue by a log entry, whose commit no client sees. Likewise, by seed 55, an event's age begins before its entry is applied |
 | An archiver's last claim before a span | **Tightened:** not if its own action is known to have ended it |
@@ -37,7 +37,7 @@ A limit came back unless a replaced rule explains it. "Read" marks a verdict tha
 | The audit's `SPAN` rule | Run against [the bug that its first form missed](bugs/span-misses-events-that-an-archiver-holds.md), planted again. It caught two such events in 120 s |
 | The audit bounds only some stalls | Left. The promises set no bound on those waits |
 
-None of the tighter rules has found a bug, and no planted bug was tried against them.
+None of the tighter rules has found a bug, and no new bug was planted for them.
 
 ## Tests that failed now and then
 
@@ -48,7 +48,7 @@ None of the tighter rules has found a bug, and no planted bug was tried against 
 | `LibrariesTest.aTriggerThatObeys...` | A pause of the JVM that held nodes and gateway, which is inferred | The test is gone. The cause is [an open bug](bugs/lagging-readout-outruns-the-signal.md), with a test that always fails |
 | `RealSizesTest.aLoneReadout...` | Starved nodes hold elections, which is [an open bug](bugs/starved-full-buffer-answers-unknown.md) | Left as strict, so it can still fail on crowded cores |
 | `OverloadModelTest` | [An open bug](bugs/overload-sometimes-finishes-less.md) | Not traced |
-| The audit's `LAG_NODE` just after `CUT_PAIR` | Starvation is likely, as a node reported syncs of 193 ms on a file in memory | Not traced. The machine was too crowded to tell a stall from starvation |
+| The audit's `LAG_NODE` just after `CUT_PAIR` | Starvation is likely, as a node reported syncs of 193 ms on a file in memory | Not repeated: seed 64 passed 200 s of just those two faults, on a crowded machine. So the cause stays unproved |
 | The benchmark's ports | [Nothing held them](bugs/benchmarks-take-the-same-ports.md) | **Fixed** |
 | `RestartSafetyTest` missed its bug | Any other obstacle passed for the late copy | **Mended:** it repeats such a round. It failed in the one run without the check for late copies |
 
