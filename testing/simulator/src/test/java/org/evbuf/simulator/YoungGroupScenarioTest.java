@@ -133,6 +133,10 @@ class YoungGroupScenarioTest {
     mute.onHalfDead(Sickness.DATA_LINKS_FROM.afflict(mute, scenario.simulation.network()), true);
     drain(behind.report().id(), false);
     passUntil(() -> replicaAt(mute).lastIndex() > replicaAt(behind).lastIndex());
+    // Or it would concede that tail, as an owner that has resigned.
+    scenario.pass(100);
+    mute.kill();
+    mute.start();
 
     late.start();
     scenario.pass(30_000);
