@@ -484,3 +484,26 @@ The verdicts are by the testers of the fixes, models that didn't write the chang
 | `OverloadModelTest` | One seed of eight began to fail, and is now expected to | The test is right, and shows [an open bug](bugs/overload-sometimes-finishes-less.md). At the checker's demand, that seed still has a floor |
 | `LostPayloadScenarioTest.aVoterWhoseReadsHang...` | The rot comes while the holders are down, as they had mended each other from their caches | The test was wrong, and its assertions stay. It no longer covers reads that begin to hang in a running voter |
 | `StoppedBufferScenarioTest.eventsThatEachLackMore...` | Its farm took one group's events in each round of 8 s, which came to 25.5 s against a limit of 25 | Probably wrong. A first change claimed before the clock started, and was weaker. The farm now claims until empty within each timed round, as the checker asked. **Checked for 0.16.0: not justified.** Run again, the old form has rounds of 1.5 s, its farm has nothing left to claim, and the buffer stands still for over 100 s. The change hid [a bug](bugs/event-that-outgrows-the-last-reserve.md), which `OutgrownReserveScenarioTest` now shows |
+
+## In 0.16.0
+
+The verdicts are by models that didn't write the changes. The first rows are by the testers of the fixes.
+
+| Test | Verdict |
+|---|---|
+| `LostPayloadScenarioTest`, `YoungGroupScenarioTest` in eea9cc3e, `RecoveryTest`, `StoredRulingsTest` | Justified, and as strict |
+| `GuestsTest`, `StandInsTest`, `SlowUplinkScenarioTest`, `StuckRunsScenarioTest`, `LargeResultsScenarioTest`, `TokenRulesTest`, the monitor's `ModelCluster`, `NextLoopTest`, `ManifestTest` | As strict |
+| `CutLinkScenarioTest`, `OverloadModelTest`, `ShareScenarioTest` | Stricter |
+| `ClockStepScenarioTest`, which replaces `ClockStepTest` | Stricter, but for 13 s of slack |
+
+Another model read the other changes that removed a line of a test, through 50d1fd1c. It ran none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `YoungGroupScenarioTest`, 50d1fd1c | The half-dead witness restarts before the late voter returns | Justified: an owner that has resigned now concedes its tail, so the old set-up missed the case. Every assertion stays, and they prove that the case is met. The old set-up's unaided recovery is not asserted here |
+| `LostPayloadScenarioTest.aVoterWhoseLastWord...` | Larger events push the value out of the cache, and it waits 20 s, not 30 | Justified, with the same assertions. It still depends on the times of the scrub's passes |
+| `BatchWriterTest`, `ForgottenRulingScenarioTest`, `UnreachableOwnerScenarioTest`, `StoppedPartnerScenarioTest`, `SignalsLeadScenarioTest`, `WholeOutageScenarioTest` | Expected failures must pass | Stricter, with the same faults |
+| `ReturnScenarioTest`, `LateCopyRoomScenarioTest`, `ActiveRunsTest`, `StoredDataTest` | Added assertions or cases | Stricter |
+| `AdminDeadlineTest`, `RemoteLoopTest`, `BlameTest`, `DiagnosisTest`, `HandshakeTest`, `FillWarningTest`, `NodeLivenessTest`, `SimNode`, `JudgedSlot` | New arguments and versions | As strict |
+
+That model's [own changes](loosened-tests.md) restore limits and tighten rules. **Nobody has checked them.**
