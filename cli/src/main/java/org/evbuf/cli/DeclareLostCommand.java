@@ -55,9 +55,10 @@ final class DeclareLostCommand extends ClientCommand {
 
   /**
    * The oldest identity at an address that is still looked for: a newer one has replaced it. An
-   * order that is repeated must not go on to that one.
+   * order that is repeated must not go on to that one. If none is, the status may warn of one that
+   * was shut out.
    */
-  private static ClusterMap.Node meant(List<ClusterMap.Node> identities) {
+  static ClusterMap.Node meant(List<ClusterMap.Node> identities) {
     ClusterMap.Node node =
         identities.stream().reduce((older, newer) -> older.retired() ? newer : older).orElseThrow();
     if (!node.lost() && identities.stream().anyMatch(ClusterMap.Node::lost)) {
@@ -65,7 +66,9 @@ final class DeclareLostCommand extends ClientCommand {
           "an earlier disk at %s has been declared lost, so nothing was done. If the node that replaced it is lost too, name it by its id, %s"
               .formatted(node.address(), Values.id(node.id())));
     }
-    return node;
+    return node.retired()
+        ? identities.stream().filter(ClusterMap.Node::missedSalvage).findFirst().orElse(node)
+        : node;
   }
 
   private void declare(Admin admin, List<ClusterMap.Node> nodes) {

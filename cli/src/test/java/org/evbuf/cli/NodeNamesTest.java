@@ -51,6 +51,14 @@ class NodeNamesTest {
     assertThat(NodeNames.of(map, List.of("b", "e"))).containsExactly("b", "b:2");
   }
 
+  @Test
+  void toDeclareAnAddressLostMeansTheShutOutDiskThatWasMovedThere() {
+    ClusterMap.Node moved = new ClusterMap.Node(1, "a:1", "d", false).shutOut();
+    ClusterMap.Node lost = new ClusterMap.Node(2, "a:1", "d", false).declaredLost();
+
+    assertThat(DeclareLostCommand.meant(List.of(moved, lost))).isEqualTo(moved);
+  }
+
   private static ClusterMap mapOf(ClusterMap.Node... nodes) {
     return new ClusterMap(
         1, 1, new ClusterMap.Shape(1, 1, 1), List.of(nodes), List.of(), List.of(), List.of());

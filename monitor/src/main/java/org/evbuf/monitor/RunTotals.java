@@ -118,7 +118,7 @@ final class RunTotals {
         stuck,
         total.archivingFailed(),
         record.leftOut().stream()
-            .filter(span -> span.covers(LAST_EVENT) || span.covers(total.highestEvent()))
+            .filter(span -> span.covers(LAST_EVENT) || goesOn(span, total))
             .map(RunRecord.LeftOut::subdetector)
             .distinct()
             .sorted()
@@ -153,6 +153,12 @@ final class RunTotals {
         total.filtering().backlogs().stream()
             .map(each -> backlogOf(record.settings().stages(), each))
             .toList());
+  }
+
+  /** A put-back from the next event leaves a span that reaches up to that, and spacings vary. */
+  private static boolean goesOn(RunRecord.LeftOut span, NodeReport.Run total) {
+    long ahead = Math.max(1, 2 * total.spacing().roundedSpacing());
+    return span.covers(total.highestEvent()) && span.covers(total.highestEvent() + ahead);
   }
 
   private static Summary.Backlog backlogOf(Stages stages, NodeReport.Backlog total) {

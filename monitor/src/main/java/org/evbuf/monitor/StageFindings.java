@@ -14,6 +14,9 @@ final class StageFindings {
   private static final String ARCHIVE = "archive";
   private static final long UNARCHIVED_AFTER_MS = 30_000;
 
+  /** Fewer may be bad events that healthy workers have left over, and that go into quarantine. */
+  private static final int LEAST_FAILING = 10;
+
   /** A worker waits between its failures. One that has claimed nothing for longer is gone. */
   private static final long FAILING_WORKERS_PAUSE_MS = 30_000;
 
@@ -110,7 +113,7 @@ final class StageFindings {
   private boolean isFailing(Summary.Backlog backlog) {
     return !backlog.stage().equals(ARCHIVE)
         && !backlog.held()
-        && backlog.failing() > 0
+        && backlog.failing() >= LEAST_FAILING
         && backlog.unclaimedMs() < FAILING_WORKERS_PAUSE_MS
         && facts.perSecond().filtered() > 0;
   }

@@ -158,20 +158,22 @@ class DiagnosisTest {
   }
 
   @Test
-  void norIsItUntilTheRunHasPassedTheEndOfTheLeaveOut() {
+  void norIsItUntilTheRunHasReachedTheEndOfTheLeaveOut() {
     cluster.leftOut = List.of(new RunRecord.LeftOut(4, 1000, 5000));
     expect(
         cluster.diagnose(), State.DEGRADED, FLOWING + ", but run 7 goes on without subdetector 4.");
-    cluster.highestEvent = 5001;
+    cluster.highestEvent = 5000;
     assertThat(cluster.diagnose().state()).isEqualTo(State.FLOWING);
   }
 
   @Test
   void workersThatFailOnAStageAreNamedThoughOthersFinishEvents() {
-    cluster.filteringOfRun = withFailingEvents(true);
+    cluster.filteringOfRun = withFailingEvents(2, true);
+    assertThat(cluster.diagnose().findings()).isEmpty();
+    cluster.filteringOfRun = withFailingEvents(1, false);
     assertThat(cluster.diagnose().findings()).isEmpty();
 
-    cluster.filteringOfRun = withFailingEvents(false);
+    cluster.filteringOfRun = withFailingEvents(2, false);
 
     assertThat(cluster.diagnose().findings())
         .singleElement()
@@ -179,8 +181,8 @@ class DiagnosisTest {
         .matches(found -> found.advice().startsWith("Read the logs"));
   }
 
-  private static NodeReport.Filtering withFailingEvents(boolean othersFinish) {
-    var backlog = new NodeReport.Backlog(0, 100, 0, 0, "", 2, othersFinish);
+  private static NodeReport.Filtering withFailingEvents(int perNode, boolean othersFinish) {
+    var backlog = new NodeReport.Backlog(0, 100, 0, 0, "", perNode, othersFinish);
     return new NodeReport.Filtering(0, 0, 0, 0, List.of(backlog));
   }
 

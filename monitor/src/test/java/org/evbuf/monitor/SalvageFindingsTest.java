@@ -59,20 +59,18 @@ class SalvageFindingsTest {
   }
 
   @Test
-  void butNotOnceItWasReplacedThoughItsSuccessorHasGoneToo() {
+  void alsoIfItWasMovedToTheAddressOfALostNodeThatJoinedLater() {
     ClusterStatus status = new ModelCluster(5).status();
     ClusterMap map = status.map();
     List<ClusterMap.Node> nodes = new ArrayList<>(map.nodes());
     nodes.add(new ClusterMap.Node(6, "old:7400", "z", false).shutOut());
-    nodes.add(new ClusterMap.Node(7, "old:7400", "z", true).goneAway());
-    nodes.add(new ClusterMap.Node(8, "older:7400", "z", false).shutOut());
-    nodes.add(new ClusterMap.Node(9, "older:7400", "z", false).declaredLost());
+    nodes.add(new ClusterMap.Node(7, "old:7400", "z", false).declaredLost());
     ClusterMap later =
         new ClusterMap(1, 1, map.shape(), nodes, map.groups(), map.groupLists(), map.runs());
 
     Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(later, 1, status.nodes()), 0));
 
-    assertThat(summary.findings()).isEmpty();
+    assertFinding(summary.findings(), "node old:7400 missed a salvage", "evbuf dump");
   }
 
   @Test

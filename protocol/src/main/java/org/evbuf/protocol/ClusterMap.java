@@ -2,10 +2,11 @@ package org.evbuf.protocol;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
@@ -214,7 +215,7 @@ public record ClusterMap(
       return new Node(id, address, zone, true, true, 0, true);
     }
 
-    /** Whether it was {@link #shutOut}, and no operator has declared it lost since. */
+    /** Whether it was {@link #shutOut}, and has been neither declared lost nor replaced since. */
     public boolean missedSalvage() {
       return lost && away;
     }
@@ -331,16 +332,18 @@ public record ClusterMap(
     return groupLists.get(run.groupList());
   }
 
-  /**
-   * Where the nodes that {@linkplain Node#missedSalvage missed a salvage} were, but for those that
-   * a later disk at their address has replaced, whatever has become of that.
-   */
+  /** Where the nodes that {@linkplain Node#missedSalvage missed a salvage} were. */
   public List<String> shutOutAddresses() {
-    Map<String, Node> holders = new LinkedHashMap<>();
-    nodes.forEach(
-        node ->
-            holders.merge(node.address, node, (older, newer) -> older.retired() ? newer : older));
-    return holders.values().stream().filter(Node::missedSalvage).map(Node::address).toList();
+    Set<String> inUse =
+        nodes.stream()
+            .filter(node -> !node.retired())
+            .map(Node::address)
+            .collect(Collectors.toSet());
+    return nodes.stream()
+        .filter(node -> node.missedSalvage() && !inUse.contains(node.address))
+        .map(Node::address)
+        .distinct()
+        .toList();
   }
 
   /** The groups of the run's stand-ins, by slot; or the homes again, if it has no judges. */

@@ -83,8 +83,19 @@ public final class Planner {
               : old.heardAt(report.address(), report.zone());
       if (!node.equals(old) && edit.nodes().size() < MAX_RECORDS_PER_EDIT) {
         edit.nodes().add(node);
+        if (old == null) {
+          edit.nodes().addAll(shutOutDisksReplacedBy(node, map));
+        }
       }
     }
+  }
+
+  /** The status is to warn of those no more, whatever becomes of the new node. */
+  private static List<Node> shutOutDisksReplacedBy(Node successor, ClusterMap map) {
+    return map.nodes().stream()
+        .filter(node -> node.missedSalvage() && node.address().equals(successor.address()))
+        .map(Node::declaredLost)
+        .toList();
   }
 
   /** A node that gives up an untrusted disk takes a new identity with no operator's word. */

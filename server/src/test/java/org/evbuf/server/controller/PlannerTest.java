@@ -27,6 +27,24 @@ class PlannerTest {
   }
 
   @Test
+  void aShutOutDiskIsGivenUpOnceANewNodeHasItsAddress() {
+    MapEdit salvage = MapEdit.of(cluster.map);
+    salvage.nodes().addAll(List.of(node(5).shutOut(), node(6).shutOut()));
+    cluster.kill(5L, 6L);
+    cluster.commit(salvage);
+
+    cluster.wipe(6);
+    cluster.pass(4);
+    cluster.settle();
+
+    assertThat(cluster.map.nodes())
+        .filteredOn(Node::missedSalvage)
+        .map(Node::id)
+        .containsExactly(5L);
+    assertThat(node(6).lost()).isTrue();
+  }
+
+  @Test
   void aLateReportOfAnEmptiedNodeDoesNotOustItsSuccessor() {
     NodeReport late = cluster.report(node(6), List.of());
     cluster.wipe(6);
