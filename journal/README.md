@@ -23,7 +23,7 @@ These ten decisions shaped the rest. Read them in this order, after [the archite
 Older entries use some older words. Their *deck* is a run's list of groups, and a *seat* is a slot in it. A *beat* is a linger,
 a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/terms.md) has today's.
 
-[The bugs found in and after 0.6.0](bugs/README.md) have an index of their own, and [the fault tests that changed with them](changed-fault-tests.md) a list. [What the fixes cost](cost-of-the-fixes.md) is timed together. All other entries follow, by subject.
+[The bugs found in and after 0.6.0](bugs/README.md) have an index of their own, and [the fault tests that changed with them](changed-fault-tests.md) a list. [Loosened tests](loosened-tests.md) were traced and restored. [What the fixes cost](cost-of-the-fixes.md) is timed together. All other entries follow, by subject.
 
 ## Design
 

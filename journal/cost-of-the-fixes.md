@@ -186,3 +186,25 @@ The same again with `5088eb9b`, which has all of 0.15.0's fixes. Every run was `
 | Repair, s | 10.4, 10.4, 10.4 | 10.5, 10.4, 11.1 |
 
 By those medians the nodes take 4 and 6% more CPU. Neither workload has stand-ins or a gateway, so the changes to rulings, to the gateway and to the C++ writer are not timed.
+
+## 0.16.0 against 0.13.0
+
+In the same way, with `50d1fd1c`. Only the status and the planner changed after it. Every run was `ok`, with no false election. Other tenants took the most CPU during 0.13.0's first run.
+
+| `steady.json` | 0.13.0 | `50d1fd1c` |
+|---|---|---|
+| Server CPU, ms an event | 1.911, 1.538, 1.668 | 1.681, 1.659, 1.628 |
+| Client CPU, ms an event | 1.219, 0.998, 1.084 | 1.081, 1.055, 1.038 |
+| Put wait p99, ms | 10.6, 9.3, 9.8 | 9.6, 9.6, 9.3 |
+| Longest put, ms | 19, 20, 25 | 22, 19, 19 |
+| Ready to claim p99, ms | 9.7, 8.1, 8.5 | 8.5, 8.4, 8.1 |
+
+| `main.json` | 0.13.0 | `50d1fd1c` |
+|---|---|---|
+| Server CPU, ms an event | 2.797, 2.472, 2.642 | 2.753, 2.762, 2.701 |
+| Client CPU, ms an event | 1.695, 1.469, 1.585 | 1.615, 1.609, 1.588 |
+| Put wait p99, ms | 16.8, 13.6, 15.5 | 15.6, 15.9, 15.0 |
+| Longest put, ms | 110, 94, 123 | 116, 118, 108 |
+| Repair, s | 10.2, 10.4, 10.2 | 10.2, 10.4, 10.6 |
+
+By the medians the nodes take 1% less CPU and 4% more. Both lie within 0.13.0's own range. The stand-ins' pledge, runs with shares and the Python worker are not timed.

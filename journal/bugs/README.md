@@ -14,24 +14,19 @@ No program can prevent these. Each file says why.
 |--:|---|
 | 33 | [33. Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
 | 78 | [78. `close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
-| | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
-| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
 | | [A replay fails for events that its run finished long ago, even if filters had them whole](replay-cannot-vouch-for-finished-events.md) |
-| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
-| | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
 | 11 | [11. If a lost node's copies don't fit on the others, new events are refused until they do](11-loss-in-a-full-buffer.md) |
 | 16 | [16. Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) |
 | | [A stock Redis client's bare order acts late if its whole connection was delayed, or if no other order came between](bare-order-has-no-age.md) |
 | | [`--claim-after` is shorter if it is counted from a slow `SAVED`](claim-after-counts-from-arrival.md) |
 | | [C++'s `close` or `flush` can hang in a signal handler](cpp-close-in-a-signal-handler.md) |
 | | [A former majority that reaches no current node saves puts that the cluster never gets](cut-off-majority-serves-after-a-salvage.md) |
-| | [A buffer that is full of half-built events stops if each lacks more than its nodes have left](event-that-outgrows-the-last-reserve.md) |
 | | [A former cluster with most of its nodes, or most of a client's seeds, still serves that client](former-cluster-that-is-mostly-up.md) |
 | | [Whoever has a role's key has all its rights, until the set is replaced](holders-of-a-key-look-alike.md) |
 | | [Once ledgers fill a node, the oldest go before their two hours are over](ledgers-that-fill-a-node-go-early.md) |
 | | [Once finished events' numbers fill a node, a series that lags among them gets `TOO_LATE`](numbers-that-fill-a-node-are-merged.md) |
-| | [Six unusual endings of a Python program lose its writer's unconfirmed fragments](odd-endings-of-python-lose-the-buffer.md) |
 | | [A mover can't tell whether a copier has yet to fill some tables of a file from 0.13.0 or earlier](old-files-have-unchecked-tables.md) |
+| | [If the clocks are set during an outage in which the controller's machines reboot, a run's stopped time is off by that step](only-the-date-spans-a-reboot.md) |
 | | [A node answers `SAVED` for about a second while its file is being overwritten](overwrite-outruns-any-check.md) |
 | | [Quarantine can't tell a farm that breaks on its last events from events that kill it](quarantine-errs-both-ways.md) |
 | | [The list of unclosed writers has one whose close never arrived, lacks news that was never sent, and names only the latest 2,048](record-of-writers-has-bounds.md) |
@@ -39,14 +34,23 @@ No program can prevent these. Each file says why.
 | | [Rot in the last batch and both its superblocks makes a disk look a round older](rot-can-pass-for-a-rollback.md) |
 | | [A salvage can't name a run that no survivor has heard of](salvage-cannot-name-an-unknown-run.md) |
 | | [A `--ship` command that exits with 0 after a failed upload loses its file](ship-command-is-trusted.md) |
+| | [A `--ship` command that hangs on one stream's file holds up the others until its timeout](ship-command-runs-alone.md) |
 | | [A machine that is restored with its memory serves old data until the other holder returns](snapshot-with-memory-forks-a-group.md) |
 | | [A stranger at most of a client's seeds, or at the client's own address, can keep it out](strangers-can-stop-some-clients.md) |
-| | [A terminate handler that is set between the last put and the exception runs first](terminate-handler-after-the-last-put.md) |
 | | [A timeout marks the events of a readout that was waiting for another group](timeouts-cannot-know-why-a-readout-is-late.md) |
 | | [A summary counts a refusal whose answer never reached its readout](unheard-refusals-count.md) |
 | | [An archiver writes beneath an unmounted volume that nothing on its machine lists](volume-that-nothing-lists.md) |
 | | [Past the retry window, a repeat is answered by its event's fate](what-a-full-node-forgets.md) |
 | | [With a wrong clock, an earlier heir of the controller shuts out the later](wrong-clock-picks-the-earlier-heir.md) |
+
+## Cases of an open bug
+
+| | Bug |
+|--:|---|
+| | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
+| | [A native handler that is older than a child's writer passes SIGTERM to the real default](native-handler-older-than-the-writer.md) |
+| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
+| | [A terminate handler that is set between the last put and the exception runs first](terminate-handler-after-the-last-put.md) |
 
 ## Fixed
 
@@ -406,6 +410,7 @@ No program can prevent these. Each file says why.
 | | [A summary counts more refusals than readouts heard, after a SIGTERM in a flood](terminated-gateway-counts-unanswered-refusals.md) |
 | | [A gateway's SIGTERM drops its last refusal counts](terminated-gateway-drops-counts.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
+| | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
 | | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 | | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
 | | [A put of an unknown subdetector threw in a full group under repair](unknown-subdetector-in-a-full-group.md) |
@@ -439,12 +444,15 @@ No program can prevent these. Each file says why.
 | | [Another cluster empties a damaged disk](another-cluster-empties-a-damaged-disk.md) |
 | | [An archiver's thread dies or hangs, and its health stays good](archive-thread-fails-unnoticed.md) |
 | | [After a salvage, an archiver deletes events that it never wrote](archiver-deletes-events-it-never-wrote.md) |
+| | [In a run with blocks, an archiver can't write what it holds once its cluster is down or replaced](archiver-drops-what-it-holds.md) |
 | | [An archiver without a home forgets its volume](archiver-forgets-its-volume.md) |
 | | [Archivers remove each other's drafts](archivers-remove-live-drafts.md) |
 | | [Every user can read archives and dumps](archives-are-readable-by-all.md) |
 | | [A volume that is mounted on demand passed for absent](automounted-volume-passes-for-absent.md) |
 | | [A batch within the stated limits is refused](batch-within-the-limits-is-refused.md) |
 | | [The benchmark charged puts for stopped groups to its load machine](benchmark-blames-its-load-for-stopped-groups.md) |
+| | [Two benchmarks on one machine could take the same ports](benchmarks-take-the-same-ports.md) |
+| | [A burst took a run far past its share of a small node](burst-overshoots-a-share.md) |
 | | [A node's read cache erases saved events from a peer](cache-keeps-old-blocks.md) |
 | | [A large loop's claims leave no memory for its verdicts](claims-leave-no-memory-for-verdicts.md) |
 | | [Other claims could starve events that were set aside](claims-starve-set-aside-events.md) |
@@ -453,6 +461,7 @@ No program can prevent these. Each file says why.
 | | [C++ sends freed memory as a run's stages](cpp-command-outlives-its-words.md) |
 | | [In a nearly full node, ledgers lasted only a minute, however little room they took](crowded-ledgers-last-a-minute.md) |
 | | [A change of controller during a rejoin ended a drain](cut-in-a-rejoin-ends-a-drain.md) |
+| | [A group stopped if one member was dead and the other two were cut from each other](cut-link-beside-a-dead-node.md) |
 | | [One cut link kept the last copy away, and blocked drains and repairs](cut-link-keeps-copies-away.md) |
 | | [One cut link made a healthy group refuse all its new events](cut-link-refuses-a-slot.md) |
 | | [A damaged `capacities.json` and one absent drive stop a whole server](damaged-capacities-stop-a-server.md) |
@@ -463,6 +472,7 @@ No program can prevent these. Each file says why.
 | | [One dead zone refused all new clients' puts](dead-zone-refuses-new-clients.md) |
 | | [A dense block's ledger doesn't list its one missing event](dense-block-lists-no-missing-event.md) |
 | | [A volume at `.partial` stops all archiving](drafts-folder-on-its-own-volume.md) |
+| | [`node drain` calls a node empty that has the only copies of events](drain-calls-a-shut-out-node-empty.md) |
 | | [`drain --undo` of a zone or server skipped the nodes that weren't back yet](drain-undo-skips-late-nodes.md) |
 | | [A dump confirms doubtful keeps, omits marks, and has refused puts](dump-misreads-unapplied-entries.md) |
 | | [`dump` gave nothing from a file that had lost its end](dump-refuses-a-shortened-file.md) |
@@ -472,16 +482,22 @@ No program can prevent these. Each file says why.
 | | [The example readout can't restart after the retry window](example-readout-cannot-restart.md) |
 | | [A broken farm can exhaust the heap of a node whose index is full of tiny events](failed-claims-take-uncounted-heap.md) |
 | | [One archiver that can't write stalls all nodes](failing-archiver-stalls-all-nodes.md) |
+| | [A failing stream, stage or run passes for healthy while others work](failing-workers-hide-behind-working-ones.md) |
 | | [One batch of far-apart event numbers switched a run's stand-ins off](far-numbers-end-stand-ins.md) |
 | | [Final ledgers kept an empty run busy](final-ledgers-fill-a-share.md) |
 | | [A run's first round was ruled at its start, and so stranded long after a failure](first-round-is-ruled-at-the-start.md) |
 | | [A few nodes of a former cluster confirm a new client's puts](former-cluster-confirms-puts.md) |
+| | [After all nodes froze for 4 s, a machine with thousands of TLS links lost puts for half a minute](frozen-cluster-costs-every-handshake.md) |
 | | [An archiver writes beneath a volume that fstab names through a link](fstab-volume-behind-a-link.md) |
 | | [One stream's full volume holds up the others](full-stream-holds-others-up.md) |
 | | [A running gateway serves no new program once its seed is dead](gateway-needs-its-dead-seed.md) |
 | | [After a power cut, groups wait for an identity that their own node has erased](groups-wait-for-an-erased-identity.md) |
+| | [Python handlers that each begin with a long native call starve the heartbeat](handlers-begin-past-a-late-heartbeat.md) |
 | | [A run lost its head start while its results found no room in a nearly full buffer](head-start-yields-without-room-for-results.md) |
+| | [After a salvage, filters get and delete events of a held run or a kept span](heir-serves-under-old-orders.md) |
 | | [The history lost a readout's name, and blamed its own server for an outage](history-loses-names-and-causes.md) |
+| | [When one stream's volume hangs, an archiver's other streams wait for about 30 s](hung-stream-delays-the-others.md) |
+| | [A node that was filled to the edge became overfull at rest](idle-log-takes-the-reserve.md) |
 | | [`inspect` says INTACT of a rotten, saved fragment](inspect-misses-the-last-put.md) |
 | | [An interrupted first `cluster start` erased what had been saved](interrupted-start-erases-saved-data.md) |
 | | [An interrupted upload counts as shipped](interrupted-upload-counts-as-shipped.md) |
@@ -495,10 +511,12 @@ No program can prevent these. Each file says why.
 | | [A late grant goes to a later claim](late-grant-goes-to-a-later-claim.md) |
 | | [One worker's late verdict stretches the next worker's lease past its bound](late-verdict-stretches-anothers-lease.md) |
 | | [A terminate handler that is newer than a C++ writer drops its buffer](later-terminate-handler-drops-the-buffer.md) |
+| | [The status is green while a leave-out with an end is in force](leave-out-with-an-end-is-invisible.md) |
 | | [A block's ledger is dropped before its manifest is written](ledgers-go-before-their-manifests.md) |
 | | [A replica that was moved away frees the last copy after its group has stopped](left-out-replica-frees-the-last-copy.md) |
 | | [Without a locale, files are shipped to a garbled name](letters-lost-without-a-locale.md) |
 | | [Lettuce reported a whole `EV.MPUT` as refused if one of its fragments was](lettuce-sees-one-error-for-a-batch.md) |
+| | [`--move-only` misses an owed manifest behind a link, or in an archive below its folder](linked-run-hides-owed-manifests.md) |
 | | [A salvage's list of gaps has no bound on its size](list-of-gaps-has-no-bound.md) |
 | | [A logout makes a running node's next restart count as a reboot](logout-deletes-a-running-nodes-marker.md) |
 | | [One mistaken command freezes or ends a gateway](long-word-freezes-a-gateway.md) |
@@ -506,7 +524,9 @@ No program can prevent these. Each file says why.
 | | [A manifest lists a file that the archiver has removed](manifest-lists-a-removed-file.md) |
 | | [A manifest is shipped without its files](manifest-shipped-without-its-files.md) |
 | | [The manual's Java readout dropped refused fragments](manuals-readout-drops-refusals.md) |
+| | [A late repeat of a saved put got `TOO_LATE` in a drained run that often used stand-ins](many-yields-make-repeats-too-late.md) |
 | | [The map's versions outrun their era](map-versions-outrun-their-era.md) |
+| | [`--move-only` exits with 0 if its folder vanishes, or if a failing command removes its file](missing-path-passes-for-moved.md) |
 | | [Quarantined events' results wedge a full buffer](moved-results-refill-the-reserve.md) |
 | | [A mover files runs under a link's name](mover-files-under-a-links-name.md) |
 | | [A mover fails on a file whose results don't fit its heap](mover-needs-heap-for-results.md) |
@@ -516,32 +536,41 @@ No program can prevent these. Each file says why.
 | | [A new run gets `NO_MAJORITY` in a buffer that is 35% full](new-run-waits-for-garbage.md) |
 | | [A new run's ledger lacks its stages](new-runs-ledger-lacks-its-stages.md) |
 | | [A node at 98% refuses new events for a tick, and tells nobody](new-segment-refuses-for-a-tick.md) |
+| | [No alert fires while a salvaged group has a single copy](no-alert-for-a-lone-copy.md) |
 | | [One cut link made a node without neighbours pass for dead](node-without-neighbours-passes-for-dead.md) |
 | | [Old disks that return after a salvage can overwrite newer puts](old-disks-overwrite-puts-after-a-salvage.md) |
 | | [In a full buffer, an old gap hid the dead readout](old-gap-hides-a-dead-readout.md) |
+| | [A node whose uplink was still slow could pass for recovered](old-link-inflates-a-rate.md) |
 | | [A new cluster's ledger makes an old cluster's files complete](old-notes-get-a-new-clusters-ledger.md) |
 | | [A receipt from before a salvage frees the only copies](old-receipt-frees-the-only-copies.md) |
 | | [One lost write erases saved events from healthy nodes](old-record-passes-for-an-entry.md) |
 | | [An old writer's fragments enter a cluster that was formed anew](old-writer-reaches-a-new-cluster.md) |
 | | [One node that couldn't start kept `cluster start` from running the others](one-bad-node-stops-cluster-start.md) |
 | | [One event that stayed in an early block kept all later ledgers for good](one-event-pins-later-ledgers.md) |
+| | [Reads of an intact fragment got DAMAGED while a peer that lacked it gave others](one-peers-denials-pass-for-damage.md) |
 | | [A range got two holders if a judge lost a ruling](one-range-has-two-holders.md) |
 | | [`--move-only` on one run's folder ignores the manifests that it is owed](one-runs-move-ignores-owed-manifests.md) |
 | | [Only copies lie in files that no manifest lists](only-copies-in-no-manifest.md) |
+| | [In an overload, a cluster sometimes finished a sixth fewer events](overload-sometimes-finishes-less.md) |
 | | [Workers' pipelines stop a gateway for good](pipelined-reads-stop-a-gateway.md) |
 | | [A power cut emptied new credentials](power-cut-empties-credentials.md) |
 | | [A power cut in a server's first start left it without nodes](power-cut-strands-a-new-server.md) |
 | | [The printed reader skips linked folders](printed-reader-skips-links.md) |
+| | [Python's `close` in a signal handler loses the buffer if a finalizer waits for the interrupted code](python-close-waits-for-a-finalizer.md) |
 | | [A Python readout returns, exits with 0 and drops its buffer](python-grandchild-drops-its-buffer.md) |
 | | [Python keeps events in the wrong stream](python-misnames-an-enums-stream.md) |
 | | [A busy Python worker misses SIGTERM](python-worker-misses-sigterm.md) |
 | | [A copy is read back from memory, and not from its disk](read-back-never-reaches-the-disk.md) |
 | | [Without direct I/O, an archive's file is read back from memory](read-back-without-direct-io.md) |
 | | [A read timed out at a distant new owner that was still fetching](read-ends-at-a-distant-new-owner.md) |
+| | [Each reconnect of a C++ or Python worker begins its claims' longest hold anew](reconnects-renew-a-hung-claim.md) |
 | | [A data file that had grown past 4G opened only beside its `capacity` note](recovered-file-needs-its-capacity-note.md) |
 | | [After a node's outage, two dead nodes could stop a group and its stand-in together](repair-puts-stand-ins-beside-their-homes.md) |
 | | [The benchmark let a repeat of a saved put get `FULL`](repeat-in-an-overload-got-full.md) |
+| | [A range got two holders if a restored disk brought back a ruling that was never committed](replaced-ruling-comes-back.md) |
 | | [A replay counts events that have no fragment](replay-counts-empty-events.md) |
+| | [A replay takes tables that read as zeros for empty fragments](replay-takes-a-hole-for-empty-fragments.md) |
+| | [A replay takes two values for one if each ends in its own CRC](replay-takes-two-values-for-one.md) |
 | | [A replay exits with 0 for events that it did not put](replay-vouches-by-counts.md) |
 | | [A replay waits for room that its own events hold](replay-waits-for-its-own-events.md) |
 | | [A delete that was reported as refused takes effect later](reported-verdict-is-sent-again.md) |
@@ -555,6 +584,7 @@ No program can prevent these. Each file says why.
 | | [A worker may not count a run, and seven calls outside a role are answered](roles-differ-from-the-manual.md) |
 | | [A lagging series' new events get `TOO_LATE` once the buffer has been 75% full](roomy-buffer-shuts-out-a-lagging-series.md) |
 | | [After root's `dump --release` the node wouldn't start, and `inspect` said INTACT](roots-receipt-stops-a-node.md) |
+| | [`rsync` passes over a step of new credentials, and clients are then refused](rsync-skips-a-step-of-the-credentials.md) |
 | | [The constructor of Java's `RunSettings` took a full-after time of 30 s for never, and a retry window of 5 minutes for the default](run-settings-have-sentinels.md) |
 | | [A final block ledger changes after a salvage, and doesn't say so](salvage-changes-a-final-ledger-unmarked.md) |
 | | [A salvage gives no account of a run that its heir has not heard of](salvage-gives-no-account-of-runs-it-never-heard-of.md) |
@@ -573,21 +603,26 @@ No program can prevent these. Each file says why.
 | | [`--move-only --ship` deletes the only copy of a file behind a link](ship-removes-the-only-copy.md) |
 | | [One readout with a very short deadline paused every trigger](short-deadline-pauses-every-trigger.md) |
 | | [A node that was shut out forgets it at a restart, and saves puts](shut-out-node-forgets-it.md) |
+| | [The warning about a shut-out node returns once its successor is taken away](shut-out-warning-returns-for-good.md) |
 | | [SIGTERM hides that an archiver's mover left files](sigterm-hides-a-failing-mover.md) |
 | | [A frozen gateway hid the busy signal until puts were refused](silent-gateway-outlasts-the-signals-lead.md) |
 | | [One hung drive keeps a server from restarting its other drives' nodes](slow-drive-blocks-the-server.md) |
+| | [A node with a slow uplink kept its groups while another member was dead or cut off](slow-uplink-keeps-groups-beside-a-dead-node.md) |
 | | [After a machine's snapshot is restored, the intact holder is overwritten unnoticed](snapshot-overwrites-the-intact-holder.md) |
 | | [Archiving small blocks under many kept spans fills the buffer](span-streams-fill-the-tallies.md) |
 | | [Many senders that stopped inside large batches held other batches up](stalled-batches-hold-others-up.md) |
 | | [A stalled log stops shipping](stalled-log-stops-shipping.md) |
 | | [With a stalled log, the libraries don't reconnect](stalled-log-stops-the-libraries.md) |
+| | [An obedient trigger had puts refused after the disks or a gateway had stalled](stalls-outrun-the-signal.md) |
 | | [A stand-in gave up for good after 32,768 far-apart events](stand-in-gives-up-at-its-cap.md) |
 | | [Starting a recovered disk after a salvage can destroy its events](starting-a-recovered-disk-destroys-its-events.md) |
 | | [A starved machine's readouts didn't recover in a large cluster](starved-readout-does-not-recover.md) |
 | | [The status briefly blames the workers when a disk stalls](status-blames-workers-for-a-disk-stall.md) |
 | | [The status advises leaving out a live readout that resends rarely](status-gives-up-a-slow-resender.md) |
+| | [The status didn't say that a client of a later salvage had stopped a node](status-hides-that-a-client-stopped-a-node.md) |
 | | [The status ignored stages, streams, holds and shares](status-ignores-stages-holds-and-shares.md) |
 | | [The status said idle or flowing while puts were lost](status-is-calm-while-puts-are-lost.md) |
+| | [After a salvage that was cut short, the status says to bring nodes back that are up](status-misleads-on-an-unfinished-salvage.md) |
 | | [The status doesn't name a worker that fails under a tenth of the claims](status-misses-a-small-hoarder.md) |
 | | [The status misses unsaved puts while the controller is down](status-misses-lost-puts-without-a-controller.md) |
 | | [The status doesn't name a cut link](status-omits-a-cut-link.md) |
@@ -596,16 +631,22 @@ No program can prevent these. Each file says why.
 | | [While a group's stand-in and referee were both stopped, writers' other fragments waited a second](stopped-judges-delay-healthy-groups.md) |
 | | [A stopped mover hid the file that it was shipping](stopped-mover-hides-a-file.md) |
 | | [A stopped stand-in failed ledgers and marks of events that healthy groups held](stopped-stand-in-hides-a-home.md) |
+| | [A stopped stand-in failed the ledger or mark of an open run's span that had ranges which had not begun](stopped-stand-in-hides-unbegun-ranges.md) |
 | | [One run's untaken results stop another run's drain](stuck-results-stop-other-runs.md) |
+| | [A run's summary misses an outage of most nodes if the controller's own nodes outlive it](summary-misses-an-outage-that-spares-the-controller.md) |
 | | [A run's summary counts no CONFLICT or FINISHED](summary-omits-refused-puts.md) |
+| | [A step of the clocks before a restart ends a zone's time out early, and inflates a run's stopped time](time-of-day-matters.md) |
+| | [Timeouts ran out while a returning node refused every call](timers-run-while-a-node-asks.md) |
 | | [A passing read error beside a torn write shuts an intact disk out](torn-batch-shuts-a-disk-out.md) |
 | | [A close in a signal handler lost the buffer if the writer's thread needed a lock of the interrupted code](try-close-needs-the-allocator.md) |
 | | [Two archivers ship one manifest at once, and spoil it](two-archivers-ship-one-manifest.md) |
+| | [Two cut-off clients made a healthy node of an idle cluster give up its groups](two-clients-unseat-an-idle-node.md) |
 | | [After a machine was restored with its memory, some second histories overwrote the first unnoticed](two-histories-go-unnoticed.md) |
 | | [Two shipping movers in one folder lost a file](two-movers-spoil-a-shipped-file.md) |
 | | [In a full buffer, runs whose results nobody took could stop another](two-stuck-runs-stop-a-third.md) |
 | | [A salvaged group refuses puts, and nothing says why](uncopied-heir-refuses-puts-unexplained.md) |
 | | [The status doesn't miss a stopped node whose drain was undone](undone-node-is-never-missed.md) |
+| | [A node with a damaged disk forgot that it was shut out](untrusted-disk-forgets-that-it-was-shut-out.md) |
 | | [An untrusted disk is emptied though it has the only copy](untrusted-disk-is-emptied-unread.md) |
 | | [An upload outlives its mover, and removes what the next mover has stored](upload-outlives-its-mover.md) |
 | | [A mover takes a file that has vanished for moved](vanished-files-count-as-moved.md) |
