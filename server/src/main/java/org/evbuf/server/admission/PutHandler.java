@@ -178,7 +178,11 @@ public final class PutHandler {
             stats.putBytes += admittedBytes;
             owner.holders.onSaved(run, lastEvent);
           }
-          caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
+          if (outcome instanceof Reply.Answers) {
+            owner.replica.onceRecorded(caller).accept(answers);
+          } else {
+            caller.accept(outcome);
+          }
         });
   }
 
@@ -262,7 +266,7 @@ public final class PutHandler {
         return;
       }
     }
-    caller.accept(reply);
+    owner.replica.onceRecorded(caller).accept(reply);
   }
 
   /** Fills in each fragment's code, or {@link #STORE}, and returns why the first invalid one is. */

@@ -532,6 +532,7 @@ final class ActiveNode implements NodeState {
       replicas.ownerStates().forEach(OwnerState::followMap);
     }
     replicas.leading().forEach(Replica::appendDeferred);
+    replicas.leading().forEach(Replica::recordCommit);
     compactor.step();
   }
 

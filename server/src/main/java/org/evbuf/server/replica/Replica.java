@@ -51,6 +51,8 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   private final RolePolicy policy;
   private final ElectionStopwatch election = new ElectionStopwatch();
   private final Deque<Proposal> deferred = new ArrayDeque<>();
+  private final HeldAnswers heldAnswers = new HeldAnswers();
+  private long lastWrittenCommit;
 
   /** The members that need the state, for {@code SnapshotTransfers} to take. */
   public final Set<Long> needState = new LinkedHashSet<>();
@@ -281,6 +283,18 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     }
   }
 
+  /** Holds replies back until a majority's disks have the commit of all that has been applied. */
+  public Consumer<Reply> onceRecorded(Consumer<Reply> caller) {
+    return reply -> heldAnswers.add(reply, caller);
+  }
+
+  /** Appends an empty entry if answers wait for one. Call it in every turn while it leads. */
+  public void recordCommit() {
+    if (serving() && heldAnswers.awaitMoreThan(lastWrittenCommit)) {
+      appendAwaited(StoredEntry.NO_COMMAND, Unpooled.EMPTY_BUFFER, 0, reply -> {});
+    }
+  }
+
   private void appendAwaited(
       byte[] command, ByteBuf values, int patienceMs, Consumer<Reply> waiter) {
     groupCommit.onProposed(append(command, values, waiter).bytes(), patienceMs);
@@ -292,6 +306,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
         host.write(
             raft.log().lastIndex() + 1, raft.term(), LogRecord.Kind.COMMAND, command, values);
     entry.waiter = waiter;
+    lastWrittenCommit = entry.recordedCommit;
     Objects.requireNonNull(raft.leadership()).propose(entry);
     return entry;
   }
@@ -313,6 +328,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   }
 
   void apply(StoredEntry entry) {
+    heldAnswers.onApplying(commit(), entry);
     replicaState.apply(entry);
   }
 
@@ -382,6 +398,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     boolean vouchedFor = replicaState.isVouchedForBy(generation, self, raft.log());
     boolean keeps = !vouchedFor && keepEvents();
     epoch++;
+    heldAnswers.abandon();
     raft.discard();
     if (keeps) {
       raft.enterGeneration(generation);
@@ -400,12 +417,14 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   void restart(Position at, Membership members) {
     epoch++;
+    heldAnswers.abandon();
     replicaState.everHeld = true;
     raft.begin(at, members);
   }
 
   void install(RaftState state) {
     epoch++;
+    heldAnswers.abandon();
     replicaState.everHeld = true;
     raft.install(state);
   }

@@ -27,6 +27,7 @@ public final class StoredEntry implements LogEntry {
   public long position;
   long generation;
   final int valuesOffset;
+  final long recordedCommit;
   private final boolean bare;
   private final int length;
   private final int crc;
@@ -50,6 +51,7 @@ public final class StoredEntry implements LogEntry {
     length = frame.length();
     crc = frame.crc();
     bare = head instanceof LogRecord.BareEntry;
+    recordedCommit = bare ? 0 : head.commit();
     term = head.term();
     membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
     digest = head.digest();

@@ -150,7 +150,7 @@ public final class ActionHandler {
   private static void propose(
       OwnerState owner, Command command, boolean awaited, Consumer<Reply> waiter) {
     if (awaited) {
-      owner.propose(command, waiter);
+      owner.propose(command, owner.replica.onceRecorded(waiter));
     } else {
       owner.proposeGathered(command, waiter);
     }

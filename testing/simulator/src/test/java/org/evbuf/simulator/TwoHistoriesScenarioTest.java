@@ -10,7 +10,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An owner's machine is resumed from a snapshot of its memory. Two simulations with one seed are
@@ -125,9 +124,6 @@ class TwoHistoriesScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/last-put-before-a-restore.md",
-      withExceptions = AssertionError.class)
   void theHolderNeverLearntOfItsLastCommit() {
     first = new World(3);
     first.vanish(first.other);
