@@ -16,7 +16,7 @@ If C had committed anything else since the snapshot, it reports two histories, a
 **Any fix takes a second round of syncs.** Say C is the owner. If it answers after one round, its disk is the same whether A synced the put and was restored, or never got it.
 A and B are the same in both cases too, and the second is any owner's crash. So C must sync something after it has heard from A, or else keep every entry that a failover drops.
 
-**What was tried.** That round was built. An owner held back each answer to a put or a verdict until a later entry, whose head has the commit, had committed too. It added an empty entry if none came. The test below then passed.
+**What was tried.** That round was built, as commit `a2717860`. An owner held back each answer to a put or a verdict until a later entry, whose head has the commit, had committed too. It added an empty entry if none came. The test below then passed.
 
 | Three runs of `steady.json`, in turn | Before | With the second round |
 |---|---|---|
