@@ -21,3 +21,5 @@ It was taken back, as it stopped a buffer that 0.15.0 had filled with half-built
 **What is left to try.** The same, with a start that enlarges an older file by its new parts. Or one part for each run and node, which its groups would borrow in turn, as they do for grants.
 
 **Test.** `StuckRunsScenarioTest.theLastReserveHasRoomForEachRunsFirstResult`, which is expected to fail.
+
+At `50fe1f84`, four of 2,200 seeds fail with a run that stays beside two stuck ones: 701187, 701246, 702054 and 702305. They look like this bug, and were not traced.
