@@ -29,7 +29,6 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
-import org.evbuf.protocol.BlockShare;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
@@ -104,12 +103,6 @@ final class Bookkeeping {
 
   CompletableFuture<BlockLedger> blockLedger(long run, long block) {
     long deadlineMs = context.deadlineMs();
-    IntFunction<SingleCall<Optional<BlockShare>>> count =
-        group ->
-            SingleCall.query(
-                new Request.CountBlock(group, run, block),
-                deadlineMs,
-                reply -> RetryingCall.expect(Reply.BlockCounted.class, reply).share());
     return runs.find(run, deadlineMs)
         .thenCompose(
             placement -> {
@@ -118,23 +111,19 @@ final class Bookkeeping {
               if (problem.isPresent()) {
                 throw ClientContext.invalid(problem.get());
               }
-              return askGroups(
-                      run, blocks.firstEvent(block), blocks.lastEvent(block), deadlineMs, count)
-                  .thenApply(shares -> ledgerOf(placement, shares));
+              return SpanHolders.find(
+                      router,
+                      placement,
+                      blocks.firstEvent(block),
+                      blocks.lastEvent(block),
+                      Events.ALL,
+                      deadlineMs)
+                  .thenCompose(
+                      groups -> {
+                        meter.take((long) groups.size() * CALL_BYTES);
+                        return new BlockShares(router, placement, block, deadlineMs).sum(groups);
+                      });
             });
-  }
-
-  /** {@code TOO_LATE} says that the block is final, so one group's word isn't enough for it. */
-  private static BlockLedger ledgerOf(RunPlacement placement, List<Optional<BlockShare>> shares) {
-    List<BlockShare> known = shares.stream().flatMap(Optional::stream).toList();
-    if (known.size() == shares.size()) {
-      return BlockShare.sum(placement.placement(), known);
-    }
-    throw known.stream().allMatch(share -> share.ledger().isFinal())
-        ? new EvbufException(Answer.TOO_LATE, "the block's ledger has made way for newer ones")
-        : new EvbufException(
-            Answer.NO_MAJORITY,
-            "the block is not final yet, and a group no longer has its part of the ledger");
   }
 
   CompletableFuture<List<Gap>> gaps(long run, long firstEvent, long lastEvent) {
