@@ -160,7 +160,10 @@ public final class Admission {
       return false;
     }
     for (ArrivedPut put : heldPuts) {
-      if (owner == null || put.session.closed() || put.request.fragments().table().length == 0) {
+      if (owner == null
+          || owner.awaitsOrders()
+          || put.session.closed()
+          || put.request.fragments().table().length == 0) {
         countWaiting(put.session, -put.bytes);
         put.release();
         put.caller.accept(notServing.apply(replica.group));

@@ -30,6 +30,9 @@ final class Deadlines {
   private long lapsedMs;
   private boolean awaitsCommit;
 
+  /** When the group last refused every put. */
+  private long refusedMs = Long.MIN_VALUE;
+
   Deadlines(EventIndex index) {
     this.index = index;
     startMs = index.clockMs.getAsLong();
@@ -49,15 +52,19 @@ final class Deadlines {
     servedMs = nowMs;
   }
 
+  void onRefusingPuts() {
+    refusedMs = index.clockMs.getAsLong();
+  }
+
   /** The end of a timer of this length, which may have been started by an earlier owner. */
   long withGrace(long dueMs, int lengthMs) {
     long graceEndMs = Math.min(startMs + Math.min(lengthMs, GRACE_MS), dueMs + MAX_TOTAL_GRACE_MS);
     return Math.max(dueMs, graceEndMs);
   }
 
-  /** For a timer of this length, which may have been started by an earlier owner. */
+  /** For a wait of this length for a fragment, which may have been started by an earlier owner. */
   boolean passed(long dueMs, int lengthMs) {
-    return over(dueMs, withGrace(dueMs, lengthMs));
+    return over(dueMs, Math.max(withGrace(dueMs, lengthMs), refusedMs + lengthMs));
   }
 
   boolean leaseEnded(Event claimed) {

@@ -79,6 +79,11 @@ public final class Timers {
     deadlines.onServing(unreadMs);
   }
 
+  /** No fragment can get in, so every event's wait for one starts again. */
+  public void onRefusingPuts() {
+    deadlines.onRefusingPuts();
+  }
+
   /** Takes, by run, for how long its share of the buffer has been nearly used up. */
   public void followShares(LongUnaryOperator fullForMs) {
     shareFullForMs = fullForMs;

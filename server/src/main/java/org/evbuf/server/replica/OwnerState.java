@@ -25,6 +25,7 @@ import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.LossMark;
+import org.evbuf.server.events.MissedOrders;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.ResultRoom;
@@ -94,6 +95,7 @@ public final class OwnerState {
   private int timersUnderWay;
   private boolean stepping;
   private boolean closedARun;
+  private boolean awaitsOrders;
 
   OwnerState(
       ReplicaEnvironment node,
@@ -132,6 +134,20 @@ public final class OwnerState {
         new RangeHolders(
             new OwnersRulingHost(node, router, this), router.paces, replica.group, peers.selfId());
     replica.events().followMap(cachedMap.map());
+    awaitsOrders = replica.log().history().lastSkip(term).isPresent();
+  }
+
+  /**
+   * A log that has gone on without a witness may lack orders that were acknowledged. The voter that
+   * gave the witness up has them in its map. So a new owner of such a log does nothing for clients
+   * until it has its voters' maps, and has applied their orders.
+   */
+  public boolean awaitsOrders() {
+    awaitsOrders =
+        awaitsOrders
+            && (peers.anyHasNewerMap(replica.members().voters())
+                || MissedOrders.exist(replica.events(), cachedMap.map(), replica.group));
+    return awaitsOrders;
   }
 
   public Queries queries() {
@@ -574,11 +590,15 @@ public final class OwnerState {
     shareCredit.age(replica.log());
     ordinaryRoom.age(replica.log());
     grants.tick(run -> health.nearlyFull() || hasUsedItsShare(run));
-    if (!takesCalls || timersUnderWay > 0 || !takesCommand()) {
+    if (!takesCalls || awaitsOrders() || timersUnderWay > 0 || !takesCommand()) {
       return;
     }
     markLostPayloads();
     timers.onServing(unreadMs, health.intake() != NodeHealth.Intake.ALL);
+    // In a full buffer, the missing copies may need the room that the timeouts make.
+    if (!replica.takesPuts() && health.fillPermille() < BusySignal.FALL_PERMILLE) {
+      timers.onRefusingPuts();
+    }
     timers.followRoomForNumbers(!health.crowdedByNumbers(), peers.shares::fillPermille);
     replica.events().blockRetention().setCrowded(health.crowdedByLedgers());
     List<Command> due = timers.due(health.goneShareBytes(), health.fillPermille());

@@ -269,7 +269,7 @@ public final class ClaimHandler {
     long oldestSinceMs = Long.MAX_VALUE;
     for (OwnerState owner : replicas.ownerStates()) {
       long sinceMs = owner.selector.oldestSinceMs(wanted.queue, wanted.runs, suspects);
-      if (sinceMs < oldestSinceMs) {
+      if (sinceMs < oldestSinceMs && !owner.awaitsOrders()) {
         oldest = owner;
         oldestSinceMs = sinceMs;
       }
@@ -292,7 +292,7 @@ public final class ClaimHandler {
   private int waitingEvents(Wanted wanted) {
     int events = 0;
     for (OwnerState owner : replicas.ownerStates()) {
-      events += owner.selector.waiting(wanted.queue, wanted.runs);
+      events += owner.awaitsOrders() ? 0 : owner.selector.waiting(wanted.queue, wanted.runs);
     }
     return events;
   }

@@ -270,6 +270,8 @@ public final class RequestDispatcher {
           session, replica, put, readouts.track(put, ReadoutTable.Events.UNKNOWN, caller));
     } else if (replica == null || leadership == null || !leadership.serving()) {
       caller.accept(owners.ownerOf(request.group()));
+    } else if (awaitsOrders(replica)) {
+      caller.accept(Refusals.AWAITS_ORDERS);
     } else if (replica instanceof EventReplica events
         && Addressing.isForAnotherGroup(request, events, cachedMap.map())) {
       caller.accept(Refusals.invalid("the event belongs to another group"));
@@ -298,6 +300,11 @@ public final class RequestDispatcher {
     } else {
       change(session, Objects.requireNonNull(replicas.ownerState(replica)), request, caller);
     }
+  }
+
+  private boolean awaitsOrders(Replica replica) {
+    OwnerState owner = replicas.ownerState(replica);
+    return owner != null && owner.awaitsOrders();
   }
 
   private static boolean lacksVoters(Replica replica) {

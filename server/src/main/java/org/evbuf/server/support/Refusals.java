@@ -20,6 +20,9 @@ public final class Refusals {
   public static final Reply RETURN_CHECK =
       new Reply.Busy(
           Answer.NO_MAJORITY, "the node has been away, and first asks whether it missed a salvage");
+  public static final Reply AWAITS_ORDERS =
+      new Reply.Busy(
+          Answer.NO_MAJORITY, "the group first takes up the orders that it may have missed");
   public static final Reply FORMER_LINEAGE =
       new Reply.Busy(Answer.NO_MAJORITY, "the node has yet to hear of the controller's salvage");
 
