@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <future>
 #include <iostream>
 
 #include "scripted_gateway.hpp"
@@ -201,10 +202,16 @@ void a_put_after_the_writers_turn_at_exit_waits_for_its_outcome() {
 void a_loss_that_nobody_catches_ends_the_program_at_once() {
   const std::string output = output_of(
       [] {
-        auto* gateway = new ScriptedGateway({saying("*1\r\n-CONFLICT\r\n")});
+        // The reply waits until the put has returned, which could otherwise throw it itself.
+        std::promise<void> returned;
+        auto* gateway = new ScriptedGateway({[&](int socket) {
+          returned.get_future().wait();
+          saying("*1\r\n-CONFLICT\r\n")(socket);
+        }});
         gateway->options.timeout = 2s;
         auto* writer = new evbuf::Writer(evbuf::Client(gateway->options).writer(1));
         writer->put({1, 0, "x"});
+        returned.set_value();
         // A new thread has no handler above it, so nothing is unwound.
         std::thread([&] { writer->flush(); }).join();
       },
