@@ -84,8 +84,12 @@ class BoundsTest {
   }
 
   private static byte[] readFrame(Socket socket) throws IOException {
-    DataInputStream in = new DataInputStream(socket.getInputStream());
-    return in.readNBytes(in.readInt());
+    return socket.getInputStream().readNBytes(awaitReply(socket));
+  }
+
+  /** Reads only a frame's length. A reply counts against its link once it has begun to arrive. */
+  private static int awaitReply(Socket socket) throws IOException {
+    return new DataInputStream(socket.getInputStream()).readInt();
   }
 
   private void assertServes(Role role, int bytes) throws InterruptedException {
@@ -207,10 +211,11 @@ class BoundsTest {
     Socket slow = client();
     askForReplies(slow, 1, 15 * MIB);
     node.nextFrame();
+    int replyBytes = awaitReply(slow);
     slow.getOutputStream().write(framed(framed(new byte[0])));
     assertServes(Role.READOUT, 1);
     assertThat(node.frames).as("calls read from the slow client").isEmpty();
-    readFrame(slow);
+    slow.getInputStream().skipNBytes(replyBytes);
     node.nextFrame();
   }
 
@@ -225,8 +230,10 @@ class BoundsTest {
   @Test
   void whenMemoryRunsOutTheLargestHolderGoes() throws Exception {
     startNode(memory(LONG_MS, 64 * MIB, 20 * MIB));
-    askForReplies(client(), 1, 15 * MIB);
+    Socket greedy = client();
+    askForReplies(greedy, 1, 15 * MIB);
     Link largest = node.nextFrame().link();
+    awaitReply(greedy);
     assertServes(Role.READOUT, 1);
     Socket modest = client();
     askForReplies(modest, 1, 6 * MIB);
