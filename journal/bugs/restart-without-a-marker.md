@@ -8,4 +8,4 @@ Status: limit
 
 **Why no fix exists.** The node then has nothing but its file, and an older copy of that file looks the same. Suppose that it is one, and that the node and the dead one alone had saved a put. If the two that are up went on, that put would be lost, through one rolled-back disk, which `DURABLE` promises to survive. [The full argument](../../server/rollback.md) has the cases. A marker that another user could write would let that user vouch for an old disk.
 
-**Where the proof ends.** It doesn't cover the logout. That marker is lost only because it lies in `/dev/shm`, which logind clears for ordinary users. A second one in a folder such as Debian's `/run/lock` would last. That was not tried, and has no test.
+**Where the proof ends.** It doesn't cover the logout, which is [an open bug](logout-deletes-a-stopped-nodes-marker.md).

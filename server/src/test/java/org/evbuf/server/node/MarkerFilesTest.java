@@ -136,6 +136,23 @@ class MarkerFilesTest {
     assertThat(markersFor("unseen").of(1).getLong(8)).isEqualTo(42);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/logout-deletes-a-stopped-nodes-marker.md",
+      withExceptions = AssertionError.class)
+  void aStoppedNodeKeepsItsMarkerThroughALogout() throws IOException {
+    runAndStop("data", 1);
+    Path folder = usersFolder();
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(folder);
+
+    assertThat(markersFor("data").of(1).getLong(8)).isEqualTo(42);
+  }
+
   static final class RunningNode {
     private RunningNode() {}
 
