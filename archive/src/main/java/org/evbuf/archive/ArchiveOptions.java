@@ -56,6 +56,14 @@ public record ArchiveOptions(
     return withFileBytes(Math.min(fileBytes, fitting));
   }
 
+  /**
+   * What an archiver may hold for files of this size: two of them, and for slow streams a quarter
+   * of the heap that those don't need. The collector may take twice a large fragment's size.
+   */
+  static long mostHeldBytes(long fileBytes, long heapBytes) {
+    return 2 * fileBytes + Math.max(0, heapBytes - HEAP_PER_FILE_BYTE * fileBytes) / 4;
+  }
+
   public ArchiveOptions withFileBytes(long bytes) {
     return new ArchiveOptions(out, bytes, fileMs, leaseMs, runs, shipper);
   }

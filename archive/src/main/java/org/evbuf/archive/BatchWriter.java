@@ -78,7 +78,7 @@ final class BatchWriter implements AutoCloseable {
     this.onFileEnded = onFileEnded;
     leastMs = (long) LEASES_PER_FILE * options.leaseMs() + options.shipTime().toMillis();
     ships = options.shipper().isPresent();
-    mostHeldBytes = 2 * batchBytes + Runtime.getRuntime().maxMemory() / 4;
+    mostHeldBytes = ArchiveOptions.mostHeldBytes(batchBytes, Runtime.getRuntime().maxMemory());
     failed = new FailedStreams(options.fileMs());
     this.files = files;
     this.stored = stored;
