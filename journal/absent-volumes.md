@@ -13,4 +13,4 @@ Only the last option was built.
 
 **Cost.** A few reads of three small tables for each file. A volume that is retired needs its line removed, and the error says where.
 
-**What it can't know** is a volume that no fstab lists, and that this user has never written to: its mount point is then a folder like any other. A container that loses its home and `/var/tmp` at each restart is in [that position](bugs/container-forgets-its-volumes.md) each time.
+**What it can't know** is a volume that no fstab lists, and that this user has never written to: its mount point is then a folder like any other. A container that loses its lists at each restart would be in that position each time, so [its first start is refused](bugs/container-forgets-its-volumes.md).

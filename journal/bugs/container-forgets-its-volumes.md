@@ -1,17 +1,17 @@
 # An archiver in a container forgets its volumes at a restart, and writes beneath one that isn't mounted
 
-Status: open
+Status: fixed
 
-Harm: loss
+**Found by** the checker of the limits' proofs, a model, by reading.
 
-Meanwhile: point `XDG_STATE_HOME` at a lasting folder.
+**How it showed.** A container has no fstab, and loses its home and `/var/tmp` at a restart. It then starts without its volume. The files go to the container's own layer, and the buffer deletes their events.
 
-**Found by** the checker of the limits' proofs, a model, by reading. It was part of [a limit](volume-that-nothing-lists.md), whose proof covers only a volume that was never written to.
+**Cause.** Any list of used volumes that could be written counted as lasting. That was also wrong for a list in memory, and for one on the very volume that it names, which is where the manual's advice led a user with one volume.
 
-**When.** The container has no fstab, and loses its home and `/var/tmp` at a restart. It then starts without its volume. The files go to the container's own layer, and the buffer deletes their events.
+**Fix.** A list counts for a volume only if it would be found without that volume, after a reboot and in a new container. An archiver already refused a volume that it could list nowhere, so the first start now says what to do. `/var/tmp` takes the volume that holds `XDG_STATE_HOME`, so that no plain machine is refused for that.
 
-**Cause.** The list of used volumes is kept in a place that doesn't last, and the archiver takes it for one that does.
+**Not taken.** Refusing to write to an overlay at all would stop every trial in a container. A list that the cluster keeps needs a new order that workers may give.
 
-**Not tried.** The mount table shows that the list lies on an overlay, so the first start could refuse, as it does if it can write no list. That would stop every such container until it is given a lasting folder. Refusing to write to an overlay at all would stop every trial in a container. Or the cluster could keep the list, by the archiver's name, which needs a new order that workers may give.
+**Cost.** A container that archives to a volume needs a line in its fstab, or a second volume for `XDG_STATE_HOME`.
 
-**Test.** `VolumesTest.soDoTheyInAContainerThatLosesItsListAtARestart`, which is expected to fail.
+**Tests.** `VolumesTest.aListInAContainersOwnLayerVouchesForNoVolume`, and the three after it.

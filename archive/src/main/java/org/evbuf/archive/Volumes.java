@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,10 @@ public final class Volumes {
 
   /** A look at another volume's path hangs if that is a dead network mount. */
   private static final long LOOKUP_MS = 5_000;
+
+  /** File systems that a reboot or a new container empties. */
+  private static final Set<String> FLEETING =
+      Set.of("overlay", "fuse.fuse-overlayfs", "tmpfs", "ramfs");
 
   private static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-fstab", true));
@@ -76,6 +81,9 @@ public final class Volumes {
   private final MountTable fstab;
   private final List<MountTable> used;
 
+  /** The last of those, if it is only for the volumes that no other can list. */
+  private final Optional<MountTable> spare;
+
   /** Each mount point that has to be mounted, and the files that say so. */
   private final Map<String, String> expected = new ConcurrentHashMap<>();
 
@@ -85,21 +93,24 @@ public final class Volumes {
   /** Where the paths in fstab lead, as they may pass through links. */
   private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
 
-  Volumes(Path mounts, Path fstab, List<Path> used) {
+  Volumes(Path mounts, Path fstab, List<Path> used, Optional<Path> spare) {
     this.mounts = new MountTable(mounts);
     this.fstab = new MountTable(fstab);
-    this.used = used.stream().map(MountTable::new).toList();
+    this.used = Stream.concat(used.stream(), spare.stream()).map(MountTable::new).toList();
+    this.spare = spare.map(MountTable::new);
   }
 
   /** This machine's, as this user knows them. */
   public static Volumes local() {
     List<Path> lists = new ArrayList<>(List.of(LocalPath.stateFolder().resolve("volumes")));
+    Optional<Path> outsideHome = listOutsideHome(Path.of("/var/tmp"));
     if (!LocalPath.isStateFolderChosen()) {
       // Java gives a user without an account the home "?".
       lists.removeIf(list -> !list.isAbsolute());
-      listOutsideHome(Path.of("/var/tmp")).ifPresent(lists::add);
+      outsideHome.ifPresent(lists::add);
+      outsideHome = Optional.empty();
     }
-    return new Volumes(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), lists);
+    return new Volumes(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), lists, outsideHome);
   }
 
   /** A home may be absent, or new at each start. Nothing if another user has taken the place. */
@@ -135,7 +146,7 @@ public final class Volumes {
     Volume volume = require(folder);
     if (!volume.mountPoint.equals("/") && !noted.contains(volume.mountPoint)) {
       throw new IOException(
-          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder that this user may write to"
+          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder on another volume that this user may write to"
               .formatted(volume.mountPoint, fstab.file()));
     }
     return volume;
@@ -205,15 +216,24 @@ public final class Volumes {
     return Files.exists(path, NOFOLLOW_LINKS) || parent == null ? path : existingPart(parent);
   }
 
+  /** Whether a start without that volume would still find the list, also in a new container. */
+  private boolean outlasts(MountTable list, String point) throws IOException {
+    Path file = realPath(list.file());
+    return !file.startsWith(point) && !FLEETING.contains(mounts.typeAt(file));
+  }
+
   private synchronized void note(String point) {
     if (noted.contains(point)) {
       return;
     }
     for (MountTable list : used) {
       try {
-        list.add(point);
-        expected.putIfAbsent(point, list.file().toString());
-        noted.add(point);
+        boolean wanted = !(noted.contains(point) && spare.equals(Optional.of(list)));
+        if (wanted && outlasts(list, point)) {
+          list.add(point);
+          expected.putIfAbsent(point, list.file().toString());
+          noted.add(point);
+        }
       } catch (IOException failure) {
         LOG.debug("Can't note the volume at {} in {}", point, list.file(), failure);
       }

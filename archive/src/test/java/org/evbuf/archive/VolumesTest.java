@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
 class VolumesTest {
@@ -20,6 +21,7 @@ class VolumesTest {
   private Path point;
   private Path kept;
   private List<Path> lists;
+  private Optional<Path> spare = Optional.empty();
 
   @BeforeEach
   void mountAVolume(@TempDir Path folder) throws IOException {
@@ -49,7 +51,7 @@ class VolumesTest {
   }
 
   private Volumes volumes() {
-    return new Volumes(top.resolve("mounts"), top.resolve("fstab"), lists);
+    return new Volumes(top.resolve("mounts"), top.resolve("fstab"), lists, spare);
   }
 
   private static Path storeIn(ArchiveFolder folder) throws IOException {
@@ -68,24 +70,52 @@ class VolumesTest {
     assertThat(storeIn(folder)).isNotEmptyFile();
   }
 
-  /** Either start may refuse. */
+  private void enterAContainer(Path... volumes) throws IOException {
+    StringBuilder table = new StringBuilder("overlay / overlay rw 0 0\n");
+    for (Path volume : volumes) {
+      table.append("/dev/sdb %s xfs rw 0 0\n".formatted(volume.toString().replace(" ", "\\040")));
+    }
+    Files.writeString(top.resolve("mounts"), table);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/container-forgets-its-volumes.md",
-      withExceptions = AssertionError.class)
-  void soDoTheyInAContainerThatLosesItsListAtARestart() {
-    String root = "overlay / overlay rw 0 0\n";
-    Path mounts = top.resolve("mounts");
-    assertThatThrownBy(
-            () -> {
-              Files.writeString(mounts, Files.readString(mounts).replaceFirst(".*\n", root));
-              start(kept);
-              Files.deleteIfExists(lists.get(0));
-              Files.writeString(mounts, root);
-              Files.move(kept, top.resolve("away"));
-              storeIn(start(kept));
-            })
-        .hasMessageContaining(point.toString());
+  void aListInAContainersOwnLayerVouchesForNoVolume() throws IOException {
+    enterAContainer(point);
+    assertThatThrownBy(() -> start(kept))
+        .hasMessageContainingAll(point.toString(), "XDG_STATE_HOME");
+    assertThat(storeIn(start(top.resolve("trial")))).isNotEmptyFile();
+
+    Path state = top.resolve("state");
+    enterAContainer(point, state);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    enterAContainer(state);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
+  }
+
+  @Test
+  void norDoesAListInMemory() throws IOException {
+    String memory = "tmpfs " + top.resolve("state") + " tmpfs rw 0 0\n";
+    Files.writeString(top.resolve("mounts"), memory, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("XDG_STATE_HOME");
+  }
+
+  @Test
+  void norDoesAListOnTheVolumeItself() throws IOException {
+    lists = List.of(point.resolve("state/used"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("on another volume");
+
+    spare = Volumes.listOutsideHome(top);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    unmount();
+    Files.move(point, top.resolve("away"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
+  }
+
+  @Test
+  void theSpareListGetsOnlyWhatNoOtherCanHold() throws IOException {
+    spare = Volumes.listOutsideHome(top);
+    start(kept);
+    assertThat(spare.orElseThrow()).doesNotExist();
   }
 
   @Test
