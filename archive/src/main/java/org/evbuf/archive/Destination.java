@@ -18,7 +18,7 @@ sealed interface Destination {
    */
   boolean take(Path file, Path name) throws IOException;
 
-  /** No other mover is the cause, even if the command has removed the file. */
+  /** No other mover is the cause, even if the file is gone. */
   final class UploadFailure extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -89,27 +89,24 @@ sealed interface Destination {
       }
     }
 
-    private void upload(Path leaving, FileChannel bytes, Path name) throws UploadFailure {
+    /** The command never gets the only name of the only copy: it may remove that, and then fail. */
+    private void upload(Path leaving, FileChannel bytes, Path name) throws IOException {
+      Path draft = Leaving.draftOf(leaving).toAbsolutePath();
       try {
-        shipper.ship(leaving, name);
+        // From the open channel, since closing another would end its lock.
+        new ArchiveFolder(draft.resolveSibling(""))
+            .add(draft, copy -> Channels.newInputStream(bytes).transferTo(copy));
+      } catch (IOException noRoom) {
+        // A full spool is emptied only by shipping.
+        Files.deleteIfExists(draft);
+        Files.createLink(draft, leaving);
+      }
+      try {
+        shipper.ship(draft, name);
       } catch (IOException failure) {
-        throw new UploadFailure(restored(leaving, bytes, failure));
+        throw new UploadFailure(failure);
       }
-    }
-
-    /** A command may have removed the only copy, as gzip does, before it failed. */
-    private static IOException restored(Path leaving, FileChannel bytes, IOException failure) {
-      Path whole = leaving.toAbsolutePath();
-      try {
-        if (Files.notExists(whole) && Files.isDirectory(whole.resolveSibling(""))) {
-          new ArchiveFolder(whole.resolveSibling(""))
-              .add(whole, draft -> Channels.newInputStream(bytes).transferTo(draft));
-        }
-        return failure;
-      } catch (IOException another) {
-        return new IOException(
-            failure.getMessage() + ", and its file can't be put back: " + another, failure);
-      }
+      Files.deleteIfExists(draft);
     }
   }
 }

@@ -53,9 +53,16 @@ final class Leaving {
 
   /** Gives the file its name back, if it was leaving, and returns where it is now. */
   static Path undo(Path file) throws IOException {
-    return SUFFIX.matcher(file.toString()).find()
-        ? Files.move(file, file.resolveSibling(nameOf(file)), ATOMIC_MOVE)
-        : file;
+    if (!SUFFIX.matcher(file.toString()).find()) {
+      return file;
+    }
+    Files.deleteIfExists(draftOf(file));
+    return Files.move(file, file.resolveSibling(nameOf(file)), ATOMIC_MOVE);
+  }
+
+  /** What a command gets in place of a leaving file. No reader takes it for an archive's. */
+  static Path draftOf(Path leaving) {
+    return Path.of(leaving + ArchiveFolder.PARTIAL);
   }
 
   /** The file's own name, whether it is leaving or not. */

@@ -54,8 +54,42 @@ class MovingFilesTest {
     assertThat(file).hasBinaryContent(bytes);
   }
 
+  /** The snapshot is what a mover leaves if it is killed at that moment. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip {file}", "rm {file}", ": >{file}"})
+  void aMoverThatIsKilledDuringSuchACommandLosesNothing(String step) throws IOException {
+    Path spool = kept.resolve("spool");
+    Path file = Events.store(spool, "muons", LongStream.of(1), 1);
+    byte[] bytes = Files.readAllBytes(file);
+    Path snapshot = kept.resolve("snapshot");
+    String command = "%s; cp -a %s %s; false {name}".formatted(step, spool, snapshot);
+    Mover.shipping(spool, new Shipper(command, Duration.ofMinutes(1))).moveAll();
+
+    Shipper upload = new Shipper("install -D {file} " + tape + "/{name}", Duration.ofMinutes(1));
+    assertThat(Mover.shipping(snapshot, upload).moveAll().files()).isOne();
+    assertThat(tape.resolve(spool.relativize(file))).hasBinaryContent(bytes);
+    assertThat(snapshot.resolve("run-7/muons")).isDirectoryNotContaining("glob:**.h5{,.partial}");
+  }
+
   @Test
-  void soIsAFolderThatGoesAwayDuringAPass() throws IOException {
+  void aSpoolThatTakesNoCopyKeepsItsFileUntilAnUploadSucceeds() throws IOException {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    byte[] bytes = Files.readAllBytes(file);
+    Files.createFile(file.resolveSibling(ArchiveFolder.PARTIAL));
+    String command = "mv {file} %1$s/staged; test -e %1$s/up; : {name}".formatted(tape);
+    Mover mover = Mover.shipping(kept, new Shipper(command, Duration.ofMinutes(1)));
+    assertThat(mover.moveAll().failures()).isOne();
+    assertThat(file).hasBinaryContent(bytes);
+
+    Files.delete(tape.resolve("staged"));
+    Files.createFile(tape.resolve("up"));
+    assertThat(mover.moveAll().files()).isOne();
+    assertThat(tape.resolve("staged")).hasBinaryContent(bytes);
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void aFolderThatGoesAwayDuringAPassIsAFailure() throws IOException {
     Path spool = kept.resolve("spool");
     Events.store(spool, "muons", LongStream.of(1), 1);
     Events.store(spool, "muons", LongStream.of(2), 1);
