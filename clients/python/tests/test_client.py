@@ -17,7 +17,7 @@ from unittest import mock
 import numpy as np
 import redis
 
-from evbuf import Action, Answer, Client, Fragment, RefusedError, StaleTokenError
+from evbuf import Action, Answer, Client, Fragment, LostError, RefusedError, StaleTokenError, Writer
 
 LAST_EVENT = 2**64 - 1
 EVERY_BYTE = bytes(range(256)) + b"\r\n$-1\r\n"
@@ -43,7 +43,7 @@ class ClientTest(unittest.TestCase):
         self.client.put(self.run_number, event, 0, EVERY_BYTE)
         self.client.put(self.run_number, event, 1, b"")
 
-    def test_a_close_saves_the_buffer_while_a_finalizer_holds_the_writers_thread(self) -> None:
+    def writer_that_a_finalizer_holds(self) -> Writer:
         stuck, freed = threading.Event(), threading.Event()
 
         class Garbage:
@@ -64,10 +64,23 @@ class ClientTest(unittest.TestCase):
         while not stuck.is_set():
             Garbage()
             stuck.wait(0.1)
+        return writer
+
+    def test_a_close_saves_the_buffer_while_a_finalizer_holds_the_writers_thread(self) -> None:
+        writer = self.writer_that_a_finalizer_holds()
         for event in range(100):
             writer.put(event, 0, b"")
         writer.close()
         self.assertEqual(self.client.ledger(self.run_number).begun, 100)
+
+    def test_such_a_close_lists_the_losses(self) -> None:
+        self.put_event(1)
+        writer = self.writer_that_a_finalizer_holds()
+        for event in range(3):
+            writer.put(event, 0, b"")
+        with self.assertRaises(LostError) as raised:
+            writer.close()
+        self.assertEqual([loss.event for loss in raised.exception.losses], [1])
 
     def test_the_last_event_is_kept_in_a_stream_byte_for_byte(self) -> None:
         self.put_event(LAST_EVENT)

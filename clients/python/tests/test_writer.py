@@ -1,9 +1,11 @@
 """The writer, against a gateway that fails on cue."""
 
+import gc
 import multiprocessing
 import pickle
 import socket
 import threading
+import time
 import unittest
 from collections.abc import Callable
 
@@ -56,6 +58,36 @@ class WriterTest(unittest.TestCase):
 
     def report(self, fragment: Fragment, outcome: Outcome) -> None:
         self.reported.append((fragment, outcome.answer))
+
+    def test_a_finalizers_close_that_waits_for_the_gateway_lists_each_loss_once(self) -> None:
+        refuse = answering_each(lambda _: b"-CONFLICT")
+        lost: list[int] = []
+
+        class Readout:
+            def __init__(self) -> None:
+                self.cycle = self
+
+            def __del__(self) -> None:
+                try:
+                    writer.close()
+                except LostError as error:
+                    lost.extend(loss.event for loss in error.losses)
+
+        def refuse_late(connection: socket.socket) -> None:
+            deadline = time.monotonic() + 60
+            while not writer._sender.has_rescuer and time.monotonic() < deadline:
+                time.sleep(0.05)
+            refuse(connection)
+
+        with scripted_gateway(refuse_late, refuse) as port:
+            writer = Client(port=port, timeout_s=60).writer(1)
+            for event in range(3):
+                writer.put(event, 0, b"")
+            gc.disable()  # Or another thread might collect it.
+            self.addCleanup(gc.enable)
+            Readout()
+            gc.collect()
+        self.assertEqual(lost, [0, 1, 2])
 
     def test_a_copy_is_resent_until_its_answer_is_final(self) -> None:
         with scripted_gateway(

@@ -81,7 +81,7 @@ class Sender:
         # Callers change these, and then notify `work`.
         self.inbox: deque[Entry] = deque()
         self.give_up_at = math.inf
-        self.has_rescuer = False
+        self.has_rescuer = self._replaced = False
         self.work = Wakeup()
 
         # The thread changes these, and then notifies `progress`.
@@ -124,18 +124,21 @@ class Sender:
         finally:
             self._end()
 
-    def rescue(self, give_up_at: float) -> None:
-        """Sends what has no outcome from the caller's thread, while this one is held up."""
+    def rescue(self, give_up_at: float, patience_s: float) -> None:
+        """Sends what has no outcome from the caller's thread, while this one seems held up."""
         self.has_rescuer = True
-        # In the order of their way, so that none is missed if the thread goes on meanwhile.
-        inbox, arriving, held = list(self.inbox), list(self._arriving), list(self._held)
-        waiting = dict.fromkeys(held + arriving + inbox)
         # Only this writer's thread may call `on_outcome`.
         reports = self._on_outcome is None
         known = set() if reports else {entry for entry, _ in self.reporting}
-        on_outcome = None if reports else lambda *_: None
+        unsaved: list[tuple[Fragment, Outcome]] = []
+
+        def note(fragment: Fragment, outcome: Outcome) -> None:
+            if outcome.answer is not Answer.SAVED:
+                unsaved.append((fragment, outcome))
+
+        waiting = self._unsettled()
         link = self._link.another(self._link.timeout_s / 3)
-        rescuer = Sender(link, self._run, on_outcome, self._failures, lambda: 0, self._log)
+        rescuer = Sender(link, self._run, note, self._failures, lambda: 0, self._log)
         rescuer._link.cluster = self._link.cluster
         rescuer._writer, rescuer._connections = self._writer, _RESCUERS_CONNECTION
         rescuer._given_up, self._given_up = self._given_up, 0
@@ -143,7 +146,26 @@ class Sender:
         rescuer.inbox += (replace(each, in_doubt=True) for each in waiting if each not in known)
         rescuer.give_up_at = give_up_at
         rescuer.run(puts_wait=False)
-        self.ended |= reports
+        if reports:
+            self._end_in_its_place(unsaved, patience_s)
+
+    def _unsettled(self) -> list[Entry]:
+        """Looks in the order of their way, so that none is missed if the thread goes on."""
+        inbox, arriving, held = list(self.inbox), list(self._arriving), list(self._held)
+        return list(dict.fromkeys(held + arriving + inbox))
+
+    def _end_in_its_place(self, unsaved: list[tuple[Fragment, Outcome]], patience_s: float) -> None:
+        """The thread reports for as long as it goes on, and the rescuer only what that leaves."""
+        settled = -1
+        while unsaved and self.settled > settled:
+            settled = self.settled
+            self.progress.wait_for(lambda: self.ended, patience_s)
+        accounts = {id(entry.fragment): entry.account for entry in self._unsettled()}
+        self._replaced = True
+        for fragment, outcome in unsaved:
+            if account := accounts.get(id(fragment)):
+                self._failures.add(account, Loss(*fragment[:2], outcome))
+        self.ended = True
 
     def _exchange(self, batch: list[Entry]) -> None:
         try:
@@ -341,7 +363,7 @@ class Sender:
                     self._on_outcome(entry.fragment, outcome)
                 except BaseException as error:
                     self._failures.add(entry.account, error)
-            elif outcome.answer is not Answer.SAVED and not self.ended:
+            elif outcome.answer is not Answer.SAVED and not self._replaced:
                 self._failures.add(entry.account, Loss(*entry.fragment[:2], outcome))
             del self._held[entry]
             freed_bytes += entry.cost

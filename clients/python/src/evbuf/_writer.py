@@ -136,7 +136,7 @@ class Writer:
             if sender.settled > settled:
                 settled = sender.settled
             elif (sender.reporting or finalizer_waits()) and not sender.has_rescuer:
-                sender.rescue(max(give_up_at, time.monotonic() + _HELD_UP_S))
+                sender.rescue(max(give_up_at, time.monotonic() + _HELD_UP_S), _HELD_UP_S)
             elif time.monotonic() >= give_up_at + _HELD_UP_S or sys.is_finalizing():
                 self._raise_held_up()
         self._closer.dismiss()
