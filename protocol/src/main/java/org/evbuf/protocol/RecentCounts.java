@@ -18,6 +18,7 @@ public record RecentCounts(int ageMs, byte[] varints) {
     BEGUN,
     /** Events that stopped filling, complete or not. */
     BUILT,
+    /** Given up by their run's incomplete-after or full-after time. */
     TIMED_OUT,
     /** By a filter. */
     DELETED,

@@ -304,7 +304,7 @@ public final class Timers {
     List<Event> overdue = olderThan(afterMs, run, step);
     if (!overdue.isEmpty()) {
       CoverageMark.MARKED_FOR_SPACE.reached();
-      giveUp(run, overdue, Incomplete.SPACE, commands);
+      index.count(RecentCounts.Count.TIMED_OUT, giveUp(run, overdue, Incomplete.SPACE, commands));
     }
     return overdue.size();
   }

@@ -30,8 +30,11 @@ class RunSurveyTest {
   private RunSurvey survey = new RunSurvey(machine, 1);
 
   private void open(int incompleteAfterMs) {
-    RunSettings settings =
-        RunSettings.of(2).withRangeWidth(64).withIncompleteAfterMs(incompleteAfterMs);
+    open(RunSettings.of(2).withIncompleteAfterMs(incompleteAfterMs));
+  }
+
+  private void open(RunSettings chosen) {
+    RunSettings settings = chosen.withRangeWidth(64);
     propose(new Command.Configure(new RunConfig(RUN, settings, 1, 0, 1, false, List.of())));
   }
 
@@ -85,6 +88,19 @@ class RunSurveyTest {
     timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
     assertThat(survey.describe(RUN, 0, 2, Optional.empty()).lacking()).isEmpty();
     assertThat(counts()[Count.TIMED_OUT.ordinal()]).isEqualTo(1);
+  }
+
+  @Test
+  void eventsThatAreGivenUpForSpaceCountAsTimedOut() {
+    open(RunSettings.of(2).withFullAfterMs(3_000));
+    put(0, 0);
+    put(1, 0);
+    timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
+    localMs += 10_000;
+    propose(new Command.Tick());
+    timers.due(Long.MAX_VALUE, 900).forEach(this::propose);
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).ledger().incomplete()).isEqualTo(2);
+    assertThat(counts()[Count.TIMED_OUT.ordinal()]).isEqualTo(2);
   }
 
   @Test
