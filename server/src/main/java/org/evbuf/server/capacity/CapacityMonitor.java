@@ -345,7 +345,7 @@ public final class CapacityMonitor {
         wholeForShares,
         crowdedByNumbers,
         crowdedByLedgers,
-        lateReadouts.hearsAll(),
+        lateReadouts.heard(),
         load.get());
   }
 

@@ -40,6 +40,7 @@ import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.LateReadouts;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Marker;
+import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.Restart;
@@ -98,7 +99,7 @@ final class ActiveNode implements NodeState {
   private final OwnerAnnouncer announcer;
   private final FitnessMonitor fitness;
   private final OwnershipPolicy ownership;
-  private final LateReadouts lateReadouts = new LateReadouts(this::anyNeighbourHearsAllReadouts);
+  private final LateReadouts lateReadouts = new LateReadouts();
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
@@ -386,6 +387,7 @@ final class ActiveNode implements NodeState {
       peers.keepInTouch(reportRelay.inTouch());
       peers.planDetours(replicas.held().stream().map(Replica::members).toList());
       fitness.setNeighbours(neighbours);
+      lateReadouts.onNeighbours(readoutsOf(neighbours), announcer.links(), clockMs.getAsLong());
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
       requests.noteFilterFailures();
@@ -405,9 +407,11 @@ final class ActiveNode implements NodeState {
     }
   }
 
-  private boolean anyNeighbourHearsAllReadouts() {
-    return replicas.neighbours().stream()
-        .anyMatch(id -> peers.live(id) && peers.healthOf(id).hearsAllReadouts());
+  private List<NodeHealth.Readouts> readoutsOf(Set<Long> neighbours) {
+    return neighbours.stream()
+        .filter(peers::live)
+        .map(id -> peers.healthOf(id).readouts())
+        .toList();
   }
 
   private void saveSequences(Set<Long> neighbours) {

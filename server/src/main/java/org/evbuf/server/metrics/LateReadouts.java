@@ -1,14 +1,12 @@
 package org.evbuf.server.metrics;
 
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.evbuf.protocol.Request;
+import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.support.LagSource;
 
@@ -17,9 +15,9 @@ import org.evbuf.server.support.LagSource;
  * nothing to put from one that is held up, so it asks each how old its oldest unsaved put is. One
  * that is behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile.
  *
- * <p>A silent link may be one that its readout has left. So it counts only while no neighbour hears
- * all its own readouts, and no other link here answers for the same names. See
- * journal/bugs/stalls-outrun-the-signal.md.
+ * <p>A silent link may be one that its readout has left. So the neighbours ask all their links, and
+ * it counts only while none has all the answers, and none of its names has moved to another link
+ * here. See journal/bugs/stalls-outrun-the-signal.md.
  */
 public final class LateReadouts {
   /** A readout that is silent for this long is taken for dead. */
@@ -69,7 +67,11 @@ public final class LateReadouts {
 
   private static final class Readout {
     final Map<Long, Pace> paces = new HashMap<>();
-    final Set<String> names = new HashSet<>();
+
+    /** When each name first came on this link. */
+    final Map<String, Long> names = new HashMap<>();
+
+    long lastPutMs;
 
     /** All that it was given before this time has been answered. */
     long caughtUpMs;
@@ -77,6 +79,11 @@ public final class LateReadouts {
     long askedMs;
     int answeredLagMs;
     long sinceAskedMs;
+    boolean wasAsked;
+
+    /** Whether it has put or answered in the last round. */
+    boolean heard;
+
     boolean seemsToHaveLeft;
 
     Readout(long nowMs) {
@@ -96,12 +103,23 @@ public final class LateReadouts {
       return lagMs() > LATE_MS && !seemsToHaveLeft;
     }
 
+    boolean isMissed() {
+      return isSilent() && !paces.isEmpty();
+    }
+
     boolean isGone() {
-      return paces.isEmpty() || sinceAskedMs > (seemsToHaveLeft ? MISSED_BY_ALL_MS : MOST_LAG_MS);
+      return sinceAskedMs > (seemsToHaveLeft ? MISSED_BY_ALL_MS : MOST_LAG_MS);
+    }
+
+    /** A name that was on two links at once is that of two readouts, as on one host. */
+    boolean hasMoved(Map<String, Long> newestLinkMs) {
+      return names.keySet().stream()
+          .anyMatch(name -> newestLinkMs.getOrDefault(name, Long.MIN_VALUE) > lastPutMs);
     }
 
     void onAnswer(int lagMs, LongPredicate paused) {
       answeredLagMs = lagMs;
+      heard = wasAsked;
       long passedMs = Math.max(0, askedMs - lagMs - caughtUpMs);
       caughtUpMs += passedMs;
       paces.forEach((run, pace) -> pace.advance(passedMs, paused.test(run)));
@@ -114,12 +132,29 @@ public final class LateReadouts {
   }
 
   private final Map<LagSource, Readout> readouts = new LinkedHashMap<>();
-  private final BooleanSupplier anyNeighbourHearsAll;
   private long tickedMs;
-  private boolean hearsAll;
+  private boolean missedElsewhere;
+  private boolean heardElsewhere;
+  private NodeHealth.Readouts heard = NodeHealth.Readouts.UNCHECKED;
 
-  public LateReadouts(BooleanSupplier anyNeighbourHearsAll) {
-    this.anyNeighbourHearsAll = anyNeighbourHearsAll;
+  /**
+   * Takes the live neighbours' word. The readout that one of them misses may be on any of {@code
+   * links}, except one that was given up and still owes its answer.
+   */
+  public void onNeighbours(
+      Collection<NodeHealth.Readouts> words, Collection<? extends LagSource> links, long nowMs) {
+    missedElsewhere = words.contains(NodeHealth.Readouts.ONE_IS_MISSED);
+    heardElsewhere = words.contains(NodeHealth.Readouts.ALL_ANSWER);
+    if (missedElsewhere) {
+      for (LagSource link : links) {
+        if (!link.owesItsLag() && !readouts.containsKey(link)) {
+          Readout readout = new Readout(nowMs);
+          readout.wasAsked = true;
+          readouts.put(link, readout);
+          link.askForLag();
+        }
+      }
+    }
   }
 
   /** The readout's fragments have entered the log, and will take so much room. */
@@ -128,7 +163,9 @@ public final class LateReadouts {
     if (readout.names.size() >= MOST_NAMES) {
       readout.names.clear();
     }
-    put.senders().forEach(sender -> readout.names.add(sender.name()));
+    put.senders().forEach(sender -> readout.names.putIfAbsent(sender.name(), nowMs));
+    readout.lastPutMs = nowMs;
+    readout.heard = true;
     Pace pace = readout.paces.computeIfAbsent(put.run(), first -> new Pace());
     pace.sinceAnswer = pace.sinceAnswer.plus(taken);
   }
@@ -137,7 +174,7 @@ public final class LateReadouts {
    * Takes the answers, and asks again.
    *
    * @param paused whether a run's busy signal is up
-   * @param matters whether any lag could fill this node. Otherwise nobody is asked.
+   * @param matters whether any lag could fill this node. Otherwise it asks only for a neighbour.
    */
   public void tick(LongPredicate paused, boolean matters, long nowMs) {
     long stepMs = Math.max(0, Math.min(nowMs - tickedMs, MAX_STEP_MS));
@@ -149,7 +186,8 @@ public final class LateReadouts {
             readout.onAnswer(session.takeLagMs(), paused);
             readout.askedMs = nowMs;
             readout.sinceAskedMs = 0;
-            if (matters) {
+            readout.wasAsked = matters || missedElsewhere;
+            if (readout.wasAsked) {
               session.askForLag();
             }
           } else if (readout.sinceAskedMs % ASK_AGAIN_MS < stepMs) {
@@ -159,28 +197,37 @@ public final class LateReadouts {
     readouts.keySet().removeIf(LagSource::closed);
     judgeSilences();
     readouts.values().removeIf(Readout::isGone);
+    if (!missedElsewhere) {
+      readouts
+          .entrySet()
+          .removeIf(each -> each.getValue().paces.isEmpty() && !each.getKey().owesItsLag());
+    }
   }
 
   private void judgeSilences() {
-    boolean anySilent = readouts.values().stream().anyMatch(Readout::isSilent);
-    hearsAll = !readouts.isEmpty() && !anySilent;
-    boolean heardElsewhere = anySilent && anyNeighbourHearsAll.getAsBoolean();
-    Set<String> heardNames = new HashSet<>();
+    Collection<Readout> all = readouts.values();
+    boolean anySilent = all.stream().anyMatch(Readout::isSilent);
+    Map<String, Long> newestLinkMs = new HashMap<>();
+    heard = NodeHealth.Readouts.UNCHECKED;
     if (anySilent) {
-      readouts.values().stream()
+      all.stream()
           .filter(readout -> !readout.isSilent())
-          .forEach(readout -> heardNames.addAll(readout.names));
+          .flatMap(readout -> readout.names.entrySet().stream())
+          .forEach(name -> newestLinkMs.merge(name.getKey(), name.getValue(), Math::max));
+      if (all.stream().anyMatch(Readout::isMissed)) {
+        heard = NodeHealth.Readouts.ONE_IS_MISSED;
+      }
+    } else if (missedElsewhere && !all.isEmpty() && all.stream().allMatch(each -> each.heard)) {
+      heard = NodeHealth.Readouts.ALL_ANSWER;
     }
-    for (Readout readout : readouts.values()) {
+    for (Readout readout : all) {
       readout.seemsToHaveLeft =
-          readout.isSilent()
-              && (heardElsewhere || !Collections.disjoint(heardNames, readout.names));
+          readout.isSilent() && (heardElsewhere || readout.hasMoved(newestLinkMs));
     }
   }
 
-  /** Whether it has readouts, and none has left a question unanswered. */
-  public boolean hearsAll() {
-    return hearsAll;
+  public NodeHealth.Readouts heard() {
+    return heard;
   }
 
   public boolean any() {

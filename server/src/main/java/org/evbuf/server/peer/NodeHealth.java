@@ -19,7 +19,6 @@ import org.evbuf.server.store.Room;
  * @param whole its room for events, taken or not, of which a run's share is a part
  * @param crowdedByNumbers whether the numbers of finished events take a quarter of its room
  * @param crowdedByLedgers whether the ledgers of blocks do
- * @param hearsAllReadouts whether it has readouts, and misses none
  */
 public record NodeHealth(
     long mapVersion,
@@ -34,7 +33,7 @@ public record NodeHealth(
     Room whole,
     boolean crowdedByNumbers,
     boolean crowdedByLedgers,
-    boolean hearsAllReadouts,
+    Readouts readouts,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -50,8 +49,17 @@ public record NodeHealth(
           new Room(Long.MAX_VALUE, Long.MAX_VALUE),
           false,
           false,
-          false,
+          Readouts.UNCHECKED,
           NodeLoad.UNKNOWN);
+
+  /** What it knows of the readouts that are linked to it. */
+  public enum Readouts {
+    UNCHECKED,
+    /** One that has lately put here doesn't answer. */
+    ONE_IS_MISSED,
+    /** A neighbour misses one, so it has asked all, and all answer. */
+    ALL_ANSWER
+  }
 
   /**
    * Which fragments it has room for, besides those that are granted or of a group's lowest event.
@@ -136,7 +144,7 @@ public record NodeHealth(
         whole,
         crowdedByNumbers,
         crowdedByLedgers,
-        hearsAllReadouts,
+        readouts,
         load);
   }
 
@@ -155,7 +163,7 @@ public record NodeHealth(
         whole.least(other.whole),
         crowdedByNumbers || other.crowdedByNumbers,
         crowdedByLedgers || other.crowdedByLedgers,
-        hearsAllReadouts && other.hearsAllReadouts,
+        Readouts.UNCHECKED,
         load);
   }
 }

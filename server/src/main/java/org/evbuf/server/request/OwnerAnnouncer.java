@@ -1,5 +1,6 @@
 package org.evbuf.server.request;
 
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,11 @@ public final class OwnerAnnouncer {
   /** How many clients it would tell, and so how many can send it a range at once. */
   public int listeners() {
     return listeners.size();
+  }
+
+  /** Their links. A readout greets every node, so these include those that have yet to put here. */
+  public Set<ClientSession> links() {
+    return Collections.unmodifiableSet(listeners);
   }
 
   /** Those of them that have put here. Every kind of client listens to the controller's owner. */

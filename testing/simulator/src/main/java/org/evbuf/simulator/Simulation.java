@@ -111,10 +111,17 @@ public final class Simulation {
   }
 
   public CheckedClient newClient(Role role, int deadlineMs) {
+    return newClient(role, deadlineMs, "");
+  }
+
+  /** An empty name stands for its host's. */
+  public CheckedClient newClient(Role role, int deadlineMs, String name) {
     Host host = network.addHost(role.name().toLowerCase(Locale.ROOT) + clientHosts.size(), role);
     clientHosts.add(host);
     ClientOptions options =
-        ClientOptions.of(cluster.seeds()).withDeadline(Duration.ofMillis(deadlineMs));
+        ClientOptions.of(cluster.seeds())
+            .withDeadline(Duration.ofMillis(deadlineMs))
+            .withName(name);
     return new CheckedClient(timeline, random.fork(), checker, host, options);
   }
 
