@@ -34,6 +34,9 @@ public final class ResultRoom {
   /** A stage that has had only refusals for so long waits for more than an archiver's next file. */
   private static final int STUCK_MS = 60_000;
 
+  /** A credit that a burst has used up is back well within this time. */
+  private static final int BURST_MS = 2_000;
+
   /**
    * What the group's replicas have left.
    *
@@ -208,12 +211,18 @@ public final class ResultRoom {
   /**
    * Whether an action that has just found no room should be given up, so that its worker can serve
    * other runs. Otherwise it may as well wait, which saves filtering the event again.
+   *
+   * @param full whether the gauges show a shortage, of a replica's node or of the run's share
    */
-  public boolean givesWay(Action action) {
+  public boolean givesWay(Action action, boolean full) {
     Event event = Objects.requireNonNull(handedOnBy(action));
     Run run = event.run;
+    long refusedForMs = index.clockMs.getAsLong() - run.results.firstRefusedMs(event.stage);
+    if (!full && !event.isSetAside() && refusedForMs < BURST_MS) {
+      return false;
+    }
     // A run that has ended here may still have events in other groups.
-    return run.results.firstRefusedMs(event.stage) < index.clockMs.getAsLong() - STUCK_MS
+    return refusedForMs > STUCK_MS
         || index.active.all().stream()
             .anyMatch(other -> !other.equals(run) && needsWorkersOf(event, other));
   }

@@ -96,7 +96,7 @@ public final class ActionHandler {
       if (overtakes || (adds && booking == null)) {
         CoverageMark.RESULT_HELD_BACK.reached();
         waiting.add(key);
-        if (!overtakes && room.givesWay(action)) {
+        if (!overtakes && room.givesWay(action, isFullFor(owner, action.run()))) {
           codes[i] = Answer.FULL.code();
           anyGivesWay = true;
         }
@@ -135,6 +135,10 @@ public final class ActionHandler {
           bookings.forEach(room::end);
           ofTaken.accept(outcome);
         });
+  }
+
+  private static boolean isFullFor(OwnerState owner, long run) {
+    return owner.hasUsedItsShare(run) || owner.health().nearlyFull();
   }
 
   /** Puts the answers in the places of their actions. */
