@@ -26,7 +26,7 @@ A limit came back unless a replaced rule explains it. "Read" marks a verdict tha
 | Excuse | Outcome |
 |---|---|
 | `SPACE`, for good once anything had shown 85% | **Tightened.** That must have been since about when the event began, and the event must be as old as `--full-after`. `TIMED_OUT` now needs its age too |
-| `FULL` for any keep or pass | Tried, and undone. A rule that asked for a node or share at 85% failed 2 of about 650 seeds. In seed 635 of `ebb67d83` a node at 68% had no credit. In seed 421 an owner took a run to be at its share in a burst, though no gauge showed that. Whether those refusals were needed was not traced |
+| `FULL` for any keep or pass | Tried, and undone. A rule that asked for a node or share at 85% failed 2 of about 650 seeds. In seed 635 of `ebb67d83` a node at 68% had no credit. In seed 421 an owner took a run to be at its share in a burst, though no gauge showed that. A burst did get [needless refusals](bugs/burst-of-results-gets-full.md), which now have tests of their own |
 | `HeadStartRule` checked no starvation | **Tightened,** for runs without a head start too |
 | It skips runs with `--claim-after` | Tried, and left. Seed 417 showed an event that was passed 51 ms after its time. It returns to its queue by a log entry, whose commit no client sees. Likewise, by seed 55, an event's age begins before its entry is applied |
 | An archiver's last claim before a span | **Tightened:** not if its own action is known to have ended it |

@@ -24,17 +24,27 @@ That counts toward the fill of the node and of the run's share. A pace is measur
 **What failed.** A first version asked only once. On those starved nodes an answer was lost, probably refused among thousands of calls, and the signal stayed up on an empty buffer. Answers are now never refused, and the question is repeated each second.
 
 A tester of the fix, a model, then cut a gateway from one node. Its puts went another way, but its old link stayed open there, and held the signal up for 30 s on an empty buffer.
-So a silent link now counts only while every neighbour that has readouts misses one too, and no other link answers for the same readouts' names. The test for that showed one more fault: the repeated question passed for a sign of life, so a client never gave up a link on which only its own calls were lost.
+So a silent link was made to count only while every neighbour that had readouts missed one too, and no other link answered for the same readouts' names. The test for that showed one more fault: the repeated question passed for a sign of life, so a client never gave up a link on which only its own calls were lost.
+
+Both conditions were too loose, as the same tester showed with a gateway that froze for 12 s. A neighbour said that it heard all if it asked nobody, or had only other readouts' puts. And two unnamed Redis clients on one host passed for one that had moved.
+Now a node says when it misses a readout. Its neighbours then ask every client that has greeted them, whether or not it has put there, and vouch only if all answer. A name has moved only if it came on its new link after the old one's last put.
+
+| Four real nodes, and a freeze of 12 s | Fills with refusals, before | After |
+|---|--:|--:|
+| One readout, whose ranges last 3 s | 1 of 3 | 0 of 4 |
+| Beside a readout of another run | 2 of 2 | 0 of 3 |
+| Beside a second unnamed client, with short ranges | 2 of 2 | 0 of 2 |
 
 **Rejected,** on paper.
 
 - A longer lead. A stall may begin before any growth shows, and a farm that keeps up hides all growth.
 - Taking any drop in the arrivals for a lag. It needs no message, but a trigger that stops by itself would raise the signal on a half-empty buffer.
 - Having readouts report bytes. A gateway doesn't know what its writers hold.
+- Telling the neighbours which names are heard. That lengthens every packet, and names are not unique.
 
-**Cost.** Two small messages, five times a second, between each node and readout, but only while 30 s of puts would fill the node or a share, and that is under 90% full. So a buffer of ten minutes sends none.
-On a smaller one, a readout's machine that dies silently may raise the signal for up to 30 s. Each packet between nodes has one more flag. A group without an owner may raise it too, for as long as its puts wait. Each put's batch updates one sum at its owner, and one set in its client.
+**Cost.** Two small messages, five times a second, between each node and readout, but only while 30 s of puts would fill the node or a share, and that is under 90% full. So a buffer of ten minutes sends none. While a node misses a readout, its neighbours ask all their readouts, and the controller's owner its workers too.
+On a small buffer, a readout's machine that dies silently may raise the signal for up to 30 s. So may a link that its readout has left, if each neighbour has a silent link of some other client, or if the readout has moved to a gateway that already had its name. Each packet between nodes has one more flag. A group without an owner may raise it too, for as long as its puts wait. Each put's batch updates one sum at its owner, and one set in its client.
 
-A backlog that no linked client knows of is [another bug](lagging-readout-outruns-the-signal.md).
+A backlog that no linked client knows of, or a silent link that is wrongly taken to be left, is [another bug](lagging-readout-outruns-the-signal.md).
 
-**Tests.** `SignalsLeadScenarioTest`, from `itAllowsForWhatIsTriggeredWhileAllDisksStall` on. Seven of its cases fail without the fix.
+**Tests.** `SignalsLeadScenarioTest`, from `itAllowsForWhatIsTriggeredWhileAllDisksStall` on. Seven of its cases fail without the fix. `SilentReadoutScenarioTest` has wide ranges and a second readout, and three of its cases fail with the loose conditions.
