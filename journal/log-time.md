@@ -39,5 +39,5 @@ This holds alike for leases, `--incomplete-after`, `--full-after` and a leave-ou
 - Time without an owner doesn't count. Nor does the time that calls wait to get into the node, up to 30 s.
 - A new owner gives clients time to reach it, 10 s at most: a timeout's length, 4 s for a leave-out, or twice a lease and at least 3 s.
 - An owner that was frozen, or couldn't commit, gives clients as long as that lasted, up to 10 s.
-- Since 0.16.0, a wait for a fragment starts again while a salvaged group has too few copies to take puts, unless one of its nodes is 85% full.
+- Since 0.16.0, a wait for a fragment starts again while a salvaged group has too few copies to take puts, unless one of its nodes is 85% full. So it does at each new owner of a group that holds events of a run which was open at its salvage.
 - An unrenewed lease still ends, even if owners change every second. That takes at most about 1.5 x (lease + 30 s), plus the time without an owner.

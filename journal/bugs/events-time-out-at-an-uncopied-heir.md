@@ -10,8 +10,10 @@ Status: fixed
 
 **Fix.** While the group refuses puts for lack of copies, its owner starts every wait for a fragment again (`Deadlines`). That covers both timeouts and a leave-out's wait. Leases go on, since workers are served.
 
+My first fix missed a change of owner just after the refusals end, as the log doesn't have them. So a new owner starts the waits again too, while the group holds events of a run that was open at the salvage.
+
 Once one of the group's nodes is 85% full, the timeouts run as they do in any full buffer, where they mark refused events by design. The missing copies may need that room, so a wait there might never end.
 
-**Cost.** Events whose readouts are really dead are marked later, by as long as the copy takes and one timeout.
+**Cost.** Events whose readouts are really dead are marked later, by as long as the copy takes and one timeout. Until such runs are gone, each failover of the group delays them by up to one timeout more.
 
 **Test.** `UncopiedHeirScenarioTest`.

@@ -30,7 +30,7 @@ final class Deadlines {
   private long lapsedMs;
   private boolean awaitsCommit;
 
-  /** When the group last refused every put. */
+  /** When the group may last have refused every put. */
   private long refusedMs = Long.MIN_VALUE;
 
   Deadlines(EventIndex index) {
@@ -38,6 +38,10 @@ final class Deadlines {
     startMs = index.clockMs.getAsLong();
     servedMs = startMs;
     lapseGraceEndMs = startMs;
+    // The log doesn't say until when an heir refused puts.
+    if (index.active.inUse().stream().anyMatch(run -> index.salvage.touched(run.number))) {
+      refusedMs = startMs;
+    }
   }
 
   /** After a lapse, such as a freeze or a handover that failed, clients get as long again. */

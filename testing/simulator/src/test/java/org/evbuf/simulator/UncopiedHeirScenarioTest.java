@@ -31,6 +31,18 @@ class UncopiedHeirScenarioTest {
   }
 
   @Test
+  void alsoIfTheOwnerChangesJustThen() {
+    refuseForLong();
+    SimNode heir = scenario.ownerOf(0);
+    heir.kill();
+    heir.start();
+    scenario.passUntil(() -> scenario.cluster.ownerOf(scenario.groupOf(0)).isPresent());
+    scenario.pass(TIMEOUT_MS - 1_000);
+
+    assertThat(putTheRest()).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
   void thenItTimesOut() {
     refuseForLong();
     assertThat(scenario.await(admin.ledger(RUN)).filling()).isEqualTo(1);
