@@ -62,6 +62,9 @@ These are the details as of 0.12.0. The manual gives their outline.
 | fragments are late or missing | The same, of all subdetectors, or of over half and more than eight. |
 | no worker claims or finishes | An event has been ready for 2 s, or 15 s of input is unfinished (5 s, if claims fail), and none is being finished. A run is named if the farm keeps up with the others, and has left its ready events for 4 s. |
 | the farm is too slow | An event has been ready for 4 s, the backlog is 2 s of input, and the farm isn't 5% faster than the input. |
+| other workers have a backlog | Some stage's workers fail or are absent, and the other stages have 2 s of the farm's work, with an event that has waited 4 s. No farm is called too slow meanwhile. |
+| run keeps events for its `--claim-after` | The buffer or the run's share is 80% full, mostly with such events. |
+| deleted events keep their room | The buffer or a share is 80% full, held events can't take half of that, and a run with a given `--retry-window` has finished events. For the buffer, these must be enough to take half. |
 | the farm has a backlog | It is catching up, but the buffer is 80% full, mostly with ready events. |
 | an archiver fails | It released an event or lost it twice, and its group has archived none since. |
 | nothing is being archived, archiving is too slow | A kept event has waited 30 s, or the buffer is 40% full, mostly with kept events. |
@@ -74,7 +77,7 @@ These are the details as of 0.12.0. The manual gives their outline.
 | node is refusing links | It has other credentials or another version, and the finding says which. It is listed as `incompatible`. |
 | node is up, but not heard | It answers the status, but no report of it reaches the controller. It is listed as `cut_off`. |
 | node is back on an empty disk | Another node answers at its address. It is listed as `replaced` until its groups are repaired or [salvaged](../docs/operations.md#salvage). |
-| events timed out | In the last 15 s, they went on incomplete after their run's filling time. |
+| events timed out | In the last 15 s, they went on incomplete after their run's `--incomplete-after` or `--full-after`. |
 | events are stuck | They have been filling for over 4 s, though later ones are complete or nothing arrives. |
 | worker has renewed its claim | For two leases, and at least 20 s. Give a slow filter a longer lease. |
 | worker has held its claim | For 20 s without a renewal, and twice as long as the run's last finished claims took. |

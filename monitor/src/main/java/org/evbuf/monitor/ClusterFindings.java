@@ -42,13 +42,20 @@ final class ClusterFindings {
   private final ClusterMap map;
   private final Servers servers;
   private final Traffic traffic;
+  private final RoomFindings room;
   private final List<Finding> found;
 
-  ClusterFindings(Summary.Facts facts, ClusterMap map, Traffic traffic, List<Finding> found) {
+  ClusterFindings(
+      Summary.Facts facts,
+      ClusterMap map,
+      Traffic traffic,
+      RoomFindings room,
+      List<Finding> found) {
     this.facts = facts;
     this.map = map;
     servers = new Servers(map);
     this.traffic = traffic;
+    this.room = room;
     this.found = found;
   }
 
@@ -212,13 +219,6 @@ final class ClusterFindings {
     }
   }
 
-  private String makeRoom() {
-    UnevenZones uneven = facts.fill().unevenZones();
-    return "Get the buffer's events filtered or archived, or add nodes"
-        + (uneven == null ? "" : " in " + named("zone", uneven.limiting()))
-        + ". evbuf run show RUN says where they are.";
-  }
-
   void refusals() {
     List<Summary.Node> full = nodes(Condition.FULL);
     long away = facts.nodes().stream().filter(node -> node.condition().silent()).count();
@@ -229,7 +229,7 @@ final class ClusterFindings {
                   Finding.REFUSING,
                   Long.MAX_VALUE,
                   "the buffer is full and refuses new events",
-                  makeRoom())
+                  room.makeRoom())
               .about(addresses(full)));
     } else if (!full.isEmpty()) {
       found.add(
@@ -237,7 +237,7 @@ final class ClusterFindings {
                   Finding.REFUSING,
                   full.size(),
                   nodesAre(full) + " full and refusing new events",
-                  makeRoom())
+                  room.makeRoom())
               .about(addresses(full)));
     } else if (refused > 0) {
       String text = number(refused) + " fragments/s are refused ";
@@ -257,10 +257,10 @@ final class ClusterFindings {
             Finding.REFUSING,
             0,
             refused + "as run " + run.run() + " has used up its share",
-            StageFindings.freeShare(run, share));
+            room.freeShare(run, share));
       }
     }
-    return acute(Finding.REFUSING, 0, refused + "for lack of space", makeRoom());
+    return acute(Finding.REFUSING, 0, refused + "for lack of space", room.makeRoom());
   }
 
   void busy() {
@@ -270,8 +270,14 @@ final class ClusterFindings {
     boolean nearlyFull = permille >= NEARLY_FULL_PERMILLE;
     if (!nodes(Condition.FULL).isEmpty()) {
       return;
+    } else if (cause == BusySignal.Cause.FULL && nearlyFull) {
+      addBusy(cause, 1000 + permille, level, room.makeRoom());
     } else if (cause == BusySignal.Cause.FULL) {
-      addBusy(cause, 1000 + permille, nearlyFull ? level : "a node is filling fast", makeRoom());
+      addBusy(
+          cause,
+          1000 + permille,
+          "the fragments that may be on their way could fill a node",
+          RoomFindings.LOOK_FOR_A_STALL + room.makeRoom());
     } else if (cause == BusySignal.Cause.OVERLOADED) {
       addBusy(cause, 1, "puts take too long", LOWER_LOAD);
     } else if (cause == BusySignal.Cause.STOPPED && map.runsLackingJudges().isEmpty()) {
@@ -285,7 +291,7 @@ final class ClusterFindings {
               ? goOnWithoutStopped()
               : "Only the return of those groups will lower the busy signal.");
     } else if (nearlyFull) {
-      found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, makeRoom()));
+      found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, room.makeRoom()));
     }
   }
 

@@ -11,10 +11,12 @@ import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
 import org.evbuf.protocol.ClientName;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 
 /** What holds events up: readouts and filters. Each method adds what it finds. */
 final class EventFindings {
@@ -157,15 +159,24 @@ final class EventFindings {
     }
   }
 
-  void timeouts() {
+  /** Both of a run's timeouts count, and no report tells them apart. */
+  void timeouts(ClusterMap map) {
     long events = facts.recent().timedOut();
     if (events > 0) {
+      List<RunSettings> open = map.runTable().unclosed().stream().map(RunRecord::settings).toList();
+      String advice = "Check the readouts";
+      if (open.stream().anyMatch(run -> run.incompleteAfterMs() > 0)) {
+        advice += ", or give the run a longer --incomplete-after";
+      }
+      if (open.stream().anyMatch(run -> run.fullAfterMs() > 0)) {
+        advice += ". A run's --full-after gives events up while it is short of room";
+      }
       found.add(
           standing(
               "timeouts",
               events,
               count(events, "event") + " timed out incomplete in the last " + Series.SECONDS + " s",
-              "Check the readouts, or give the run a longer --incomplete-after."));
+              advice + "."));
     }
   }
 
@@ -255,13 +266,21 @@ final class EventFindings {
     }
   }
 
-  void farm() {
+  /** Of the events that {@code stages} hasn't put down to failing or absent workers. */
+  void farm(StageFindings stages) {
     Rates rates = facts.perSecond();
-    long oldestMs = facts.waits().oldestReadyMs();
     if (!hasBacklog(facts, traffic) || claimsWereHeldUp()) {
       return;
     }
-    long ready = offered(facts) + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
+    boolean explained = facts.runs().stream().anyMatch(stages::explains);
+    long oldestMs = explained ? stages.oldestUnexplainedMs() : facts.waits().oldestReadyMs();
+    if (explained && oldestMs < BACKLOG_AFTER_MS) {
+      return;
+    }
+    long ready =
+        facts.runs().stream().mapToLong(stages::unexplainedEvents).sum()
+            + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
+    List<Long> withoutWorkers = withoutWorkers(stages);
     String backlog = count(ready, "event") + " waiting" + Countdown.of(facts, ready);
     String speedUp = "Add workers, or lower the trigger rate.";
     if (rates.filtered() == 0) {
@@ -278,18 +297,28 @@ final class EventFindings {
                   ready,
                   "no worker claims events (" + backlog + ")",
                   "Start the farm, and check which runs it claims."));
-    } else if (oldestMs >= SLOW_AFTER_MS && !withoutWorkers().isEmpty()) {
+    } else if (oldestMs >= SLOW_AFTER_MS && !withoutWorkers.isEmpty()) {
       found.add(
           acute(
                   "no farm for a run",
                   ready,
                   "no worker claims the events of "
-                      + named("run", withoutWorkers())
+                      + named("run", withoutWorkers)
                       + " ("
                       + backlog
                       + ")",
                   "Check which runs the farm claims.")
-              .about(withoutWorkers()));
+              .about(withoutWorkers));
+    } else if (explained) {
+      // The rates count the explained events as they come in, so they can't tell the farm's speed.
+      if (oldestMs >= SLOW_AFTER_MS && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.filtered()) {
+        found.add(
+            acute(
+                "slow farm",
+                0,
+                "other workers have a backlog (" + backlog + ")",
+                "Mend what fails or is missing first. If the backlog stays, add workers."));
+      }
     } else if (!isCatchingUp(rates)
         && oldestMs >= SLOW_AFTER_MS
         && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.built()
@@ -339,14 +368,16 @@ final class EventFindings {
   }
 
   /** The runs of which no filter takes an event, though the farm keeps up with all others. */
-  private List<Long> withoutWorkers() {
+  private List<Long> withoutWorkers(StageFindings stages) {
     List<Summary.Run> untouched =
-        facts.runs().stream().filter(run -> run.unclaimedMs() >= SLOW_AFTER_MS).toList();
+        facts.runs().stream()
+            .filter(run -> run.unclaimedMs() >= SLOW_AFTER_MS && !stages.explains(run))
+            .toList();
     long others =
-        offered(facts)
-            - untouched.stream()
-                .mapToLong(run -> run.ledger().ready() - run.holds().events())
-                .sum();
+        facts.runs().stream()
+            .filter(run -> !untouched.contains(run))
+            .mapToLong(stages::unexplainedEvents)
+            .sum();
     boolean keepingUp =
         untouched.size() < facts.runs().size()
             && 1000.0 * others < BACKLOG_AFTER_MS * facts.perSecond().filtered();

@@ -14,11 +14,12 @@ final class Findings {
       FailedPuts failed,
       List<Hoarder> hoarders) {
     List<Finding> found = new ArrayList<>();
-    ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, found);
+    RoomFindings room = new RoomFindings(facts, sample, found);
+    ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, room, found);
     SalvageFindings salvage = new SalvageFindings(sample, found);
     EventFindings events = new EventFindings(facts, traffic, found);
     StageFindings stages = new StageFindings(facts, found);
-    ReadoutFindings readouts = new ReadoutFindings(facts, found);
+    ReadoutFindings readouts = new ReadoutFindings(facts, room, found);
     // A holdup says what is silent or stuck, and more exactly.
     List<Summary.Run> moving =
         facts.runs().stream().filter(run -> !readouts.isHeldUp(run)).toList();
@@ -36,8 +37,10 @@ final class Findings {
     }
     failed.refusedForGood(found);
     facts.runs().forEach(events::ranges);
-    facts.runs().forEach(stages::share);
+    facts.runs().forEach(room::share);
     facts.runs().forEach(stages::holds);
+    facts.runs().forEach(room::claimAfter);
+    room.retryWindows();
     cluster.refusals();
     facts.runs().forEach(readouts::holdup);
     moving.forEach(events::silent);
@@ -45,9 +48,7 @@ final class Findings {
     facts.runs().forEach(run -> events.hoarders(run, hoarders));
     facts.runs().forEach(stages::failing);
     facts.runs().forEach(stages::unattended);
-    if (!stages.explainBacklog()) {
-      events.farm();
-    }
+    events.farm(stages);
     stages.archive(events.claimsWereHeldUp());
     cluster.busy();
     failed.otherCauses(traffic, found);
@@ -55,7 +56,7 @@ final class Findings {
       cluster.nodesMissing();
     }
     cluster.zonesOut();
-    events.timeouts();
+    events.timeouts(sample.map());
     moving.forEach(events::stuck);
     events.overdue();
     events.quarantine();

@@ -31,10 +31,12 @@ final class ReadoutFindings {
   private static final int MOST_COMMANDS = 8;
 
   private final Summary.Facts facts;
+  private final RoomFindings room;
   private final List<Finding> found;
 
-  ReadoutFindings(Summary.Facts facts, List<Finding> found) {
+  ReadoutFindings(Summary.Facts facts, RoomFindings room, List<Finding> found) {
     this.facts = facts;
+    this.room = room;
     this.found = found;
   }
 
@@ -50,6 +52,7 @@ final class ReadoutFindings {
         && (holdup.sinceCompleteMs() >= STOPPED_AFTER_MS
             || !ofSilent(run, holdup.unoffered()).isEmpty())
         && facts.groups().allOwned()
+        && !room.explainsWait(run)
         && 2 * facts.ledger().filling() >= facts.ledger().held();
   }
 

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.Ledger;
 
-/** The stage, stream, hold or share that events wait for. Each method adds what it finds. */
+/** The stage, stream or hold that events wait for. Each method adds what it finds. */
 final class StageFindings {
-  private static final String ARCHIVE = "archive";
+  static final String ARCHIVE = "archive";
   private static final long UNARCHIVED_AFTER_MS = 30_000;
 
   /** Fewer may be bad events that healthy workers have left over, and that go into quarantine. */
@@ -61,32 +61,8 @@ final class StageFindings {
     }
   }
 
-  private static String resume(Summary.Run run) {
+  static String resume(Summary.Run run) {
     return "End the hold: evbuf run resume " + run.run() + ".";
-  }
-
-  void share(Summary.Run run) {
-    Summary.Share share = run.share();
-    if (share != null && share.busy()) {
-      found.add(
-          standing(
-              "share " + run.run(),
-              share.fillPermille(),
-              String.format(
-                  "run %s is told to pause, as it has taken %s of its share of the buffer",
-                  run.run(), Words.percent(share.fillPermille())),
-              freeShare(run, share)));
-    }
-  }
-
-  static String freeShare(Summary.Run run, Summary.Share share) {
-    return String.format(
-        "%s Or give it more room: evbuf run change %s --max-fill %s%%.",
-        run.backlogs().stream().anyMatch(Summary.Backlog::held)
-            ? resume(run)
-            : "Filter and archive the run's events.",
-        run.run(),
-        Math.min(100, 2 * share.percent()));
   }
 
   /** If no filter at all finishes events, {@link EventFindings#farm} says so. */
@@ -150,18 +126,33 @@ final class StageFindings {
                         && other.oldestMs() >= backlog.oldestMs());
   }
 
-  /** Whether events wait long for filters, but only in stages that lack working ones. */
-  boolean explainBacklog() {
-    List<Boolean> explained =
-        facts.runs().stream()
-            .flatMap(
-                run ->
-                    run.backlogs().stream()
-                        .filter(backlog -> !backlog.stage().equals(ARCHIVE) && !backlog.held())
-                        .filter(backlog -> backlog.oldestMs() >= EventFindings.BACKLOG_AFTER_MS)
-                        .map(backlog -> isUnattended(run, backlog) || isFailing(backlog)))
-            .toList();
-    return explained.contains(true) && !explained.contains(false);
+  private boolean isExplained(Summary.Run run, Summary.Backlog backlog) {
+    return isUnattended(run, backlog) || isFailing(backlog);
+  }
+
+  /** Whether one of the run's stages lacks working filters. */
+  boolean explains(Summary.Run run) {
+    return run.backlogs().stream().anyMatch(backlog -> isExplained(run, backlog));
+  }
+
+  /** How many of its events filters may take in the other stages. */
+  long unexplainedEvents(Summary.Run run) {
+    long explained =
+        run.backlogs().stream()
+            .filter(backlog -> isExplained(run, backlog))
+            .mapToLong(Summary.Backlog::events)
+            .sum();
+    return Math.max(0, run.ledger().ready() - run.holds().events() - explained);
+  }
+
+  /** The longest wait for a filter in any other stage that isn't held. */
+  long oldestUnexplainedMs() {
+    return facts.runs().stream()
+        .flatMap(run -> run.backlogs().stream().filter(backlog -> !isExplained(run, backlog)))
+        .filter(backlog -> !backlog.stage().equals(ARCHIVE) && !backlog.held())
+        .mapToLong(Summary.Backlog::oldestMs)
+        .max()
+        .orElse(0);
   }
 
   void archive(boolean claimsWereHeldUp) {

@@ -33,6 +33,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SeenEvents;
+import org.evbuf.protocol.ShareSignal;
 
 /**
  * The statuses that a cluster would give, a second at a time. Node n (from 1) owns group n, which
@@ -64,6 +65,13 @@ final class ModelCluster {
   IntFunction<String> zoneOf = node -> "zone-" + (1 + (node - 1) / nodesPerServer);
   List<RunRecord.LeftOut> leftOut = List.of();
   RunRecord.State runState = RunRecord.State.OPEN;
+  RunSettings settings = RunSettings.of(SUBDETECTORS).withRangeWidth(64);
+  List<ShareSignal> shares = List.of();
+
+  /** What a node has filled with other things than held events. */
+  int otherPermille;
+
+  int timingOut;
   Judges judges = Judges.NONE;
 
   /** By group, unless it is 0. */
@@ -171,6 +179,7 @@ final class ModelCluster {
     long[] counts = new long[Count.KINDS];
     counts[Count.BEGUN.ordinal()] = arriving;
     counts[Count.BUILT.ordinal()] = building;
+    counts[Count.TIMED_OUT.ordinal()] = timingOut;
     counts[Count.DELETED.ordinal()] = filtering;
     counts[Count.QUARANTINED.ordinal()] = quarantining;
     counts[Count.FRAGMENTS.ordinal()] = (long) arriving * SUBDETECTORS;
@@ -249,7 +258,6 @@ final class ModelCluster {
   }
 
   ClusterMap map() {
-    RunSettings settings = RunSettings.of(SUBDETECTORS).withRangeWidth(64);
     RunRecord run = new RunRecord(7, settings, 0, runState, 1, leftOut, judges);
     return new ClusterMap(
         1,
@@ -334,10 +342,14 @@ final class ModelCluster {
   NodeReport report(int node) {
     long held = filling + ready + kept;
     long storedBytes = 3 * EVENT_BYTES * held;
-    int permille = (int) (1000 * storedBytes / CAPACITY_BYTES);
+    int permille = otherPermille + (int) (1000 * storedBytes / CAPACITY_BYTES);
     long repairing = repairPendingBytes.getOrDefault(node, 0L);
     Ledger ledger =
-        new Ledger(held + deleted, filling, ready, 0, kept, quarantined, deleted, 0, 0, 0);
+        new Ledger(held + deleted, filling, ready, 0, kept, quarantined, deleted, 0, 0, 0)
+            .withStages(
+                settings.stages().names().stream()
+                    .map(name -> new Ledger.Stage(name, waitingIn(name), 0))
+                    .toList());
     return new NodeReport(
         1,
         node,
@@ -402,6 +414,13 @@ final class ModelCluster {
         NodeReport.Kin.NONE);
   }
 
+  private long waitingIn(String stage) {
+    return filteringOfRun.backlogs().stream()
+        .filter(backlog -> backlog.stage() == settings.stages().numberOf(stage))
+        .mapToLong(NodeReport.Backlog::events)
+        .sum();
+  }
+
   private NodeReport.Costs costs(int node) {
     long lately =
         unservedBySecond.stream().limit(NodeReport.Costs.LATELY_S).mapToLong(puts -> puts).sum();
@@ -412,7 +431,7 @@ final class ModelCluster {
         node == 1 && lately > 0
             ? List.of(new RefusalReport.OfRun(7, new RefusalCounts(0, 0, lately, 0, 0)))
             : List.of(),
-        List.of());
+        shares);
   }
 
   static NodeReport with(
