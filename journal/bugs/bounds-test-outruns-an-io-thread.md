@@ -8,4 +8,6 @@ Status: fixed
 
 **Cause.** The test sent that call once the deciding loop had queued a large reply. But the reply piles up only once the I/O thread has taken it, and that thread polls its sockets first. The product was right: an I/O thread reads a turn ahead, within bounds of its own.
 
-**Fix.** The test waits for the reply's first four bytes, and then demands the same as before. `whenMemoryRunsOutTheLargestHolderGoes` had the same race, by reading, and waits likewise.
+**Fix.** The test waits for the reply's first four bytes, and then demands the same as before.
+
+`whenMemoryRunsOutTheLargestHolderGoes` waits likewise. It still failed 4 of 122 runs, as the second client could read its reply, and so end the shortage, before the first one's thread had acted on it. So it now reads that reply after the close.

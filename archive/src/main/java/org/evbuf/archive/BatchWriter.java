@@ -59,8 +59,9 @@ final class BatchWriter implements AutoCloseable {
   /** Each waits for its stream's slow file. */
   private final List<Batch> queued = new ArrayList<>();
 
-  private CompletableFuture<Boolean> diskWorks = CompletableFuture.completedFuture(false);
-  private long probedNanos;
+  private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(true);
+  private long probedNanos = System.nanoTime();
+  private boolean diskWorked;
   private volatile boolean hung;
 
   /**
@@ -138,8 +139,19 @@ final class BatchWriter implements AutoCloseable {
   /** Whether a file has taken too long, and no other can be expected to fare better. */
   boolean hangs() {
     advance();
+    return hung && !(diskWorks() && hasRoom());
+  }
+
+  /** Tries the folder's own disk once a second. The last result stands until a try is overdue. */
+  private boolean diskWorks() {
     long probeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probedNanos);
-    return hung && !(diskWorks.getNow(probeMs < FileInWriting.PATIENCE_MS) && hasRoom());
+    boolean due = probeMs >= FileInWriting.PATIENCE_MS;
+    diskWorked = probe.getNow(diskWorked && !due);
+    if (due && probe.isDone()) {
+      probedNanos = System.nanoTime();
+      probe = CompletableFuture.supplyAsync(files::diskWorks, threads);
+    }
+    return diskWorked;
   }
 
   private void advance() {
@@ -173,10 +185,6 @@ final class BatchWriter implements AutoCloseable {
         batch.events().size());
     file.hung = true;
     release(batch.events());
-    if (diskWorks.isDone()) {
-      probedNanos = System.nanoTime();
-      diskWorks = CompletableFuture.supplyAsync(files::diskWorks, threads);
-    }
   }
 
   private void begin(Batch batch) {

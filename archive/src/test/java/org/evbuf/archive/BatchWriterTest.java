@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
@@ -110,6 +111,34 @@ class BatchWriterTest {
       thaw.complete(null);
     }
     await().atMost(PATIENCE).until(() -> counts.totals().files() == 2);
+  }
+
+  @Test
+  void theyGoOnOnceTheFoldersOwnDiskHasRoomAgain() throws IOException {
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    AtomicBoolean full = new AtomicBoolean();
+    AtomicBoolean refused = new AtomicBoolean();
+    ArchiveFolder.Sync sync =
+        folder -> {
+          if (folder.endsWith("jets")) {
+            full.set(true);
+            thaw.join();
+          } else if (full.get()) {
+            refused.set(true);
+            throw new IOException("No space left on device");
+          }
+        };
+    BatchWriter writer = writer(sync, 500);
+    try (writer) {
+      writer.write(kept(1, "jets"));
+      await().atMost(PATIENCE).until(() -> writer.hangs() && refused.get());
+      full.set(false);
+      await().atMost(PATIENCE).until(() -> !writer.hangs());
+      assertThat(writer.hung()).isTrue();
+    } finally {
+      thaw.complete(null);
+    }
+    await().atMost(PATIENCE).until(() -> counts.totals().files() == 1);
   }
 
   @Test

@@ -237,8 +237,8 @@ class BoundsTest {
     assertServes(Role.READOUT, 1);
     Socket modest = client();
     askForReplies(modest, 1, 6 * MIB);
-    assertThat(readFrame(modest)).hasSize(6 * MIB + 4);
     assertThat(node.nextClose().link()).isSameAs(largest);
+    assertThat(readFrame(modest)).hasSize(6 * MIB + 4);
   }
 
   @Test
