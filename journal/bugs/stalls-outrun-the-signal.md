@@ -19,7 +19,7 @@ The tutorial's own case can't be replayed. Its readout is up to a second ahead, 
 The nodes still answered the trigger, and `OVERLOADED` never rose since it goes by puts that have arrived or ended.
 
 **Fix.** A node asks its readouts five times a second how long their oldest unanswered put has waited (`LateReadouts`). One that is over 0.4 s behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile, and for a second more.
-That counts toward the fill of the node and of the run's share. A pace is measured against the readout's own progress, and not while the signal is up. So neither a backlog nor a pause lowers it.
+That counts toward the fill of the run's share, and [as far as that has room](silent-share-pauses-other-runs.md) toward the node's. A pace is measured against the readout's own progress, and not while the signal is up. So neither a backlog nor a pause lowers it.
 
 **What failed.** A first version asked only once. On those starved nodes an answer was lost, probably refused among thousands of calls, and the signal stayed up on an empty buffer. Answers are now never refused, and the question is repeated each second.
 

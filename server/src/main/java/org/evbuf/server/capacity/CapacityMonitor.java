@@ -198,7 +198,7 @@ public final class CapacityMonitor {
     long quarterBytes = Math.min(whole.diskBytes(), whole.heapBytes()) / 4;
     crowdedByNumbers = numbersBytes >= quarterBytes;
     crowdedByLedgers = ledgersBytes >= quarterBytes;
-    Backlog backlog = new Backlog(lateReadouts, cachedMap.map().shape().replicas());
+    Backlog backlog = new Backlog(lateReadouts, cachedMap.map());
     wholeForShares = whole.plus(new Room(excessOnDisk, excessBytes));
     shares.survey(
         replicas.ofEvents(), wholeForShares, backlog, load.get().expectedMs(), clockMs.getAsLong());
@@ -206,11 +206,11 @@ public final class CapacityMonitor {
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
         evenPermille - (int) movedInPermille,
-        backlog.permilleOf(whole),
+        backlog.permilleOf(whole, shares),
         load.get().expectedMs(),
         clockMs.getAsLong());
     lagCouldFill =
-        FillWarning.dependsOnLag(fillPermille, backlog.mostPermilleOf(whole))
+        FillWarning.dependsOnLag(fillPermille, backlog.mostPermilleOf(whole, shares))
             || shares.lagCouldFillAny();
     if (warning.raised()) {
       // The level that keeps the warning up is the one to show.

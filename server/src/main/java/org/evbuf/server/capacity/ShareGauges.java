@@ -29,6 +29,7 @@ final class ShareGauges {
   private final Map<Long, FillWarning> warnings = new HashMap<>();
   private final Map<Long, ShareSignal> signals = new TreeMap<>();
   private final Set<Long> fullOfDeleted = new HashSet<>();
+  private final Map<Long, Room> left = new HashMap<>();
   private boolean lagCouldFillAny;
 
   /** {@code whole} is the node's room for events, taken or not. */
@@ -45,6 +46,10 @@ final class ShareGauges {
                       new Use(config.settings().maxFillPercent(), config.closed(), room, deleted),
                       Use::plus));
     }
+    // A farm that keeps up leaves no event here, though a late readout may hold a whole share.
+    backlog.forEachRunWithShare(
+        (run, percent) -> uses.putIfAbsent(run, new Use(percent, false, Room.NONE, Room.NONE)));
+    left.clear();
     warnings.keySet().retainAll(uses.keySet());
     signals.keySet().retainAll(uses.keySet());
     fullOfDeleted.clear();
@@ -53,6 +58,7 @@ final class ShareGauges {
   }
 
   private void update(long run, Use use, Room whole, Backlog backlog, long putDelayMs, long nowMs) {
+    left.put(run, whole.times(use.sharePercent / 100.0).minus(use.room));
     int permille = use.permilleOfShare(use.room, whole);
     if (use.permilleOfShare(use.deleted, whole) > 500) {
       fullOfDeleted.add(run);
@@ -68,6 +74,11 @@ final class ShareGauges {
     // A closed run has no trigger to pause, but its results may still grow.
     signals.put(
         run, new ShareSignal(run, warning.raised() && !use.closed, usedUp ? 1000 : permille));
+  }
+
+  /** As much of {@code more} as the run's share has left, or all of it if there is no share. */
+  Room withinShare(long run, Room more) {
+    return more.least(left.getOrDefault(run, more));
   }
 
   Collection<ShareSignal> signals() {

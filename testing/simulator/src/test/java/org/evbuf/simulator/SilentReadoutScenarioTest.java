@@ -13,8 +13,10 @@ import org.evbuf.client.PutResult;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
@@ -102,6 +104,31 @@ class SilentReadoutScenarioTest {
     assertThatTheSignalSettlesDown();
   }
 
+  @Test
+  void itPausesOnlyItsOwnRunIfThatHasAShare() {
+    simulation.insist(
+        () -> simulation.operator().changeRun(RUN, RunChange.NONE.withMaxFillPercent(25)));
+    startFarmAndTrigger();
+    CompletableFuture<?> othersRise = rise(OTHER_RUN);
+    simulation.network().isolate(List.of(host));
+    scenario.pass(25_000);
+
+    assertThat(othersRise).isNotDone();
+    assertThat(scenario.await(scenario.worker.unchecked().busy(RUN)).cause())
+        .isEqualTo(BusySignal.Cause.SHARE);
+  }
+
+  @Test
+  void andNoRunOnceItsOwnIsClosed() {
+    startFarmAndTrigger();
+    CompletableFuture<?> othersRise = rise(OTHER_RUN);
+    simulation.network().isolate(List.of(host));
+    simulation.insist(() -> simulation.operator().closeRun(RUN));
+    scenario.pass(25_000);
+
+    assertThat(othersRise).isNotDone();
+  }
+
   private void startSecondReadout(String name) {
     RunSettings narrow = RunSettings.of(1).withRangeWidth(1);
     simulation.insist(() -> simulation.operator().openRun(OTHER_RUN, narrow));
@@ -128,8 +155,8 @@ class SilentReadoutScenarioTest {
     simulation.timeline().afterMs(12_000, simulation.network().isolate(List.of(host)));
   }
 
-  private CompletableFuture<?> rise() {
-    return scenario.worker.unchecked().awaitBusy(RUN, true, Duration.ofMinutes(1));
+  private CompletableFuture<?> rise(long run) {
+    return scenario.worker.unchecked().awaitBusy(run, true, Duration.ofMinutes(1));
   }
 
   private void triggerFor(int ms) {
@@ -140,7 +167,7 @@ class SilentReadoutScenarioTest {
   }
 
   private void assertThatObeyingSavesAll() {
-    for (CompletableFuture<?> rise = rise(); !rise.isDone(); ) {
+    for (CompletableFuture<?> rise = rise(RUN); !rise.isDone(); ) {
       triggerFor(GAP_MS);
     }
     assertThat(puts.stream().map(put -> scenario.await(put).answer()).distinct())
@@ -149,7 +176,7 @@ class SilentReadoutScenarioTest {
 
   private void assertThatTheSignalSettlesDown() {
     triggerFor(10_000);
-    CompletableFuture<?> rise = rise();
+    CompletableFuture<?> rise = rise(RUN);
     triggerFor(20_000);
     assertThat(rise).isNotDone();
   }
