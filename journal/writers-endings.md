@@ -14,9 +14,9 @@ So the promise is now in two parts: ordinary endings save, and all others are on
 | A handler and `set_wakeup_fd`, which wake a thread | Chosen. If the main thread can't restore the default action within a second, the exit code is 143 and not -15 |
 | A thread that joins the main one, for a forked child's normal end | A handler's `sys.exit` skips the wait for threads |
 | `multiprocessing.util.Finalize` | Chosen. It is exported, though not in Python's manual, and up to 3.12 the only hook there |
-| Shared memory, and a process that sends it when a pipe closes | It would outlast SIGKILL, but costs a process for each child |
+| Shared memory, and a process that sends it when a pipe closes | It outlasts SIGKILL, but costs a process for each child. [A later trial](bugs/odd-endings-of-python-lose-the-buffer.md) has the numbers |
 
-Only the chosen ones were built. Only a main thread can set a handler. In a pool whose first writer is made on another, each put therefore waits for its outcome, with a warning.
+Only the chosen ones were built then. Only a main thread can set a handler. In a pool whose first writer is made on another, each put therefore waits for its outcome, with a warning.
 
 On Python 3.10, 3.11, 3.13 and 3.15, 24 pools that were terminated and 3 executors, of all three start methods, saved 10,800 of 10,800 fragments on a real cluster. None was listed as unclosed.
 

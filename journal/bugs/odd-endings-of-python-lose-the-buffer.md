@@ -22,7 +22,44 @@ Meanwhile: call `flush` or `close` before such an ending. None of these fragment
 
 **What failed.** 0.9.1 rewrote parts of the interpreter, and [killed healthy programs](../writers-endings.md).
 
-**Why it is no limit.** It passed for one, as fragments survive only if they have left the process before `put` returns. But they can: in shared memory, which another process sends on once the writer's pipe has closed.
-That was not built. It costs a process for each program, and a second sender in both libraries. One ending, SIGTERM with [two copies of the library](two-copies-of-the-python-library.md), needed no such thing, and is fixed.
+**What was tried in the same process.** Each hook ran in a small program on Python 3.11 and 3.13, with a stand-in for the close. None serves its ending and also leaves healthy programs alone.
+
+| Ending | Hook | What happened |
+|---|---|---|
+| The handler raises SIGTERM again | Wrap the handler, and save first | It runs in time. But setting it removes a driver's handler or `faulthandler` that lies over the program's. Restoring the action through `ctypes` mends that (tried on one version), but `getsignal` no longer gives the program its own handler. And every handler would wait for the gateway, even one that only sets a flag |
+| | Block SIGTERM while the handler runs | It catches `raise_signal`, but not `os.kill` if there is another thread. A helper that the handler starts inherits the mask, and survives `terminate` |
+| | An audit hook | It hears `os.kill`, but not `raise_signal`, and can never be removed |
+| An older `faulthandler` | Register it anew, over the library's handler | Python doesn't tell its file or whether it chains. A program that only dumped its threads then died of the signal |
+| The default is restored | An audit hook | `signal.signal` raises no event |
+| | Block SIGTERM for good, and `sigwait` | It works until the program has a thread that doesn't block it. Every helper survives `terminate` |
+| `os._exit` | An audit hook | It raises no event |
+| | `sys.setprofile` | It sees the call, but not on a thread that already runs. A loop of built-in calls took 8 to 9 times as long |
+| Writers on other threads | `Py_AddPendingCall`, to set the handler on the main thread | It never ran while that thread waited in `join` |
+| | `sigwait` on a thread | The kernel gives the signal to the main thread, which doesn't block it |
+
+Nothing new was tried for [the native handler](native-handler-older-than-the-writer.md), whose file has an attempt, or for [C++](terminate-handler-after-the-last-put.md), where no code of the library runs in time.
+
+**What was tried with a second process.** Commit `18fdbbec` gives each Python writer a ring in shared memory. Another process waits for a pipe to close, and then sends what has no outcome. Each child put 3,000 fragments of 2 KiB into three nodes, and ended at once. There were two runs of each.
+
+| Saved after | Today | The trial |
+|---|---|---|
+| A handler that raises SIGTERM again | 401, 987 | All |
+| An older `faulthandler` | 1,747, 2,995 | All |
+| A restored default | 350, 1,009 | All |
+| `os._exit` | 0, 2,537 | All |
+| Writers on other threads | 512, 1,231 | All |
+| An older native handler | 1,953, 2,982 | All |
+| SIGKILL | 512, 2,510 | All |
+| SIGKILL for both processes, as at a container's end | 1,024, 2,119 | 424, 1,583 |
+
+So it serves all six of Python's endings, and the bug is no limit. It was not taken, since every program would pay:
+
+- A put took 11.8 to 13.3 µs of CPU time, against 9.3 to 9.5. Each writer took 74 MiB of shared memory, and a process of 24 MiB.
+- A healthy program died of SIGBUS with a `/dev/shm` of 64 MiB, which is usual in containers. One of the two Pythons has no `memfd_create`.
+- A healthy program that calls `os.wait` until it has no child hung.
+- By its design, one old fragment without an outcome fills the ring, and stops puts for healthy groups. And the process sends on after its readout was killed, with nobody to hear the outcomes.
+
+The ring could be reserved at the start and freed out of order, and the process could be detached. That is a new design for the writers of both libraries, and is the way that is left to try.
+One ending, SIGTERM with [two copies of the library](two-copies-of-the-python-library.md), needed no such thing, and is fixed.
 
 **Test.** `test_a_child_whose_handler_restores_the_default_and_passes_the_signal_on` in `test_ending.py`, which is expected to fail.
