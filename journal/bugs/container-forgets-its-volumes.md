@@ -8,10 +8,12 @@ Status: fixed
 
 **Cause.** Any list of used volumes that could be written counted as lasting. That was also wrong for a list in memory, and for one on the very volume that it names, which is where the manual's advice led a user with one volume.
 
-**Fix.** A list counts for a volume only if it would be found without that volume, after a reboot and in a new container. An archiver already refused a volume that it could list nowhere, so the first start now says what to do. `/var/tmp` takes the volume that holds `XDG_STATE_HOME`, so that no plain machine is refused for that.
+**Fix.** A list counts for a volume only if it would be found without that volume, after a reboot and in a new container. An archiver already refused a volume that it could list nowhere, so the first start now says what to do. `/var/tmp` now always gets a list, also beside `XDG_STATE_HOME`.
+
+**What failed.** At first any list on a second volume counted. The tester of this fix, a model, left both volumes unmounted, and lost 100 events on a plain machine. So such a list counts only if fstab has its volume.
 
 **Not taken.** Refusing to write to an overlay at all would stop every trial in a container. A list that the cluster keeps needs a new order that workers may give.
 
-**Cost.** A container that archives to a volume needs a line in its fstab, or a second volume for `XDG_STATE_HOME`.
+**Cost.** A container that archives to a volume needs a line in its fstab, and so does a machine without a disk.
 
-**Tests.** `VolumesTest.aListInAContainersOwnLayerVouchesForNoVolume`, and the three after it.
+**Tests.** `VolumesTest.aListInAContainersOwnLayerVouchesForNoVolume`, and the four after it.

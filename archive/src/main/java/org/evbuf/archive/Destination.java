@@ -55,8 +55,16 @@ sealed interface Destination {
     }
   }
 
-  /** Storage that only a command knows, and that may hold the very folder that is being emptied. */
-  record Remote(Shipper shipper) implements Destination {
+  /**
+   * Storage that only a command knows, and that may hold the very folder that is being emptied.
+   *
+   * @param spareBytes the room that a folder needs, beyond two copies of a file, to get one
+   */
+  record Remote(Shipper shipper, long spareBytes) implements Destination {
+    Remote(Shipper shipper) {
+      this(shipper, 1 << 20);
+    }
+
     @Override
     public boolean take(Path file, Path name) throws IOException {
       if (Files.isSymbolicLink(file)
@@ -91,15 +99,18 @@ sealed interface Destination {
 
     /** The command never gets the only name of the only copy: it may remove that, and then fail. */
     private void upload(Path leaving, FileChannel bytes, Path name) throws IOException {
-      Path draft = Leaving.draftOf(leaving).toAbsolutePath();
+      Path draft = Leaving.draftBeside(leaving);
       try {
-        // From the open channel, since closing another would end its lock.
-        new ArchiveFolder(draft.resolveSibling(""))
-            .add(draft, copy -> Channels.newInputStream(bytes).transferTo(copy));
-      } catch (IOException noRoom) {
-        // A full spool is emptied only by shipping.
+        // The command may need room too.
+        if (Files.getFileStore(leaving).getUsableSpace() < 2 * bytes.size() + spareBytes) {
+          throw new IOException("no room");
+        }
+        copy(bytes, draft, Access.within(draft.resolveSibling("")));
+      } catch (IOException fullOrOverQuota) {
+        // Only shipping can empty the spool.
         Files.deleteIfExists(draft);
-        Files.createLink(draft, leaving);
+        draft = Leaving.draftElsewhere(leaving);
+        copy(bytes, draft, Access.OWNER);
       }
       try {
         shipper.ship(draft, name);
@@ -107,6 +118,16 @@ sealed interface Destination {
         throw new UploadFailure(failure);
       }
       Files.deleteIfExists(draft);
+    }
+
+    /** From the open channel, since closing another would end its lock. */
+    private static void copy(FileChannel bytes, Path to, Access access) throws IOException {
+      try (Draft draft = new Draft(to, access)) {
+        Channels.newInputStream(bytes.position(0)).transferTo(draft);
+        draft.makeDurable();
+      } catch (IOException failure) {
+        throw new IOException("can't copy it to " + to + ": " + failure, failure);
+      }
     }
   }
 }

@@ -56,13 +56,21 @@ final class Leaving {
     if (!SUFFIX.matcher(file.toString()).find()) {
       return file;
     }
-    Files.deleteIfExists(draftOf(file));
+    Files.deleteIfExists(draftBeside(file));
+    // Another user's mover may have left that one.
+    var unused = draftElsewhere(file).toFile().delete();
     return Files.move(file, file.resolveSibling(nameOf(file)), ATOMIC_MOVE);
   }
 
   /** What a command gets in place of a leaving file. No reader takes it for an archive's. */
-  static Path draftOf(Path leaving) {
-    return Path.of(leaving + ArchiveFolder.PARTIAL);
+  static Path draftBeside(Path leaving) {
+    return Path.of(leaving + ArchiveFolder.PARTIAL).toAbsolutePath();
+  }
+
+  /** Its place if the file's folder is short of room. */
+  static Path draftElsewhere(Path leaving) {
+    return Path.of(
+        System.getProperty("java.io.tmpdir"), leaving.getFileName() + ArchiveFolder.PARTIAL);
   }
 
   /** The file's own name, whether it is leaving or not. */

@@ -17,23 +17,22 @@ record MountTable(Path file) {
   private static final Pattern ESCAPED = Pattern.compile("\\\\([0-7]{3})");
   private static final Pattern TO_ESCAPE = Pattern.compile("[\\s\\\\]");
 
-  private record Mount(String point, String type) {}
+  /** No point ends in a slash, so the root's is empty. */
+  record Mount(String point, String type) {}
 
   /** But for the root, which is always there. */
   List<String> points() throws IOException {
     return mounts().stream().map(Mount::point).filter(point -> point.startsWith("/")).toList();
   }
 
-  /** The type of the file system that holds a real path. The latest mount hides earlier ones. */
-  String typeAt(Path path) throws IOException {
+  /** The file system that holds a real path. The latest mount hides earlier ones. */
+  Mount at(Path path) throws IOException {
     return mounts().stream()
         .filter(mount -> (path + "/").startsWith(mount.point + "/"))
         .reduce((first, next) -> next.point.length() >= first.point.length() ? next : first)
-        .map(Mount::type)
-        .orElse("");
+        .orElse(new Mount("", ""));
   }
 
-  /** No point ends in a slash, so the root's is empty. */
   private List<Mount> mounts() throws IOException {
     if (!Files.exists(file)) {
       return List.of();

@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,9 +80,6 @@ public final class Volumes {
   private final MountTable fstab;
   private final List<MountTable> used;
 
-  /** The last of those, if it is only for the volumes that no other can list. */
-  private final Optional<MountTable> spare;
-
   /** Each mount point that has to be mounted, and the files that say so. */
   private final Map<String, String> expected = new ConcurrentHashMap<>();
 
@@ -93,24 +89,19 @@ public final class Volumes {
   /** Where the paths in fstab lead, as they may pass through links. */
   private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
 
-  Volumes(Path mounts, Path fstab, List<Path> used, Optional<Path> spare) {
+  Volumes(Path mounts, Path fstab, List<Path> used) {
     this.mounts = new MountTable(mounts);
     this.fstab = new MountTable(fstab);
-    this.used = Stream.concat(used.stream(), spare.stream()).map(MountTable::new).toList();
-    this.spare = spare.map(MountTable::new);
+    this.used = used.stream().map(MountTable::new).toList();
   }
 
   /** This machine's, as this user knows them. */
   public static Volumes local() {
     List<Path> lists = new ArrayList<>(List.of(LocalPath.stateFolder().resolve("volumes")));
-    Optional<Path> outsideHome = listOutsideHome(Path.of("/var/tmp"));
-    if (!LocalPath.isStateFolderChosen()) {
-      // Java gives a user without an account the home "?".
-      lists.removeIf(list -> !list.isAbsolute());
-      outsideHome.ifPresent(lists::add);
-      outsideHome = Optional.empty();
-    }
-    return new Volumes(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), lists, outsideHome);
+    // Java gives a user without an account the home "?".
+    lists.removeIf(list -> !list.isAbsolute() && !LocalPath.isStateFolderChosen());
+    listOutsideHome(Path.of("/var/tmp")).ifPresent(lists::add);
+    return new Volumes(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), lists);
   }
 
   /** A home may be absent, or new at each start. Nothing if another user has taken the place. */
@@ -146,7 +137,7 @@ public final class Volumes {
     Volume volume = require(folder);
     if (!volume.mountPoint.equals("/") && !noted.contains(volume.mountPoint)) {
       throw new IOException(
-          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder on another volume that this user may write to"
+          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder that this user may write to, on the machine's own disk or a volume in that file"
               .formatted(volume.mountPoint, fstab.file()));
     }
     return volume;
@@ -216,10 +207,18 @@ public final class Volumes {
     return Files.exists(path, NOFOLLOW_LINKS) || parent == null ? path : existingPart(parent);
   }
 
-  /** Whether a start without that volume would still find the list, also in a new container. */
+  /**
+   * Whether a start without that volume would still find the list, after a reboot or in a new
+   * container. A volume that doesn't outlast those asks no more of its list.
+   */
   private boolean outlasts(MountTable list, String point) throws IOException {
     Path file = realPath(list.file());
-    return !file.startsWith(point) && !FLEETING.contains(mounts.typeAt(file));
+    MountTable.Mount holder = mounts.at(file);
+    boolean lasts =
+        !FLEETING.contains(holder.type())
+            && (holder.point().isEmpty() || fstab.points().contains(holder.point()));
+    return !file.startsWith(point)
+        && (lasts || FLEETING.contains(mounts.at(Path.of(point)).type()));
   }
 
   private synchronized void note(String point) {
@@ -228,8 +227,7 @@ public final class Volumes {
     }
     for (MountTable list : used) {
       try {
-        boolean wanted = !(noted.contains(point) && spare.equals(Optional.of(list)));
-        if (wanted && outlasts(list, point)) {
+        if (outlasts(list, point)) {
           list.add(point);
           expected.putIfAbsent(point, list.file().toString());
           noted.add(point);

@@ -75,16 +75,19 @@ class MovingFilesTest {
   void aSpoolThatTakesNoCopyKeepsItsFileUntilAnUploadSucceeds() throws IOException {
     Path file = Events.store(kept, "muons", LongStream.of(1), 1);
     byte[] bytes = Files.readAllBytes(file);
-    Files.createFile(file.resolveSibling(ArchiveFolder.PARTIAL));
-    String command = "mv {file} %1$s/staged; test -e %1$s/up; : {name}".formatted(tape);
-    Mover mover = Mover.shipping(kept, new Shipper(command, Duration.ofMinutes(1)));
+    String command =
+        "echo {file} >%1$s/used; gzip {file}; mv {file}.gz %1$s/staged.gz; test -e %1$s/up; : {name}; gunzip %1$s/staged.gz"
+            .formatted(tape);
+    Destination storage =
+        new Destination.Remote(new Shipper(command, Duration.ofMinutes(1)), 1L << 60);
+    Mover mover = new Mover(kept, storage, Volumes.local(), HangWatch.PATIENCE);
     assertThat(mover.moveAll().failures()).isOne();
     assertThat(file).hasBinaryContent(bytes);
 
-    Files.delete(tape.resolve("staged"));
     Files.createFile(tape.resolve("up"));
     assertThat(mover.moveAll().files()).isOne();
     assertThat(tape.resolve("staged")).hasBinaryContent(bytes);
+    assertThat(tape.resolve("used")).content().doesNotStartWith(kept.toString());
     assertThat(file).doesNotExist();
   }
 

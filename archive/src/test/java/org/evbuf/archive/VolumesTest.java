@@ -10,7 +10,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +20,6 @@ class VolumesTest {
   private Path point;
   private Path kept;
   private List<Path> lists;
-  private Optional<Path> spare = Optional.empty();
 
   @BeforeEach
   void mountAVolume(@TempDir Path folder) throws IOException {
@@ -51,7 +49,7 @@ class VolumesTest {
   }
 
   private Volumes volumes() {
-    return new Volumes(top.resolve("mounts"), top.resolve("fstab"), lists, spare);
+    return new Volumes(top.resolve("mounts"), top.resolve("fstab"), lists);
   }
 
   private static Path storeIn(ArchiveFolder folder) throws IOException {
@@ -85,11 +83,26 @@ class VolumesTest {
         .hasMessageContainingAll(point.toString(), "XDG_STATE_HOME");
     assertThat(storeIn(start(top.resolve("trial")))).isNotEmptyFile();
 
-    Path state = top.resolve("state");
-    enterAContainer(point, state);
+    list("fstab", point);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
-    enterAContainer(state);
+    enterAContainer();
     assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
+  }
+
+  @Test
+  void norDoesAListOnAnotherVolumeThatMayBeAwayToo() throws IOException {
+    enterAContainer(point, top.resolve("state"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("can't note the volume");
+    list("fstab", top.resolve("state"));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aVolumeInMemoryNeedsNoListThatOutlastsIt() throws IOException {
+    enterAContainer(point);
+    Path mounts = top.resolve("mounts");
+    Files.writeString(mounts, Files.readString(mounts).replace(" xfs ", " tmpfs "));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
   @Test
@@ -102,20 +115,13 @@ class VolumesTest {
   @Test
   void norDoesAListOnTheVolumeItself() throws IOException {
     lists = List.of(point.resolve("state/used"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("on another volume");
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("can't note the volume");
 
-    spare = Volumes.listOutsideHome(top);
+    lists = List.of(lists.get(0), Volumes.listOutsideHome(top).orElseThrow());
     assertThat(storeIn(start(kept))).isNotEmptyFile();
     unmount();
     Files.move(point, top.resolve("away"));
     assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
-  }
-
-  @Test
-  void theSpareListGetsOnlyWhatNoOtherCanHold() throws IOException {
-    spare = Volumes.listOutsideHome(top);
-    start(kept);
-    assertThat(spare.orElseThrow()).doesNotExist();
   }
 
   @Test
