@@ -15,6 +15,6 @@ Noting each segment's largest piece: that stays after the piece has gone.
 
 **Cost.** A put retains its fragments one by one, where it retained them together. Survivors of such segments are now copied.
 
-**A cost that stays.** Fragments of over two fifths of a segment stay where they are, so a buffer of nothing else can be full at about half its size, or two fifths if giants lay between them.
+Fragments that are too large to pack are [an open bug of their own](large-fragments-halve-the-room.md).
 
 **Tests.** `SegmentEndsScenarioTest`.

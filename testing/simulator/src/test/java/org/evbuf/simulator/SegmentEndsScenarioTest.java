@@ -10,8 +10,10 @@ import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that doesn't fit closes its segment, and leaves the end unused. */
 @Tag("slow")
@@ -70,6 +72,16 @@ class SegmentEndsScenarioTest {
 
     // A restart closes each node's segment for copies, which may have had room for one more.
     assertThat(copies() - copies).isLessThanOrEqualTo(scenario.cluster.nodes().size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/large-fragments-halve-the-room.md",
+      withExceptions = AssertionError.class)
+  void fragmentsOfJustOverHalfASegmentFillMostOfTheFile() {
+    int fragmentBytes = 135_000;
+    fillWith(fragmentBytes);
+    assertThat((nextEvent - 1) * fragmentBytes).isGreaterThan(SEGMENTS * SEGMENT_BYTES * 6L / 10);
   }
 
   private void fillWith(int fragmentBytes) {
