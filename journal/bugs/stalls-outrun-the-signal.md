@@ -18,7 +18,7 @@ The tutorial's own case can't be replayed. Its readout is up to a second ahead, 
 **Cause.** The signal led by a second of the fill's growth. A stall stops that growth, and so takes the lead away just as the backlog builds up.
 The nodes still answered the trigger, and `OVERLOADED` never rose since it goes by puts that have arrived or ended.
 
-**Fix.** A node asks its readouts five times a second how long their oldest unanswered put has waited (`LateReadouts`). One that is over 0.4 s behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile, and for a second more.
+**Fix.** A node asks its readouts five times a second how long their puts have waited while none was saved, and [how many bytes those are](stuck-puts-pause-an-empty-buffer.md) (`LateReadouts`). One that is over 0.4 s behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile, and for a second more.
 That counts toward the fill of the run's share, and [as far as that has room](silent-share-pauses-other-runs.md) toward the node's. A pace is measured against the readout's own progress, and not while the signal is up. So neither a backlog nor a pause lowers it.
 
 **What failed.** A first version asked only once. On those starved nodes an answer was lost, probably refused among thousands of calls, and the signal stayed up on an empty buffer. Answers are now never refused, and the question is repeated each second.
@@ -39,11 +39,11 @@ Now a node says when it misses a readout. Its neighbours then ask every client t
 
 - A longer lead. A stall may begin before any growth shows, and a farm that keeps up hides all growth.
 - Taking any drop in the arrivals for a lag. It needs no message, but a trigger that stops by itself would raise the signal on a half-empty buffer.
-- Having readouts report bytes. A gateway doesn't know what its writers hold.
+- Going by reported bytes alone. A silent readout reports none, and a gateway doesn't know what its writers hold.
 - Telling the neighbours which names are heard. That lengthens every packet, and names are not unique.
 
 **Cost.** Two small messages, five times a second, between each node and readout, but only while 30 s of puts would fill the node or a share, and that is under 90% full. So a buffer of ten minutes sends none. While a node misses a readout, its neighbours ask all their readouts, and the controller's owner its workers too.
-On a small buffer, a readout's machine that dies silently may raise the signal for up to 30 s. So may a link that its readout has left, if each neighbour has a silent link of some other client, or if the readout has moved to a gateway that already had its name. Each packet between nodes has one more flag. A group without an owner may raise it too, for as long as its puts wait. Each put's batch updates one sum at its owner, and one set in its client.
+On a small buffer, a readout's machine that dies silently may raise the signal for up to 30 s. So may a link that its readout has left, if each neighbour has a silent link of some other client, or if the readout has moved to a gateway that already had its name. Each packet between nodes has one more flag. Puts to a stopped group may raise it too, if their client has nothing else saved, and they are a third of the room that is left. Each put's batch updates one sum at its owner, and one set in its client.
 
 A backlog that no linked client knows of, or a silent link that is wrongly taken to be left, is [another bug](lagging-readout-outruns-the-signal.md).
 

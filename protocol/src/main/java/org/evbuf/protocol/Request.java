@@ -556,12 +556,13 @@ public sealed interface Request {
   }
 
   /**
-   * Answers {@link Reply.RollCall} with the wait of the oldest unanswered put: {@link Reply.Done}.
+   * Answers {@link Reply.RollCall} with how long puts have waited while none was saved, and the
+   * bytes of all that wait: {@link Reply.Done}.
    */
   @Tag(57)
-  record TellLag(int lagMs) implements Request {
+  record TellLag(int lagMs, long heldBytes) implements Request {
     public TellLag {
-      if (lagMs < 0) {
+      if (lagMs < 0 || heldBytes < 0) {
         throw new IllegalArgumentException("a lag can't be negative");
       }
     }

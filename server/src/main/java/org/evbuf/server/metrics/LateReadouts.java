@@ -12,7 +12,7 @@ import org.evbuf.server.support.LagSource;
 
 /**
  * Estimates what has been triggered and has yet to get here. A node can't tell a readout that has
- * nothing to put from one that is held up, so it asks each how old its oldest unsaved put is. One
+ * nothing to put from one that is held up, so it asks each how long its puts have been stalled. One
  * that is behind, or doesn't answer, is taken to have been triggered at its usual pace meanwhile.
  *
  * <p>A silent link may be one that its readout has left. So the neighbours ask all their links, and
@@ -117,7 +117,12 @@ public final class LateReadouts {
           .anyMatch(name -> newestLinkMs.getOrDefault(name, Long.MIN_VALUE) > lastPutMs);
     }
 
-    void onAnswer(int lagMs, LongPredicate paused) {
+    /** Puts that are resent in vain wait long, but it has gathered no more than it holds. */
+    void onAnswer(int waitedMs, long heldBytes, LongPredicate paused) {
+      long waitsBytes =
+          paces.values().stream().mapToLong(pace -> pace.within(waitedMs).diskBytes()).sum();
+      int lagMs =
+          heldBytes < waitsBytes ? (int) (waitedMs * ((double) heldBytes / waitsBytes)) : waitedMs;
       answeredLagMs = lagMs;
       heard = wasAsked;
       long passedMs = Math.max(0, askedMs - lagMs - caughtUpMs);
@@ -183,7 +188,7 @@ public final class LateReadouts {
         (session, readout) -> {
           readout.sinceAskedMs += stepMs;
           if (readout.sinceAskedMs >= ASK_MS && !session.owesItsLag()) {
-            readout.onAnswer(session.takeLagMs(), paused);
+            readout.onAnswer(session.takeLagMs(), session.heldBytes(), paused);
             readout.askedMs = nowMs;
             readout.sinceAskedMs = 0;
             readout.wasAsked = matters || missedElsewhere;

@@ -220,7 +220,7 @@ public final class RequestDispatcher {
       }
       caller.accept(cachedMap.newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.TellLag lag) {
-      session.onLag(lag.lagMs());
+      session.onLag(lag.lagMs(), lag.heldBytes());
       caller.accept(new Reply.Done());
     } else if (request instanceof Request.NoteRefusals notice) {
       reporter.note(notice.runs());

@@ -26,6 +26,7 @@ public final class ClientSession implements LagSource {
   private long activeMs = Long.MIN_VALUE;
   private boolean owesItsLag;
   private int lagMs;
+  private long heldBytes;
   private boolean paused;
   private boolean closed;
 
@@ -57,9 +58,15 @@ public final class ClientSession implements LagSource {
     announce(new Reply.RollCall());
   }
 
-  public void onLag(int lagMs) {
+  public void onLag(int lagMs, long heldBytes) {
     owesItsLag = false;
     this.lagMs = lagMs;
+    this.heldBytes = heldBytes;
+  }
+
+  @Override
+  public long heldBytes() {
+    return heldBytes;
   }
 
   @Override

@@ -1,6 +1,6 @@
 package org.evbuf.server.support;
 
-/** A link whose client can be asked how long its oldest unanswered put has waited. */
+/** A link whose client can be asked how far its puts are behind. */
 public interface LagSource {
   void askForLag();
 
@@ -8,6 +8,9 @@ public interface LagSource {
 
   /** The answer, or 0 if it wasn't asked. */
   int takeLagMs();
+
+  /** Of all its unanswered puts, by its last answer. */
+  long heldBytes();
 
   boolean closed();
 }

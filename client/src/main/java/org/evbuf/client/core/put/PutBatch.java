@@ -88,6 +88,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
       }
       items.add(put);
       bytes += put.bytes();
+      sender.context.unsettledPutBytes += put.bytes();
     }
     destination.queuedPutBytes += put.bytes();
   }
@@ -255,6 +256,12 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     Reply.Answers answers = expect(Reply.Answers.class, reply);
     sender.fillPermille = answers.fillPermille();
     recordIfSlow(answers.stages());
+    for (byte code : answers.codes()) {
+      if (code == Answer.SAVED.code()) {
+        sender.context.lastSavedMs = sender.context.nowMs();
+        break;
+      }
+    }
     inFlight = false;
     return super.accept(redirects.sift(items, answers)) || !dropAnswered();
   }
@@ -346,6 +353,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   private void release(PendingPut put) {
     bytes -= put.bytes();
+    sender.context.unsettledPutBytes -= put.bytes();
     destination.queuedPutBytes -= put.bytes();
     if (bytes == 0) {
       sender.context.unsettledPuts.remove(this);

@@ -40,6 +40,9 @@ public final class ClientContext {
   /** The batches of puts that await their answers, in the order in which they were begun. */
   public final Set<RetryingCall> unsettledPuts = new LinkedHashSet<>();
 
+  public long unsettledPutBytes;
+  public long lastSavedMs = Long.MIN_VALUE / 2;
+
   /** The cluster of the first map, with which the client stays; 0 until then. */
   public long clusterId;
 
@@ -85,11 +88,16 @@ public final class ClientContext {
     return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs, nowMs());
   }
 
-  /** How long the oldest unanswered put has waited, or 0. */
+  /**
+   * How long puts have waited while none was saved. A few that are stuck amid a flow are no lag.
+   */
   public int lagMs() {
     return unsettledPuts.isEmpty()
         ? 0
-        : ageOf(unsettledPuts.iterator().next().deadlineMs).waitedMs();
+        : (int)
+            Math.min(
+                ageOf(unsettledPuts.iterator().next().deadlineMs).waitedMs(),
+                nowMs() - lastSavedMs);
   }
 
   /** A half to one and a half times as long, so that many clients don't act in step. */
