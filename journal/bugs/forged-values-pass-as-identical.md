@@ -1,17 +1,28 @@
-# A put whose value was made to collide with the saved one gets `SAVED`, and not `CONFLICT`
+# A value that was made to collide with the saved one gets `SAVED` if that is deleted or damaged, or in an overload
 
 Status: open
 
 Harm: wrong answer
 
-Meanwhile: Give readouts' credentials only to programs that you trust. The first value stays, and is what workers read.
+Meanwhile: Give readouts' credentials only to programs that you trust.
 
 **Found by** an audit of the journal, a model.
 
-**How it shows.** Two values of 32 bytes that begin with the first eight of XXH3's public secret have one hash, whatever their next eight are. That was shown on the hash alone.
+**How it shows.** Two values of 32 bytes that begin with the first eight of XXH3's public secret have one hash, whatever their next eight are. The second passes for the first in three cases:
 
-**Cause.** An owner compares lengths and 64-bit hashes, as it has nothing else of a deleted fragment.
+- The event was deleted within the retry window, or the fragment was freed. `RETRY` promises `CONFLICT`. This was shown on a cluster. Nothing is stored.
+- The client asks by length and hash alone. It does so if it or its gateway has no room for the value, if the put has waited long or is shed, and if an earlier one ended in `UNKNOWN`. Nothing is stored. This follows from the code.
+- The owner's copy is damaged or lost, so that it stores the put anew. The forged value then takes the first one's place, which was shown on one node. By the code, so it does on a follower that lacks its copy when such a put reaches the log. Replicas can then differ.
 
-**What was weighed.** Nothing was built. Comparing bytes covers only fragments that are still held, and costs a read for each retry. A secret seed doesn't stop readouts, which must know it. A cryptographic hash would serve, but needs wider entries in the index and the retry window, and a slower pass over every fragment in clients and nodes.
+**Cause.** In each, the node has only the length and the 64-bit hash of one of the two values.
 
-**Test.** `FragmentHasherTest.valuesThatWereMadeToCollideAreToldApart` is expected to fail.
+**What was tried.** [Comparing bytes](owner-compares-only-hashes.md) was built, and serves wherever the owner has both values or can fetch the saved one. It can't reach the rest:
+
+- A delete must free the bytes, or a full buffer would never drain.
+- `RETRY` promises `SAVED` however full the way is, which is why those clients send no bytes.
+- A mend could wait for a peer's copy, but a readout may have the last good one, and then nothing is left to compare with.
+
+**Why it is no limit.** Any digest that is shorter than the values has collisions, but a cryptographic one has none that anybody can find. It would serve in all three cases. It needs wider entries in the log, the index and the retry window, so a new format on disk, and a slower pass over every fragment in clients and nodes. That was not built.
+A secret seed doesn't stop readouts, which must know it.
+
+**Tests.** `aForgedValueOfADeletedEventConflicts` and `aForgedValueDoesNotMendADamagedCopy` in `ForgedValueTest` are expected to fail.

@@ -126,8 +126,8 @@ public sealed interface Reply {
     public static final byte TOO_LATE_HERE = -5;
 
     /**
-     * It repeats a saved fragment, but was not stored, and the owner has yet to see an intact copy.
-     * Ask again, and keep the bytes, which may be the last good ones.
+     * It seems to repeat a saved fragment, and was not stored. The owner has yet to compare it with
+     * an intact copy. Ask again, and keep the bytes, which may be the last good ones.
      */
     public static final byte UNVERIFIED = -6;
 

@@ -334,8 +334,7 @@ public final class Admission {
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     put.admittedMs = clockMs.getAsLong();
     countWait(queue, put);
-    put.appendedBytes =
-        puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
+    put.appendedBytes = puts.put(put, queue, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
       queue.forget(put);
     } else {
@@ -361,7 +360,7 @@ public final class Admission {
         workers.onPut(put.appendedBytes);
       }
     }
-    put.caller.accept(withCredit(put.session, explained(queue.owner.replica, put, reply)));
+    put.reply(withCredit(put.session, explained(queue.owner.replica, put, reply)));
   }
 
   /** Call it as the put's entry is applied. */

@@ -14,6 +14,7 @@ import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.CheckedBytes;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Ticks;
+import org.jspecify.annotations.Nullable;
 
 /** A put on its owner's node, from arrival to answer. */
 final class ArrivedPut {
@@ -41,6 +42,8 @@ final class ArrivedPut {
   int ruledMs;
 
   private int queuedInClientMs;
+  private boolean replyHeld;
+  private @Nullable Reply heldReply;
 
   /** How many bytes of its values went into the log. */
   int appendedBytes = PutHandler.NO_ENTRY;
@@ -128,6 +131,26 @@ final class ArrivedPut {
         session.address(),
         List.of(new SlowPut.Step(request.age().waitedMs(), SlowPut.Kind.SENT, ownAddress)),
         Optional.of(stages));
+  }
+
+  /** Some of its answers are still to be corrected, in place. */
+  void holdReply() {
+    replyHeld = true;
+  }
+
+  void releaseReply() {
+    replyHeld = false;
+    if (heldReply != null) {
+      caller.accept(heldReply);
+    }
+  }
+
+  void reply(Reply reply) {
+    if (replyHeld) {
+      heldReply = reply;
+    } else {
+      caller.accept(reply);
+    }
   }
 
   /** Copies the values, which otherwise last only while their frame is handled. */

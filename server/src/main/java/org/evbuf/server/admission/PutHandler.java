@@ -28,6 +28,7 @@ import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.CheckedBytes;
+import org.evbuf.server.store.Gatherer;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
@@ -62,6 +63,7 @@ public final class PutHandler {
 
   private final LongSupplier clockMs;
   private final Space space;
+  private final RepeatChecker repeats;
   private final GroupCommit groupCommit;
   private final Stats stats;
   private final PutDelay putDelay;
@@ -72,12 +74,14 @@ public final class PutHandler {
   public PutHandler(
       LongSupplier clockMs,
       Space space,
+      Gatherer reader,
       GroupCommit groupCommit,
       Stats stats,
       PutDelay putDelay,
       LateReadouts lateReadouts) {
     this.clockMs = clockMs;
     this.space = space;
+    repeats = new RepeatChecker(reader);
     this.groupCommit = groupCommit;
     this.stats = stats;
     this.putDelay = putDelay;
@@ -85,8 +89,9 @@ public final class PutHandler {
   }
 
   /** Returns how many bytes of values it appended, or {@link #NO_ENTRY}. */
-  int put(
-      ClientSession session, PutQueue queue, Request.Put put, IfNew ifNew, Consumer<Reply> caller) {
+  int put(ArrivedPut arrived, PutQueue queue, IfNew ifNew, Consumer<Reply> caller) {
+    ClientSession session = arrived.session;
+    Request.Put put = arrived.request;
     OwnerState owner = queue.owner;
     FragmentTable rows = put.fragments().rows();
     int bytes = put.fragments().values().readableBytes();
@@ -128,6 +133,7 @@ public final class PutHandler {
       putOffBeyond(0, owner.queries(), put, codes);
     }
     owner.queries().verifyRepeats(put.run(), rows, codes);
+    repeats.check(owner.queries(), arrived, codes);
     if (!appends) {
       answerUnstored(owner, codes, answers, caller);
       return NO_ENTRY;

@@ -295,7 +295,8 @@ final class ActiveNode implements NodeState {
             stats,
             putDelay,
             settings.address(),
-            new PutHandler(clockMs, space, groupCommit, stats, putDelay, lateReadouts),
+            new PutHandler(
+                clockMs, space, store.reader(), groupCommit, stats, putDelay, lateReadouts),
             replicas::ownerState,
             owners::ownerOf);
     ActionHandler actions = new ActionHandler(peers, stats);

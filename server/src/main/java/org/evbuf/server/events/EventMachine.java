@@ -342,7 +342,14 @@ public final class EventMachine implements StateMachine {
         event = event == null ? index.begin(run, rows.event(row)) : event;
         save(event, rows, row, bare ? Event.LACKING : position);
       } else if (settled == Answer.SAVED && !bare && event != null) {
-        index.payloads.takeIfLacking(event, rows.subdetector(row), position);
+        int subdetector = rows.subdetector(row);
+        if (event.stores(subdetector)
+            && !index.payloads.equalsInMemory(event, subdetector, position)) {
+          // It came while the first was in the log. No read fits here, so its next send is judged.
+          codes[row] = Reply.Answers.UNVERIFIED;
+          continue;
+        }
+        index.payloads.takeIfLacking(event, subdetector, position);
       }
       codes[row] = (settled == null ? Answer.SAVED : settled).code();
     }

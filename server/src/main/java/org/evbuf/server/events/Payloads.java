@@ -382,6 +382,13 @@ public final class Payloads {
     return segments.inMemory(position);
   }
 
+  /** Whether the stored payload and the bytes at the position are in memory, and are equal. */
+  boolean equalsInMemory(Event event, int subdetector, long position) {
+    int length = event.length(subdetector);
+    ByteBuf stored = segments.view(event.position(subdetector), length);
+    return stored != null && stored.equals(segments.view(position, length));
+  }
+
   /** Whether the payload is still where a read found it. */
   boolean isAt(Event event, int subdetector, long position) {
     return !released && event.stores(subdetector) && event.position(subdetector) == position;

@@ -85,6 +85,19 @@ public final class Queries {
     }
   }
 
+  public FragmentSet selectNothing() {
+    return new FragmentSet(index.payloads);
+  }
+
+  /** Adds the saved fragment of a put's row, unless it is empty, freed or deleted. */
+  public boolean addIfHeld(FragmentSet copies, long run, FragmentTable rows, int row) {
+    Event event = index.find(run, rows.event(row));
+    int subdetector = rows.subdetector(row);
+    return event != null
+        && (event.stores(subdetector) || event.lacks(subdetector))
+        && copies.add(event, subdetector, Limits.MAX_BATCH_BYTES);
+  }
+
   static @Nullable Answer settledAnswer(
       Run run, @Nullable Event event, FragmentTable rows, int row) {
     if (event == null) {

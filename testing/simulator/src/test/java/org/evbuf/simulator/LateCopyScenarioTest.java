@@ -6,7 +6,9 @@ import static org.evbuf.simulator.Scenario.key;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -250,6 +253,23 @@ class LateCopyScenarioTest {
       }
     }
     assertThat(scenario.simulation.await(read).value()).hasSize(1);
+  }
+
+  /** A value that begins with XXH3's public secret has one hash, whatever its next bytes are. */
+  @ParameterizedTest
+  @CsvSource({"0, SAVED", "1, CONFLICT"})
+  void anOwnerThatLacksAPayloadFetchesItToJudgeARepeat(byte ninthByte, Answer expected) {
+    byte[] value = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
+    for (long event = 1; event < 39; event++) {
+      assertThat(scenario.put(event, 0, new byte[8_000])).isEqualTo(Answer.SAVED);
+    }
+    assertThat(scenario.put(39, 0, value)).isEqualTo(Answer.SAVED);
+    electTheSpare(40);
+    assertThat(holdersOf(39)).doesNotContain(spare);
+
+    byte[] repeat = value.clone();
+    repeat[8] = ninthByte;
+    assertThat(scenario.put(39, 0, repeat)).isEqualTo(expected);
   }
 
   @Test

@@ -140,8 +140,8 @@ public abstract class RetryingCall {
   protected final void delayedByUnverifiedRepeat() {
     delayedBy(
         Answer.NO_MAJORITY,
-        "the owner has found no intact copy of a fragment that was sent again, and has no room to"
-            + " store it anew");
+        "the owner has yet to see an intact copy of a fragment that was sent again, or to find"
+            + " room to store it anew");
   }
 
   /** Ends the call at its deadline. {@code otherwise} is the message if no node gave one. */
