@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A signal that was up with room left was always put down to growth, or to the share's fill.
 
-**Fix.** No report tells growth from a late readout, so the status gives the rule that both follow: the fragments that may be on their way could fill a node or the share. The advice is first to look for a stalled readout or gateway.
+**Fix.** No report tells growth from a late readout, so the status gives the rule that both follow: the fragments that may be on their way could fill a node or the share. It names the readout that went quiet first, if one has in the last minute. The advice is first to look for a stalled readout or gateway.
 
-**Tests.** `RoomFindingsTest.aSignalInAnEmptyBufferIsNotPutDownToGrowth` and `norIsThatOfAnEmptySharePutDownToItsFill`.
+**Tests.** `RoomFindingsTest.aSignalInAnEmptyBufferIsNotPutDownToGrowth`, `norIsThatOfAnEmptySharePutDownToItsFill` and `bothNameTheReadoutThatWentQuietBeforeThePause`.

@@ -276,7 +276,8 @@ final class ClusterFindings {
       addBusy(
           cause,
           1000 + permille,
-          "the fragments that may be on their way could fill a node",
+          "the fragments that may be on their way could fill a node"
+              + RoomFindings.firstQuiet(facts.runs()),
           RoomFindings.LOOK_FOR_A_STALL + room.makeRoom());
     } else if (cause == BusySignal.Cause.OVERLOADED) {
       addBusy(cause, 1, "puts take too long", LOWER_LOAD);

@@ -6,6 +6,7 @@ import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.duration;
 import static org.evbuf.monitor.Words.named;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.evbuf.protocol.Ledger;
@@ -27,6 +28,11 @@ final class RoomFindings {
   /** For a signal that is up with room left. No report tells fast growth from a late readout. */
   static final String LOOK_FOR_A_STALL =
       "Look for a readout or a gateway that has stalled: evbuf readouts RUN says when each readout was last heard. If none has, the events come too fast for the room that is left. ";
+
+  private static final long QUIET_AFTER_MS = 2_000;
+
+  /** By then the nodes keep no room for what a readout may hold. */
+  private static final long GONE_AFTER_MS = 60_000;
 
   private static final String AWAIT_CLAIM_AFTER =
       "Room comes as the events' --claim-after ends, which can't be shortened. Give the next run a shorter one, or lower the trigger rate.";
@@ -230,6 +236,24 @@ final class RoomFindings {
         free, run.run(), Math.min(100, 2 * share.percent()));
   }
 
+  /**
+   * The end of an early signal's cause. A stalled readout went quiet before those that obey the
+   * signal.
+   */
+  static String firstQuiet(List<Summary.Run> runs) {
+    return runs.stream()
+        .flatMap(run -> run.readouts().stream())
+        .filter(each -> each.state() != Readout.State.REPLACED)
+        .filter(each -> each.silentMs() >= QUIET_AFTER_MS && each.silentMs() < GONE_AFTER_MS)
+        .max(Comparator.comparingLong(Readout::silentMs))
+        .map(
+            first ->
+                String.format(
+                    " (readout %s was the first to go quiet, %s ago)",
+                    Words.plain(first.name()), duration(first.silentMs())))
+        .orElse("");
+  }
+
   void share(Summary.Run run) {
     Summary.Share share = run.share();
     if (share == null || !share.busy()) {
@@ -241,6 +265,7 @@ final class RoomFindings {
         early
             ? "the fragments that may be on their way could fill its share of the buffer, of which it has taken "
                 + taken
+                + firstQuiet(List.of(run))
             : "it has taken " + taken + " of its share of the buffer";
     found.add(
         standing(

@@ -156,6 +156,20 @@ class RoomFindingsTest {
   }
 
   @Test
+  void bothNameTheReadoutThatWentQuietBeforeThePause() {
+    ModelReadouts readouts = new ModelReadouts();
+    readouts.all.forEach(each -> each.silentMs = 4_000);
+    readouts.all.get(173).silentMs = 5_000;
+    readouts.all.get(12).silentMs = 500_000;
+    String named = "(readout crate173:1 was the first to go quiet, 5 s ago)";
+    assertThat(readouts.diagnose(cluster).sentence()).contains("could fill a node " + named);
+
+    fillShare();
+    cluster.shares = List.of(new ShareSignal(7, true, 0));
+    assertThat(readouts.diagnose(cluster).sentence()).contains("it has taken 0% " + named);
+  }
+
+  @Test
   void theAdviceForTimeoutsNamesThoseThatAreSet() {
     cluster.timingOut = 10;
     cluster.settings = cluster.settings.withFullAfterMs(3_000);
