@@ -14,6 +14,6 @@ My first fix missed a change of owner just after the refusals end, as the log do
 
 Once one of the group's nodes is 85% full, the timeouts run as they do in any full buffer, where they mark refused events by design. The missing copies may need that room, so a wait there might never end.
 
-**Cost.** Events whose readouts are really dead are marked later, by as long as the copy takes and one timeout. Until such runs are gone, each failover of the group delays them by up to one timeout more.
+**Cost.** Events whose readouts are really dead are marked later, by as long as the copy takes and one timeout. Until such runs are gone, each change of the group's owner delays them by up to one timeout more. So none times out while owners change more often than that.
 
 **Test.** `UncopiedHeirScenarioTest`.
