@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A list counts for a volume only if it would be found without that volume, after a reboot and in a new container. An archiver already refused a volume that it could list nowhere, so the first start now says what to do. `/var/tmp` now always gets a list, also beside `XDG_STATE_HOME`.
 
-**What failed.** At first any list on a second volume counted. The tester of this fix, a model, left both volumes unmounted, and lost 100 events on a plain machine. So such a list counts only if fstab has its volume.
+**What failed.** At first any list on a second volume counted. The tester of this fix, a model, left both volumes unmounted, and lost 100 events on a plain machine. So such a list counts only if fstab has its volume. The tester then lost them again with both volumes away, as the absent list read as empty. A start now refuses that, unless it has another list that lasts.
 
 **Not taken.** Refusing to write to an overlay at all would stop every trial in a container. A list that the cluster keeps needs a new order that workers may give.
 

@@ -99,19 +99,7 @@ sealed interface Destination {
 
     /** The command never gets the only name of the only copy: it may remove that, and then fail. */
     private void upload(Path leaving, FileChannel bytes, Path name) throws IOException {
-      Path draft = Leaving.draftBeside(leaving);
-      try {
-        // The command may need room too.
-        if (Files.getFileStore(leaving).getUsableSpace() < 2 * bytes.size() + spareBytes) {
-          throw new IOException("no room");
-        }
-        copy(bytes, draft, Access.within(draft.resolveSibling("")));
-      } catch (IOException fullOrOverQuota) {
-        // Only shipping can empty the spool.
-        Files.deleteIfExists(draft);
-        draft = Leaving.draftElsewhere(leaving);
-        copy(bytes, draft, Access.OWNER);
-      }
+      Path draft = draftOf(leaving, bytes);
       try {
         shipper.ship(draft, name);
       } catch (IOException failure) {
@@ -120,13 +108,29 @@ sealed interface Destination {
       Files.deleteIfExists(draft);
     }
 
+    /** Only shipping can empty a full spool, so one of these must do. */
+    private Path draftOf(Path leaving, FileChannel bytes) throws IOException {
+      Path beside = Leaving.draftBeside(leaving);
+      // The command may need room too.
+      boolean roomy = Files.getFileStore(leaving).getUsableSpace() >= 2 * bytes.size() + spareBytes;
+      if (roomy && copied(bytes, beside, Access.within(beside.resolveSibling("")))) {
+        return beside;
+      }
+      Path elsewhere = Leaving.draftElsewhere(leaving);
+      return copied(bytes, elsewhere, Access.OWNER) ? elsewhere : Files.createLink(beside, leaving);
+    }
+
     /** From the open channel, since closing another would end its lock. */
-    private static void copy(FileChannel bytes, Path to, Access access) throws IOException {
+    private static boolean copied(FileChannel bytes, Path to, Access access) throws IOException {
       try (Draft draft = new Draft(to, access)) {
         Channels.newInputStream(bytes.position(0)).transferTo(draft);
         draft.makeDurable();
-      } catch (IOException failure) {
-        throw new IOException("can't copy it to " + to + ": " + failure, failure);
+        return true;
+      } catch (IOException noRoom) {
+        if (Files.exists(to)) {
+          Files.delete(to);
+        }
+        return false;
       }
     }
   }

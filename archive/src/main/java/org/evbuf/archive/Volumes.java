@@ -134,6 +134,7 @@ public final class Volumes {
 
   /** Likewise, for the only copies of data: it also fails if a later start wouldn't know of it. */
   Volume requireNoted(Path folder) throws IOException {
+    requireAList();
     Volume volume = require(folder);
     if (!volume.mountPoint.equals("/") && !noted.contains(volume.mountPoint)) {
       throw new IOException(
@@ -141,6 +142,26 @@ public final class Volumes {
               .formatted(volume.mountPoint, fstab.file()));
     }
     return volume;
+  }
+
+  /** A list on an absent volume reads as empty, so it takes another that lasts. */
+  private void requireAList() throws IOException {
+    Mounts now = mounts();
+    Optional<IOException> absent = Optional.empty();
+    for (MountTable list : used) {
+      try {
+        now.require(list.file());
+        if (lasts(list)) {
+          return;
+        }
+      } catch (IOException failure) {
+        absent = Optional.of(failure);
+      }
+    }
+    if (absent.isPresent()) {
+      throw new IOException(
+          "can't read the list of volumes: " + absent.get().getMessage(), absent.get());
+    }
   }
 
   Mounts mounts() throws IOException {
@@ -212,13 +233,14 @@ public final class Volumes {
    * container. A volume that doesn't outlast those asks no more of its list.
    */
   private boolean outlasts(MountTable list, String point) throws IOException {
-    Path file = realPath(list.file());
-    MountTable.Mount holder = mounts.at(file);
-    boolean lasts =
-        !FLEETING.contains(holder.type())
-            && (holder.point().isEmpty() || fstab.points().contains(holder.point()));
-    return !file.startsWith(point)
-        && (lasts || FLEETING.contains(mounts.at(Path.of(point)).type()));
+    return !realPath(list.file()).startsWith(point)
+        && (lasts(list) || FLEETING.contains(mounts.at(Path.of(point)).type()));
+  }
+
+  private boolean lasts(MountTable list) throws IOException {
+    MountTable.Mount holder = mounts.at(realPath(list.file()));
+    return !FLEETING.contains(holder.type())
+        && (holder.point().isEmpty() || fstab.points().contains(holder.point()));
   }
 
   private synchronized void note(String point) {

@@ -92,6 +92,26 @@ class MovingFilesTest {
   }
 
   @Test
+  void soDoesOneBesideATemporaryFolderThatTakesNoneEither() throws IOException {
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    byte[] bytes = Files.readAllBytes(file);
+    String command = "mv {file} %1$s/staged; test -e %1$s/up; : {name}".formatted(tape);
+    Destination storage =
+        new Destination.Remote(new Shipper(command, Duration.ofMinutes(1)), 1L << 60);
+    Mover mover = new Mover(kept, storage, Volumes.local(), HangWatch.PATIENCE);
+    String usual = System.setProperty("java.io.tmpdir", tape.resolve("absent").toString());
+    try {
+      assertThat(mover.moveAll().failures()).isOne();
+      assertThat(file).hasBinaryContent(bytes);
+      Files.createFile(tape.resolve("up"));
+      assertThat(mover.moveAll().files()).isOne();
+    } finally {
+      System.setProperty("java.io.tmpdir", usual);
+    }
+    assertThat(tape.resolve("staged")).hasBinaryContent(bytes);
+  }
+
+  @Test
   void aFolderThatGoesAwayDuringAPassIsAFailure() throws IOException {
     Path spool = kept.resolve("spool");
     Events.store(spool, "muons", LongStream.of(1), 1);

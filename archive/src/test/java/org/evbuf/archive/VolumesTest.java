@@ -95,6 +95,10 @@ class VolumesTest {
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("can't note the volume");
     list("fstab", top.resolve("state"));
     assertThat(storeIn(start(kept))).isNotEmptyFile();
+
+    enterAContainer();
+    Files.move(top.resolve("state"), top.resolve("away"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("state is not mounted");
   }
 
   @Test
