@@ -30,6 +30,7 @@ These are three runs of each, in turn, on four cores of a crowded machine. They 
 | The slowest in the four seconds from the kill | 236, 142, 233 ms | 402, 448, 220 ms |
 | The nodes' CPU time for each event | 8.7, 9.2, 8.9 ms | 9.6, 8.5, 8.7 ms |
 
+With the final code, and in the other order, first puts took 2.0, 1.8 and 1.8 s before, and 1.6, 1.9 and 2.3 s after. The resends at a kill took 0.9, 1.0 and 1.1 s before, and 3.4, 3.5 and 2.6 s after.
 Each resend through the gateway got `SAVED`, and the bench had no refused first put and no violation.
 
 **Tests.** `ForgedValueTest`, and `LateCopyScenarioTest.anOwnerThatLacksAPayloadFetchesItToJudgeARepeat`.
