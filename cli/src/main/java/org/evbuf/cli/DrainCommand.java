@@ -66,14 +66,13 @@ final class DrainCommand extends ClientCommand {
     } else if (!undo && left == 0) {
       left = replicasLeft(admin.status().join(), ids);
     }
-    if (!undo && left == 0) {
-      requireNoUndrainedDisk(admin, ids, addresses);
-    }
+    String caveat =
+        !undo && left == 0 ? requireNoUndrainedDisk(admin, ids, addresses).caveat() : "";
     String are = names().size() == 1 ? " is" : " are";
     String text =
         undo
             ? " may hold replicas again"
-            : left == 0 ? are + " empty, and can be stopped" : are + " draining";
+            : left == 0 ? are + " empty, and can be stopped" + caveat : are + " draining";
     output.print(name() + text, new Drained(name(), !undo, left));
     return Exit.OK;
   }
@@ -156,8 +155,8 @@ final class DrainCommand extends ClientCommand {
             .formatted(Values.count(shown, "replica"), name()));
   }
 
-  private static void requireNoUndrainedDisk(Admin admin, Set<Long> ids, Set<String> addresses)
-      throws InterruptedException {
+  private static UndrainedDisks requireNoUndrainedDisk(
+      Admin admin, Set<Long> ids, Set<String> addresses) throws InterruptedException {
     UndrainedDisks disks = new UndrainedDisks(admin.status().join(), addresses);
     for (long waitedMs = 0; disks.awaitReports() && waitedMs < PATIENCE_MS; waitedMs += POLL_MS) {
       Thread.sleep(POLL_MS);
@@ -165,6 +164,7 @@ final class DrainCommand extends ClientCommand {
     }
     requireNothingSetAside(up(disks.status()), ids);
     disks.requireNone();
+    return disks;
   }
 
   static void requireNothingSetAside(List<NodeReport> reports, Set<Long> ids) {

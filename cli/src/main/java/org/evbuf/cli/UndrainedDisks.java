@@ -34,11 +34,20 @@ record UndrainedDisks(ClusterStatus status, Set<String> addresses) {
     if (map.groups().stream().allMatch(group -> group.heir().isEmpty())) {
       return List.of();
     }
+    return unseen().stream().filter(address -> !NodeNames.isLost(map, address)).toList();
+  }
+
+  private List<String> unseen() {
     List<String> reporting = DrainCommand.up(status).stream().map(NodeReport::address).toList();
-    return addresses.stream()
-        .filter(address -> !reporting.contains(address) && !NodeNames.isLost(map, address))
-        .sorted()
-        .toList();
+    return addresses.stream().filter(address -> !reporting.contains(address)).sorted().toList();
+  }
+
+  /** What "empty" doesn't cover. */
+  String caveat() {
+    return unseen().isEmpty()
+        ? ""
+        : ". That leaves out the disk of %s, which doesn't report. If the status has asked for a dump of it, or it missed a salvage, dump it before you empty it"
+            .formatted(String.join(", ", unseen()));
   }
 
   /** A new controller has yet to hear from the nodes, so waiting may settle it. */

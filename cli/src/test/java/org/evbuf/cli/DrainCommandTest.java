@@ -15,6 +15,7 @@ import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DrainCommandTest {
   private static final ClusterMap.Node FIRST = new ClusterMap.Node(1, "b:1", "d", false);
@@ -79,6 +80,26 @@ class DrainCommandTest {
     var disks = new UndrainedDisks(new ClusterStatus(map, 1, List.of()), Set.of("b:1", "b:2"));
 
     assertThatThrownBy(disks::requireNone).hasMessageContaining("don't empty b:2:");
+  }
+
+  @Test
+  void theWordEmptyLeavesOutEveryDiskThatDoesNotReport() {
+    var status = new ClusterStatus(mapOf(List.of(), FIRST.declaredLost(), SECOND), 1, List.of());
+
+    assertThat(new UndrainedDisks(status, Set.of("b:1", "b:2")).caveat())
+        .contains("leaves out the disk of b:1, b:2,");
+    assertThat(new UndrainedDisks(status, Set.of()).caveat()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/drain-succeeds-beside-an-unseen-disk.md",
+      withExceptions = AssertionError.class)
+  void aDrainFailsBesideAStoppedNodeThatMayHaveAnotherHistory() {
+    var status = new ClusterStatus(mapOf(List.of(), FIRST, SECOND), 1, List.of());
+
+    assertThatThrownBy(new UndrainedDisks(status, Set.of("b:2"))::requireNone)
+        .hasMessageContaining("don't empty b:2:");
   }
 
   private static ClusterMap mapOf(List<ClusterMap.Group> groups, ClusterMap.Node... nodes) {
