@@ -15,7 +15,7 @@ They also miss a silent readout whose link they take for one that it has left. T
 - Another readout of the same name first puts on the node after the silence began. Unnamed Redis clients have their host's name.
 - A neighbour has other readouts and no link to this one, as when it has restarted during the silence.
 
-By reading, the nodes miss what writers hold back during a stall while their gateway answers, and what gathers for a stalled group while the client's other puts are saved. [Guessing those](stuck-puts-pause-an-empty-buffer.md) paused triggers on an empty buffer.
+By reading, the nodes miss what writers hold behind a gateway that answers, once a stall has outlasted the puts' deadline, and what gathers for a stalled group while the client's other puts are saved. [Guessing those](stuck-puts-pause-an-empty-buffer.md) paused triggers on an empty buffer.
 A node that is too large to ask misses it as well, if it owns all the groups that the readout is putting into. A smaller replica of those groups then has no warning.
 
 **Cause.** In those cases the cluster hears what it would hear if the readout had ended or moved, or nothing had been triggered.

@@ -43,7 +43,7 @@ Now a node says when it misses a readout. Its neighbours then ask every client t
 - Telling the neighbours which names are heard. That lengthens every packet, and names are not unique.
 
 **Cost.** Two small messages, five times a second, between each node and readout, but only while 30 s of puts would fill the node or a share, and that is under 90% full. So a buffer of ten minutes sends none. While a node misses a readout, its neighbours ask all their readouts, and the controller's owner its workers too.
-On a small buffer, a readout's machine that dies silently may raise the signal for up to 30 s. So may a link that its readout has left, if each neighbour has a silent link of some other client, or if the readout has moved to a gateway that already had its name. Each packet between nodes has one more flag. Puts to a stopped group may raise it too, if their client has nothing else saved, and they are a third of the room that is left. Each put's batch updates one sum at its owner, and one set in its client.
+On a small buffer, a readout's machine that dies silently may raise the signal for up to 30 s. So may a link that its readout has left, if each neighbour has a silent link of some other client, or if the readout has moved to a gateway that already had its name. Each packet between nodes has one more flag. Puts to a stopped group may raise it too, if their client has nothing else saved: until their first deadline, or for as long as they are a third of the room that is left. Each put's batch updates one sum at its owner, and one set in its client.
 
 A backlog that no linked client knows of, or a silent link that is wrongly taken to be left, is [another bug](lagging-readout-outruns-the-signal.md).
 

@@ -557,7 +557,7 @@ public sealed interface Request {
 
   /**
    * Answers {@link Reply.RollCall} with how long puts have waited while none was saved, and the
-   * bytes of all that wait: {@link Reply.Done}.
+   * most bytes that can have gathered: {@link Reply.Done}.
    */
   @Tag(57)
   record TellLag(int lagMs, long heldBytes) implements Request {

@@ -40,7 +40,6 @@ import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.LateReadouts;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Marker;
-import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.Restart;
@@ -70,6 +69,7 @@ import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.Superblock;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.ReadoutsHeard;
 import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -408,7 +408,7 @@ final class ActiveNode implements NodeState {
     }
   }
 
-  private List<NodeHealth.Readouts> readoutsOf(Set<Long> neighbours) {
+  private List<ReadoutsHeard> readoutsOf(Set<Long> neighbours) {
     return neighbours.stream()
         .filter(peers::live)
         .map(id -> peers.healthOf(id).readouts())

@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import org.evbuf.protocol.Request;
-import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.support.LagSource;
+import org.evbuf.server.support.ReadoutsHeard;
 
 /**
  * Estimates what has been triggered and has yet to get here. A node can't tell a readout that has
@@ -140,16 +140,16 @@ public final class LateReadouts {
   private long tickedMs;
   private boolean missedElsewhere;
   private boolean heardElsewhere;
-  private NodeHealth.Readouts heard = NodeHealth.Readouts.UNCHECKED;
+  private ReadoutsHeard heard = ReadoutsHeard.UNCHECKED;
 
   /**
    * Takes the live neighbours' word. The readout that one of them misses may be on any of {@code
    * links}, except one that was given up and still owes its answer.
    */
   public void onNeighbours(
-      Collection<NodeHealth.Readouts> words, Collection<? extends LagSource> links, long nowMs) {
-    missedElsewhere = words.contains(NodeHealth.Readouts.ONE_IS_MISSED);
-    heardElsewhere = words.contains(NodeHealth.Readouts.ALL_ANSWER);
+      Collection<ReadoutsHeard> words, Collection<? extends LagSource> links, long nowMs) {
+    missedElsewhere = words.contains(ReadoutsHeard.ONE_IS_MISSED);
+    heardElsewhere = words.contains(ReadoutsHeard.ALL_ANSWER);
     if (missedElsewhere) {
       for (LagSource link : links) {
         if (!link.owesItsLag() && !readouts.containsKey(link)) {
@@ -213,17 +213,17 @@ public final class LateReadouts {
     Collection<Readout> all = readouts.values();
     boolean anySilent = all.stream().anyMatch(Readout::isSilent);
     Map<String, Long> newestLinkMs = new HashMap<>();
-    heard = NodeHealth.Readouts.UNCHECKED;
+    heard = ReadoutsHeard.UNCHECKED;
     if (anySilent) {
       all.stream()
           .filter(readout -> !readout.isSilent())
           .flatMap(readout -> readout.names.entrySet().stream())
           .forEach(name -> newestLinkMs.merge(name.getKey(), name.getValue(), Math::max));
       if (all.stream().anyMatch(Readout::isMissed)) {
-        heard = NodeHealth.Readouts.ONE_IS_MISSED;
+        heard = ReadoutsHeard.ONE_IS_MISSED;
       }
     } else if (missedElsewhere && !all.isEmpty() && all.stream().allMatch(each -> each.heard)) {
-      heard = NodeHealth.Readouts.ALL_ANSWER;
+      heard = ReadoutsHeard.ALL_ANSWER;
     }
     for (Readout readout : all) {
       readout.seemsToHaveLeft =
@@ -231,7 +231,7 @@ public final class LateReadouts {
     }
   }
 
-  public NodeHealth.Readouts heard() {
+  public ReadoutsHeard heard() {
     return heard;
   }
 

@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.store.Room;
+import org.evbuf.server.support.ReadoutsHeard;
 
 /**
  * A node's condition, sent with each of its packets.
@@ -33,7 +34,7 @@ public record NodeHealth(
     Room whole,
     boolean crowdedByNumbers,
     boolean crowdedByLedgers,
-    Readouts readouts,
+    ReadoutsHeard readouts,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -49,17 +50,8 @@ public record NodeHealth(
           new Room(Long.MAX_VALUE, Long.MAX_VALUE),
           false,
           false,
-          Readouts.UNCHECKED,
+          ReadoutsHeard.UNCHECKED,
           NodeLoad.UNKNOWN);
-
-  /** What it knows of the readouts that are linked to it. */
-  public enum Readouts {
-    UNCHECKED,
-    /** One that has lately put here doesn't answer. */
-    ONE_IS_MISSED,
-    /** A neighbour misses one, so it has asked all, and all answer. */
-    ALL_ANSWER
-  }
 
   /**
    * Which fragments it has room for, besides those that are granted or of a group's lowest event.
@@ -163,7 +155,7 @@ public record NodeHealth(
         whole.least(other.whole),
         crowdedByNumbers || other.crowdedByNumbers,
         crowdedByLedgers || other.crowdedByLedgers,
-        Readouts.UNCHECKED,
+        ReadoutsHeard.UNCHECKED,
         load);
   }
 }

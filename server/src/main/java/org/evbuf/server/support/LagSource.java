@@ -9,7 +9,7 @@ public interface LagSource {
   /** The answer, or 0 if it wasn't asked. */
   int takeLagMs();
 
-  /** Of all its unanswered puts, by its last answer. */
+  /** The most that its readouts can hold, by its last answer. */
   long heldBytes();
 
   boolean closed();

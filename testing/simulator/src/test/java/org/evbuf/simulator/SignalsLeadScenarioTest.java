@@ -66,6 +66,17 @@ class SignalsLeadScenarioTest {
     assertAllAreSaved();
   }
 
+  /** As behind a gateway, the client has only one put, and the writer all the others. */
+  @Test
+  void andForWhatAWriterHoldsBehindItsStalledPut() {
+    triggerFor(4_000);
+    scenario.cluster.nodes().forEach(node -> endAfter(6_000, node.disk().stall()));
+    CompletableFuture<?> rise = rise();
+    trigger();
+    scenario.pass(4_000);
+    assertThat(rise).isDone();
+  }
+
   @Test
   void aRunsShareDoesTheSame() {
     scenario.simulation.insist(

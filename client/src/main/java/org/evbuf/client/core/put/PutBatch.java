@@ -84,7 +84,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
       valueless.add(put);
     } else {
       if (bytes == 0) {
-        sender.context.unsettledPuts.add(this);
+        sender.context.unsettledPuts.put(this, sender.failsPuts);
       }
       items.add(put);
       bytes += put.bytes();
@@ -258,6 +258,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     recordIfSlow(answers.stages());
     for (byte code : answers.codes()) {
       if (code == Answer.SAVED.code()) {
+        sender.failsPuts = false;
         sender.context.lastSavedMs = sender.context.nowMs();
         break;
       }
@@ -328,6 +329,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     } else if (ofRepeat != null && unserved) {
       doubted.add(put, ofRepeat.answersDue());
     }
+    sender.failsPuts |= unserved && answer != Answer.FULL;
     Outage outage = unserved ? sender.outage.current() : null;
     boolean tooLate = answer == Answer.FULL && sender.fillPermille < 1000;
     if (outage != null) {

@@ -48,6 +48,9 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   /** As the owner last gave it. */
   public int fillPermille;
 
+  /** Whether a put has ended unserved since the group last saved one. */
+  public boolean failsPuts;
+
   public final ClientContext context;
   private final ConnectionPool connections;
   private final CoalescingTimer timer;

@@ -1,10 +1,10 @@
 package org.evbuf.client.core.rpc;
 
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -37,8 +37,8 @@ public final class ClientContext {
   public final RttEstimator rtt = new RttEstimator();
   public final SlowestPuts slowestPuts = new SlowestPuts();
 
-  /** The batches of puts that await their answers, in the order in which they were begun. */
-  public final Set<RetryingCall> unsettledPuts = new LinkedHashSet<>();
+  /** The batches with unanswered puts, oldest first, and whether each may hold resends. */
+  public final Map<RetryingCall, Boolean> unsettledPuts = new LinkedHashMap<>();
 
   public long unsettledPutBytes;
   public long lastSavedMs = Long.MIN_VALUE / 2;
@@ -96,8 +96,18 @@ public final class ClientContext {
         ? 0
         : (int)
             Math.min(
-                ageOf(unsettledPuts.iterator().next().deadlineMs).waitedMs(),
+                ageOf(unsettledPuts.keySet().iterator().next().deadlineMs).waitedMs(),
                 nowMs() - lastSavedMs);
+  }
+
+  /**
+   * The most that can have gathered during that lag. It is known only if the oldest put may be a
+   * resend. Otherwise a gateway's writers may hold any amount behind it.
+   */
+  public long mostHeldBytes() {
+    return !unsettledPuts.isEmpty() && unsettledPuts.values().iterator().next()
+        ? unsettledPutBytes
+        : Long.MAX_VALUE;
   }
 
   /** A half to one and a half times as long, so that many clients don't act in step. */

@@ -331,7 +331,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     }
     if (response.reply() instanceof Reply.RollCall) {
       // It is no sign that the node hears this client, but rather the opposite.
-      tell(new Request.TellLag(context.lagMs(), context.unsettledPutBytes));
+      tell(new Request.TellLag(context.lagMs(), context.mostHeldBytes()));
       return;
     }
     denies = false;
