@@ -77,14 +77,14 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 14 to clients and 16 to nodes, not 99"
+                "the node speaks protocol version 15 to clients and 17 to nodes, not 99"
                     + "; the node is in no cluster"));
   }
 
   @Test
   void aNodeThatSpeaksTheClientsVersionIsRefused() {
     assertThat(greetedAsAClient(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("16 to nodes, not 14");
+    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("17 to nodes, not 15");
   }
 
   private static Party greetedAsAClient(Role role) {
@@ -92,7 +92,7 @@ class HandshakeTest {
         Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
     Party acceptor = new Party(Credentials.none(Role.NODE));
     acceptor.receive(
-        Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 14, introduction)));
+        Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 15, introduction)));
     return acceptor;
   }
 
