@@ -3,10 +3,12 @@ package org.evbuf.simulator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
+import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
@@ -15,8 +17,8 @@ import org.evbuf.simulator.cluster.SimNode;
  * The repairs that take a person. A node that was rebooted, or whose disk was harmed, waits for one
  * that is gone for good. Once the status has named the same nodes for a while, this declares them
  * lost, as the status says, and first stops any that is half dead. It helps no node whose process
- * merely restarted. It also empties a disk that is kept because it has lost both its manifests
- * while some group has given a witness up.
+ * merely restarted. It also empties a disk that is kept because it can't tell what it has of a
+ * group that has given a witness up.
  */
 final class OperatorOnCall {
   private static final int LOOK_MS = 10_000;
@@ -25,7 +27,7 @@ final class OperatorOnCall {
   private final Cluster cluster;
   private final Set<Long> declared = new HashSet<>();
   private List<Long> named = List.of();
-  private List<SimNode> unlisted = List.of();
+  private List<SimNode> unreadable = List.of();
 
   /** Call once the faults have ended, so that whatever is down stays so. */
   OperatorOnCall(Simulation simulation) {
@@ -52,14 +54,16 @@ final class OperatorOnCall {
     node.start();
   }
 
-  private void emptyUnlistedDisks() {
-    boolean anyGaveUp =
+  private void emptyUnreadableDisks() {
+    Set<Integer> gaveUp =
         cluster.upNodes().stream()
             .flatMap(node -> node.replicas().stream())
-            .anyMatch(replica -> replica.log().history().lastSkip(replica.term()).isPresent());
-    List<SimNode> before = unlisted;
-    unlisted = cluster.upNodes().stream().filter(node -> anyGaveUp && isUnlisted(node)).toList();
-    for (SimNode node : unlisted) {
+            .filter(replica -> replica.log().history().lastSkip(replica.term()).isPresent())
+            .map(replica -> replica.group)
+            .collect(Collectors.toSet());
+    List<SimNode> before = unreadable;
+    unreadable = cluster.upNodes().stream().filter(node -> isUnreadable(node, gaveUp)).toList();
+    for (SimNode node : unreadable) {
       if (before.contains(node)) {
         simulation.timeline().trace("the operator empties %s", node);
         startEmpty(node);
@@ -68,13 +72,21 @@ final class OperatorOnCall {
   }
 
   /** An untrusted node has no usable room. */
-  private boolean isUnlisted(SimNode node) {
-    return node.report().gauges().usableBytes() == 0
-        && !new StoredGroups(node.disk(), cluster.layout().sizes()).isListed();
+  private boolean isUnreadable(SimNode node, Set<Integer> gaveUp) {
+    if (node.report().gauges().usableBytes() != 0) {
+      return false;
+    }
+    StoredGroups stored = new StoredGroups(node.disk(), cluster.layout().sizes());
+    // Only a replica that can't be read may make up for no loss at all.
+    return stored.isListed()
+        ? stored.groups().stream()
+            .filter(gaveUp::contains)
+            .anyMatch(group -> stored.makesUpFor(new GroupLosses(group, List.of(), List.of())))
+        : !gaveUp.isEmpty();
   }
 
   private void look() {
-    emptyUnlistedDisks();
+    emptyUnreadableDisks();
     List<Long> gone = awaitedAndGone();
     if (!gone.isEmpty() && gone.equals(named)) {
       simulation.timeline().trace("the operator declares %s lost", gone);
