@@ -452,12 +452,16 @@ No program can prevent these. Each file says why.
 | | [A batch within the stated limits is refused](batch-within-the-limits-is-refused.md) |
 | | [The benchmark charged puts for stopped groups to its load machine](benchmark-blames-its-load-for-stopped-groups.md) |
 | | [Two benchmarks on one machine could take the same ports](benchmarks-take-the-same-ports.md) |
+| | [A test of the bounds fails if a call overtakes the reply before it](bounds-test-outruns-an-io-thread.md) |
+| | [A keep or pass got `FULL` in a nearly empty buffer, during a burst](burst-of-results-gets-full.md) |
 | | [A burst took a run far past its share of a small node](burst-overshoots-a-share.md) |
 | | [A node's read cache erases saved events from a peer](cache-keeps-old-blocks.md) |
 | | [A large loop's claims leave no memory for its verdicts](claims-leave-no-memory-for-verdicts.md) |
 | | [Other claims could starve events that were set aside](claims-starve-set-aside-events.md) |
 | | [The summary doesn't count what a writer's close gives up](close-gives-up-uncounted.md) |
 | | [A run with closed blocks but no block size stops its owners](closed-blocks-without-a-size.md) |
+| | [A block's ledger that was given as closed could be given as open again](closed-ledger-turns-open-again.md) |
+| | [An archiver in a container forgets its volumes at a restart, and writes beneath one that isn't mounted](container-forgets-its-volumes.md) |
 | | [C++ sends freed memory as a run's stages](cpp-command-outlives-its-words.md) |
 | | [In a nearly full node, ledgers lasted only a minute, however little room they took](crowded-ledgers-last-a-minute.md) |
 | | [A change of controller during a rejoin ended a drain](cut-in-a-rejoin-ends-a-drain.md) |
@@ -478,10 +482,14 @@ No program can prevent these. Each file says why.
 | | [`dump` gave nothing from a file that had lost its end](dump-refuses-a-shortened-file.md) |
 | | [One flipped bit drops a whole group from a dump](dump-stops-at-damage.md) |
 | | [The heir of an earlier salvage can displace that of a later one](earlier-heir-displaces-the-later.md) |
+| | [The status blamed a filling node for a signal that a frozen gateway had raised](early-signal-is-called-fast-filling.md) |
 | | [A C++ or Python program that started during a forming anew got `WRONG_CLUSTER`](early-writer-is-tied-to-a-dead-cluster.md) |
+| | [Events timed out while their salvaged group refused their fragments](events-time-out-at-an-uncopied-heir.md) |
 | | [The example readout can't restart after the retry window](example-readout-cannot-restart.md) |
 | | [A broken farm can exhaust the heap of a node whose index is full of tiny events](failed-claims-take-uncounted-heap.md) |
+| | [An archiver whose disk is full as one stream hangs stays stopped after room is made](failed-probe-stops-healthy-streams.md) |
 | | [One archiver that can't write stalls all nodes](failing-archiver-stalls-all-nodes.md) |
+| | [The status called a farm too slow beside the finding that its workers fail](failing-farm-is-also-called-slow.md) |
 | | [A failing stream, stage or run passes for healthy while others work](failing-workers-hide-behind-working-ones.md) |
 | | [One batch of far-apart event numbers switched a run's stand-ins off](far-numbers-end-stand-ins.md) |
 | | [Final ledgers kept an empty run busy](final-ledgers-fill-a-share.md) |
@@ -552,10 +560,12 @@ No program can prevent these. Each file says why.
 | | [`--move-only` on one run's folder ignores the manifests that it is owed](one-runs-move-ignores-owed-manifests.md) |
 | | [Only copies lie in files that no manifest lists](only-copies-in-no-manifest.md) |
 | | [In an overload, a cluster sometimes finished a sixth fewer events](overload-sometimes-finishes-less.md) |
+| | [An owner that has both values compares only their hashes](owner-compares-only-hashes.md) |
 | | [Workers' pipelines stop a gateway for good](pipelined-reads-stop-a-gateway.md) |
 | | [A power cut emptied new credentials](power-cut-empties-credentials.md) |
 | | [A power cut in a server's first start left it without nodes](power-cut-strands-a-new-server.md) |
 | | [The printed reader skips linked folders](printed-reader-skips-links.md) |
+| | [Python's `close` lists each loss twice if a finalizer calls it while the gateway is slow](python-close-lists-losses-twice.md) |
 | | [Python's `close` in a signal handler loses the buffer if a finalizer waits for the interrupted code](python-close-waits-for-a-finalizer.md) |
 | | [A Python readout returns, exits with 0 and drops its buffer](python-grandchild-drops-its-buffer.md) |
 | | [Python keeps events in the wrong stream](python-misnames-an-enums-stream.md) |
@@ -582,6 +592,7 @@ No program can prevent these. Each file says why.
 | | [A returning node stops a salvaged cluster whose heir it knows as lost](returning-node-shuts-the-heir-out.md) |
 | | [Nodes that return with an old map add stopped time to a new run](returning-nodes-invent-dead-time.md) |
 | | [A worker may not count a run, and seven calls outside a role are answered](roles-differ-from-the-manual.md) |
+| | [After a rollback and a lost node, filters got and deleted events of a held run or a kept span](rolled-back-group-serves-under-old-orders.md) |
 | | [A lagging series' new events get `TOO_LATE` once the buffer has been 75% full](roomy-buffer-shuts-out-a-lagging-series.md) |
 | | [After root's `dump --release` the node wouldn't start, and `inspect` said INTACT](roots-receipt-stops-a-node.md) |
 | | [`rsync` passes over a step of new credentials, and clients are then refused](rsync-skips-a-step-of-the-credentials.md) |
@@ -599,6 +610,7 @@ No program can prevent these. Each file says why.
 | | [A replaced drive came back with the capacity from before a resize](server-forgets-a-resize.md) |
 | | [`evbuf server` ended a node that wasn't its own](server-stops-a-containers-node.md) |
 | | [A seed's shares didn't fill in time for their check](shares-fill-too-slowly-for-their-check.md) |
+| | [A `--move-only --ship` command that removes its file and then fails can lose it](ship-command-gets-the-only-copy.md) |
 | | [One archiver runs several `--ship` commands at once](ship-commands-overlap.md) |
 | | [`--move-only --ship` deletes the only copy of a file behind a link](ship-removes-the-only-copy.md) |
 | | [One readout with a very short deadline paused every trigger](short-deadline-pauses-every-trigger.md) |
@@ -606,11 +618,14 @@ No program can prevent these. Each file says why.
 | | [The warning about a shut-out node returns once its successor is taken away](shut-out-warning-returns-for-good.md) |
 | | [SIGTERM hides that an archiver's mover left files](sigterm-hides-a-failing-mover.md) |
 | | [A frozen gateway hid the busy signal until puts were refused](silent-gateway-outlasts-the-signals-lead.md) |
+| | [A silent readout paused every trigger, though its run had a share or was closed](silent-share-pauses-other-runs.md) |
+| | [The simulator's operator leaves a disk whose replica of a forked group can't be read](simulated-operator-leaves-an-unreadable-disk.md) |
 | | [One hung drive keeps a server from restarting its other drives' nodes](slow-drive-blocks-the-server.md) |
 | | [A node with a slow uplink kept its groups while another member was dead or cut off](slow-uplink-keeps-groups-beside-a-dead-node.md) |
 | | [After a machine's snapshot is restored, the intact holder is overwritten unnoticed](snapshot-overwrites-the-intact-holder.md) |
 | | [Archiving small blocks under many kept spans fills the buffer](span-streams-fill-the-tallies.md) |
 | | [Many senders that stopped inside large batches held other batches up](stalled-batches-hold-others-up.md) |
+| | [An archiver with the manual's heap runs out of memory while its disk stalls](stalled-disk-exhausts-the-archiver.md) |
 | | [A stalled log stops shipping](stalled-log-stops-shipping.md) |
 | | [With a stalled log, the libraries don't reconnect](stalled-log-stops-the-libraries.md) |
 | | [An obedient trigger had puts refused after the disks or a gateway had stalled](stalls-outrun-the-signal.md) |
@@ -627,14 +642,19 @@ No program can prevent these. Each file says why.
 | | [The status misses unsaved puts while the controller is down](status-misses-lost-puts-without-a-controller.md) |
 | | [The status doesn't name a cut link](status-omits-a-cut-link.md) |
 | | [The status omits a declared-lost node that has the only copies](status-omits-a-lost-node-with-the-only-copies.md) |
+| | [The status named no cause when `--claim-after` filled the buffer](status-omits-claim-after.md) |
+| | [No finding told of the events that `--full-after` gave up](status-omits-full-after.md) |
+| | [The status said to filter an empty buffer that a retry window had filled](status-omits-the-retry-window.md) |
 | | [A large cluster's status outgrows a frame](status-outgrows-a-frame.md) |
 | | [While a group's stand-in and referee were both stopped, writers' other fragments waited a second](stopped-judges-delay-healthy-groups.md) |
 | | [A stopped mover hid the file that it was shipping](stopped-mover-hides-a-file.md) |
 | | [A stopped stand-in failed ledgers and marks of events that healthy groups held](stopped-stand-in-hides-a-home.md) |
 | | [A stopped stand-in failed the ledger or mark of an open run's span that had ranges which had not begun](stopped-stand-in-hides-unbegun-ranges.md) |
+| | [A few puts that were resent to a stopped group paused the trigger on an empty buffer](stuck-puts-pause-an-empty-buffer.md) |
 | | [One run's untaken results stop another run's drain](stuck-results-stop-other-runs.md) |
 | | [A run's summary misses an outage of most nodes if the controller's own nodes outlive it](summary-misses-an-outage-that-spares-the-controller.md) |
 | | [A run's summary counts no CONFLICT or FINISHED](summary-omits-refused-puts.md) |
+| | [A test of the C++ writer's endings failed now and then](test-put-throws-its-own-loss.md) |
 | | [A step of the clocks before a restart ends a zone's time out early, and inflates a run's stopped time](time-of-day-matters.md) |
 | | [Timeouts ran out while a returning node refused every call](timers-run-while-a-node-asks.md) |
 | | [A passing read error beside a torn write shuts an intact disk out](torn-batch-shuts-a-disk-out.md) |
