@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dumps the samples of stored data, and replays them into a cluster. */
 @Tag("slow")
@@ -79,6 +80,31 @@ class DumpTest {
     expectValues(LongStream.range(0, 30).map(range -> 1000 + 64 * range));
     assertThat(out.resolve("run-1").toFile().list())
         .contains("muons", "jets", "taus", "_quarantined");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/replay-merges-two-runs-of-one-number.md",
+      withExceptions = AssertionError.class)
+  void aReplayRefusesTwoRunsOfOneNumber() throws IOException {
+    dumpNewClusterWith(0, 1);
+    dumpNewClusterWith(2);
+
+    assertThat(replay()).doesNotEndWith("exit 0");
+  }
+
+  /** Its run 1 has these fragments of event 0. */
+  private void dumpNewClusterWith(int... subdetectors) throws IOException {
+    Path node;
+    try (LocalCluster other = LocalCluster.start(Files.createTempDirectory(data, "cluster"), 1);
+        EvbufClient readout = EvbufClient.connect(other.address(0))) {
+      readout.admin().openRun(1, RunSettings.of(3)).join();
+      for (int subdetector : subdetectors) {
+        assertThat(readout.put(1, 0, subdetector, value(0, subdetector)).join().saved()).isTrue();
+      }
+      node = other.dataFolder(0);
+    }
+    assertThat(dump(node, "")).endsWith("exit 0");
   }
 
   @Test
