@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -195,7 +196,8 @@ public final class Archiver {
             .distinct()
             .map(key -> new Runs.Stream(key.run(), key.stream()))
             .toList();
-    if (!behind.containsAll(shunned)) {
+    // A call that waits goes by the older list, and would take a hung file's events again.
+    if (!Set.copyOf(behind).equals(Set.copyOf(shunned))) {
       claiming.forEach(call -> call.cancel(false));
     }
     shunned = behind;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -492,6 +493,44 @@ class ArchiverTest {
     } finally {
       thaw.complete(null);
     }
+  }
+
+  @Test
+  void theClaimsThatWaitAsAStreamHangsAreWithdrawn() throws Exception {
+    keepEvents(1, event -> "jets");
+    List<CompletableFuture<List<Claim>>> calls = new CopyOnWriteArrayList<>();
+    EvbufClient answeringOnce =
+        withPages(
+            (event, first, page) -> page.get(),
+            asked -> {
+              var call =
+                  calls.isEmpty()
+                      ? client.claim(asked.withWait(Duration.ofSeconds(30)))
+                      : new CompletableFuture<List<Claim>>();
+              calls.add(call);
+              return call;
+            });
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    ArchiveFolder.Sync sync =
+        folder -> {
+          if (folder.endsWith("jets")) {
+            thaw.join();
+          }
+        };
+    Archiver archiver =
+        new Archiver(answeringOnce, ArchiveOptions.of(out).withFileMs(50).withLeaseMs(2_000), sync);
+    Future<Archiver.Totals> ended = threads.submit(archiver::run);
+    try {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> calls.stream().anyMatch(Future::isCancelled));
+    } finally {
+      thaw.complete(null);
+      archiver.stop();
+      ended.get();
+    }
+    start(ArchiveOptions.of(out).withFileMs(50));
+    await().atMost(Duration.ofSeconds(30)).until(() -> ledger().held() == 0);
   }
 
   /** The hung stream's backlog is older, and many times what the archiver gathers for a file. */
