@@ -14,6 +14,6 @@ If both are unreadable, every group is asked, and the disk is kept if any has go
 
 A segment of its own for the copies would have changed the reserves of full disks. The segment of copied payloads would have been reopened for each checkpoint of an idle node.
 
-**Cost.** A checkpoint writes at least one more block. It is part of the log, so if it is unreadable the node distrusts its disk, as for any other block there. A disk that has lost both copies needs an operator if any group has ever given a witness up. One seed of 130 in the simulator met that, so its operator now empties such a disk.
+**Cost.** A checkpoint writes at least one more block. It is part of the log, so if it is unreadable the node distrusts its disk, as for any other block there. That a disk without both copies can need an operator is [an open bug](old-fork-keeps-a-rotten-disk-out.md).
 
 **Tests.** `RescueScenarioTest.aDamagedManifestCostsNoEvent`, and `RestartScenarioTest.aWitnessThatIsDamagedBeforeItHasComparedKeepsItsHistory`, which has its read errors back.

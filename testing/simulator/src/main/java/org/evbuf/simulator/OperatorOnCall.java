@@ -73,16 +73,15 @@ final class OperatorOnCall {
 
   /** An untrusted node has no usable room. */
   private boolean isUnreadable(SimNode node, Set<Integer> gaveUp) {
-    if (node.report().gauges().usableBytes() != 0) {
+    if (gaveUp.isEmpty() || node.report().gauges().usableBytes() != 0) {
       return false;
     }
     StoredGroups stored = new StoredGroups(node.disk(), cluster.layout().sizes());
     // Only a replica that can't be read may make up for no loss at all.
-    return stored.isListed()
-        ? stored.groups().stream()
+    return !stored.isListed()
+        || stored.groups().stream()
             .filter(gaveUp::contains)
-            .anyMatch(group -> stored.makesUpFor(new GroupLosses(group, List.of(), List.of())))
-        : !gaveUp.isEmpty();
+            .anyMatch(group -> stored.makesUpFor(new GroupLosses(group, List.of(), List.of())));
   }
 
   private void look() {

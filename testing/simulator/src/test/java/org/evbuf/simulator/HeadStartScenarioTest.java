@@ -12,6 +12,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run that goes ahead of others. */
 public class HeadStartScenarioTest {
@@ -61,6 +62,20 @@ public class HeadStartScenarioTest {
           .as("the other's wait")
           .isLessThan(7_000);
     } while (filterOne() == EXPRESS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/outage-lengthens-a-head-start.md",
+      withExceptions = AssertionError.class)
+  public void anOutageCountsAsTheOthersWait() {
+    start(3, 5_000);
+    scenario.save(0);
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.pass(20_000);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    saveExpress(expressEventsBesideEvent0().findFirst().orElseThrow());
+    assertThat(filterOne()).as("the run that goes first").isEqualTo(RUN);
   }
 
   /** In another group, a worker may get to the other event sooner. */

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica asks its voters, unless its marker shows that its disk is as it left it. */
 class RestartScenarioTest {
@@ -296,6 +297,38 @@ class RestartScenarioTest {
     fault.scenario.pass(20_000);
 
     assertThat(fault.witness.report().id()).as("its identity").isEqualTo(identity);
+  }
+
+  @Test
+  void aDiskThatHasLostBothManifestsRejoinsEmpty() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    assertRejoinsAfterLosingBothManifests(scenario, scenario.ownerOf(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-fork-keeps-a-rotten-disk-out.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseGroupGaveUpAnotherWitnessLongAgo() {
+    RolledBack fault = new RolledBack(3, EVENTS, 500);
+    fault.goOnWithoutTheWitness();
+    fault.witness.disk().wipe();
+    fault.witness.start();
+    fault.scenario.pass(30_000);
+    fault.scenario.simulation.awaitFullCopies();
+    assertRejoinsAfterLosingBothManifests(fault.scenario, fault.older);
+  }
+
+  private static void assertRejoinsAfterLosingBothManifests(Scenario scenario, SimNode node) {
+    long identity = node.report().id();
+    node.kill();
+    Recovery disk = new Recovery(node.disk(), scenario.cluster.layout().sizes());
+    node.disk().rot(ByteBufUtil.getBytes(disk.manifest(), 0, 64));
+    node.start();
+    scenario.pass(60_000);
+
+    assertThat(node.report().id()).as("its identity").isNotEqualTo(identity);
   }
 
   @Test
