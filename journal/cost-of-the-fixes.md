@@ -189,7 +189,7 @@ By those medians the nodes take 4 and 6% more CPU. Neither workload has stand-in
 
 ## 0.16.0 against 0.13.0
 
-In the same way, with `50d1fd1c`. Only the status and the planner changed after it. Every run was `ok`, with no false election. Other tenants took the most CPU during 0.13.0's first run.
+In the same way, with `50d1fd1c`. Every run was `ok`, with no false election. Other tenants took the most CPU during 0.13.0's first run.
 
 | `steady.json` | 0.13.0 | `50d1fd1c` |
 |---|---|---|
@@ -208,3 +208,25 @@ In the same way, with `50d1fd1c`. Only the status and the planner changed after 
 | Repair, s | 10.2, 10.4, 10.2 | 10.2, 10.4, 10.6 |
 
 By the medians the nodes take 1% less CPU and 4% more. Both lie within 0.13.0's own range. The stand-ins' pledge, runs with shares and the Python worker are not timed.
+
+### With the comparison of repeats
+
+In the same way, with `932e7435`, after which no code of a node or client changed. Every run was `ok`, with no false election. Other tenants took the most CPU during its first run and 0.13.0's second.
+
+| `steady.json` | 0.13.0 | `932e7435` |
+|---|---|---|
+| Server CPU, ms an event | 1.632, 1.986, 1.762 | 1.808, 2.165, 1.733 |
+| Client CPU, ms an event | 1.084, 1.334, 1.159 | 1.143, 1.392, 1.096 |
+| Put wait p99, ms | 9.6, 13.2, 10.7 | 10.1, 15.4, 10.1 |
+| Longest put, ms | 23, 22, 20 | 22, 30, 19 |
+| Ready to claim p99, ms | 8.1, 11.4, 9.4 | 8.7, 12.7, 8.6 |
+
+| `main.json` | 0.13.0 | `932e7435` |
+|---|---|---|
+| Server CPU, ms an event | 2.668, 2.848, 2.495 | 2.957, 3.010, 2.814 |
+| Client CPU, ms an event | 1.590, 1.716, 1.486 | 1.768, 1.757, 1.633 |
+| Put wait p99, ms | 15.3, 18.7, 13.7 | 19.6, 21.0, 16.9 |
+| Longest put, ms | 99, 120, 116 | 138, 92, 117 |
+| Repair, s | 10.2, 10.5, 10.2 | 10.4, 10.9, 10.3 |
+
+By the medians the nodes take 3 and 11% more CPU, and on `main.json` the put's p99 is 28% longer. The candidate was the slower in all three pairs there, so that is more than noise. Which change costs it was not traced.

@@ -446,6 +446,7 @@ No program can prevent these. Each file says why.
 | | [After a salvage, an archiver deletes events that it never wrote](archiver-deletes-events-it-never-wrote.md) |
 | | [In a run with blocks, an archiver can't write what it holds once its cluster is down or replaced](archiver-drops-what-it-holds.md) |
 | | [An archiver without a home forgets its volume](archiver-forgets-its-volume.md) |
+| | [An archiver takes the events of its own hung file again](archiver-takes-a-hung-files-events-again.md) |
 | | [Archivers remove each other's drafts](archivers-remove-live-drafts.md) |
 | | [Every user can read archives and dumps](archives-are-readable-by-all.md) |
 | | [A volume that is mounted on demand passed for absent](automounted-volume-passes-for-absent.md) |
