@@ -211,7 +211,7 @@ By the medians the nodes take 1% less CPU and 4% more. Both lie within 0.13.0's 
 
 ### With the comparison of repeats
 
-In the same way, with `932e7435`, after which no code of a node or client changed. Every run was `ok`, with no false election. Other tenants took the most CPU during its first run and 0.13.0's second.
+In the same way, with `932e7435`, after which nothing on the put or claim path changed. Every run was `ok`, with no false election. Other tenants took the most CPU during its first run and 0.13.0's second.
 
 | `steady.json` | 0.13.0 | `932e7435` |
 |---|---|---|

@@ -535,6 +535,7 @@ No program can prevent these. Each file says why.
 | | [The manual's Java readout dropped refused fragments](manuals-readout-drops-refusals.md) |
 | | [A late repeat of a saved put got `TOO_LATE` in a drained run that often used stand-ins](many-yields-make-repeats-too-late.md) |
 | | [The map's versions outrun their era](map-versions-outrun-their-era.md) |
+| | [A misplaced block at a segment's end stops a node at every start](misplaced-header-crashes-a-start.md) |
 | | [`--move-only` exits with 0 if its folder vanishes, or if a failing command removes its file](missing-path-passes-for-moved.md) |
 | | [Quarantined events' results wedge a full buffer](moved-results-refill-the-reserve.md) |
 | | [A mover files runs under a link's name](mover-files-under-a-links-name.md) |

@@ -209,6 +209,9 @@ final class LogReader {
     List<Frame> frames = new ArrayList<>();
     long chain = 0;
     int end = offset + header.length();
+    if (end > segmentBytes) {
+      return null;
+    }
     for (int at = offset + BatchHeader.BYTES; at < end; ) {
       Frame frame = Frame.at(current.bytes(), at, end);
       if (frame == null) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +121,27 @@ class RecoveryTest {
     assertThat(restart()).containsExactly("first");
     append("next");
     assertThat(restart()).containsExactly("next");
+  }
+
+  /** A misplaced write can put the first block of a long batch near its segment's end. */
+  @Test
+  void soDoesABatchThatRunsPastItsSegment() {
+    append("first", "misplaced");
+    ByteBuf block = Unpooled.wrappedBuffer(image, blockOf("misplaced"), Disk.BLOCK_BYTES).slice();
+    BatchHeader old = Objects.requireNonNull(BatchHeader.read(block, 0, salt));
+    ByteBuf values = Unpooled.wrappedBuffer(new byte[SIZES.segmentBytes()]);
+    Frame frame = Frame.write(Unpooled.buffer(), HEAD, "misplaced", values);
+    block.setBytes(BatchHeader.BYTES, frame.buffer(), 0, Disk.BLOCK_BYTES - BatchHeader.BYTES);
+    new BatchHeader(
+            old.lsn(),
+            old.durableLsn(),
+            old.sequence(),
+            old.nextSlot(),
+            BatchHeader.BYTES + frame.length(),
+            BatchHeader.chain(0, frame.crc()))
+        .write(block, 0, salt);
+
+    assertThat(restart()).containsExactly("first");
   }
 
   @Test
