@@ -100,6 +100,11 @@ class Link:
         )
 
     @property
+    def settings(self) -> tuple[Any, ...]:
+        """What another process needs for a link like this one."""
+        return self._host, self._port, self._password, self._ca_file, self.timeout_s, self.name
+
+    @property
     def name(self) -> str:
         return self._name or f"{gethostname()}:{os.getpid()}"
 

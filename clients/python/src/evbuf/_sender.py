@@ -82,6 +82,7 @@ class Sender:
         self.inbox: deque[Entry] = deque()
         self.give_up_at = math.inf
         self.has_rescuer = False
+        self.on_settled: Callable[[int], None] = lambda count: None
         self.work = Wakeup()
 
         # The thread changes these, and then notifies `progress`.
@@ -349,6 +350,7 @@ class Sender:
         self.reporting = []
         self.settled_bytes += freed_bytes
         self.settled_in_order = next(iter(self._held.values()), self._taken)
+        self.on_settled(self.settled_in_order)
         self.progress.notify_all()
 
     def _sign_off(self) -> None:

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 from evbuf import _exit
 from evbuf._buffers import copy_of
 from evbuf._failures import Failures
+from evbuf._heir import Heir
 from evbuf._link import Link
 from evbuf._log import LOG, BackgroundLog
 from evbuf._sender import Entry, OnOutcome, Sender
@@ -41,7 +42,12 @@ class Writer:
     """
 
     def __init__(
-        self, link: Link, run: int, on_outcome: OnOutcome | None, buffer_bytes: int
+        self,
+        link: Link,
+        run: int,
+        on_outcome: OnOutcome | None,
+        buffer_bytes: int,
+        has_heir: bool = True,
     ) -> None:
         if buffer_bytes < 1:
             raise ValueError(f"buffer_bytes must be 1 or more, not {buffer_bytes}")
@@ -52,6 +58,9 @@ class Writer:
         self._sender = Sender(
             link, index(run), on_outcome, self._failures, self._missing_bytes, BackgroundLog()
         )
+        self._heir = Heir(link.settings, index(run), buffer_bytes) if has_heir else None
+        if self._heir:
+            self._sender.on_settled = self._heir.settle
 
         # Among callers only, and never held while waiting, so a signal handler may wait.
         self._taking = threading.RLock()
@@ -140,6 +149,8 @@ class Writer:
             elif time.monotonic() >= give_up_at + _HELD_UP_S or sys.is_finalizing():
                 self._raise_held_up()
         self._closer.dismiss()
+        if self._heir:
+            self._heir.dismiss()
         self._failures.raise_all()
 
     def _close_at_exit(self) -> None:
@@ -175,6 +186,8 @@ class Writer:
                 raise RuntimeError("the writer is closed")
             used_bytes = self._taken_bytes - sender.settled_bytes + reserved_bytes
             if used_bytes and used_bytes + entry.cost > self._buffer_bytes:
+                return False
+            if self._heir and not self._heir.add(entry.fragment):
                 return False
             self._taken += 1
             self._taken_bytes += entry.cost
