@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** The archiver tried its own disk once, when the file hung, and went by that result for as long as it did.
 
-**Fix.** It tries that disk once a second while any file hangs.
+**Fix.** It tries that disk again once a second, for as long as that fails.
 
-**Test.** `BatchWriterTest.theyGoOnOnceTheFoldersOwnDiskHasRoomAgain`.
+**What failed.** At first it tried a good disk every second too. The tester of this fix, a model, read that a disk which is merely slow then never counted as working.
+
+**Test.** `BatchWriterTest.theyGoOnOnceTheFoldersOwnDiskHasRoomAgain`, and the one after it.

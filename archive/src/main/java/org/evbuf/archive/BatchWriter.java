@@ -60,7 +60,7 @@ final class BatchWriter implements AutoCloseable {
   private final List<Batch> queued = new ArrayList<>();
 
   private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(true);
-  private long probedNanos = System.nanoTime();
+  private long probedNanos;
   private boolean diskWorked;
   private volatile boolean hung;
 
@@ -142,16 +142,24 @@ final class BatchWriter implements AutoCloseable {
     return hung && !(diskWorks() && hasRoom());
   }
 
-  /** Tries the folder's own disk once a second. The last result stands until a try is overdue. */
+  /**
+   * The folder's own disk is tried as a file hangs, and once a second for as long as that fails.
+   */
   private boolean diskWorks() {
     long probeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probedNanos);
     boolean due = probeMs >= FileInWriting.PATIENCE_MS;
-    diskWorked = probe.getNow(diskWorked && !due);
-    if (due && probe.isDone()) {
+    if (due && !probe.getNow(true)) {
+      startProbe();
+    }
+    return probe.getNow(diskWorked && !due);
+  }
+
+  private void startProbe() {
+    if (probe.isDone()) {
+      diskWorked = probe.join();
       probedNanos = System.nanoTime();
       probe = CompletableFuture.supplyAsync(files::diskWorks, threads);
     }
-    return diskWorked;
   }
 
   private void advance() {
@@ -185,6 +193,7 @@ final class BatchWriter implements AutoCloseable {
         batch.events().size());
     file.hung = true;
     release(batch.events());
+    startProbe();
   }
 
   private void begin(Batch batch) {

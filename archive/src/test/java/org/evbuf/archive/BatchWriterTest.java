@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -136,6 +137,37 @@ class BatchWriterTest {
       await().atMost(PATIENCE).until(() -> !writer.hangs());
       assertThat(writer.hung()).isTrue();
     } finally {
+      thaw.complete(null);
+    }
+    await().atMost(PATIENCE).until(() -> counts.totals().files() == 1);
+  }
+
+  @Test
+  void andBesideAnOwnDiskThatIsOnlySlow() throws IOException {
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    AtomicBoolean slow = new AtomicBoolean();
+    AtomicBoolean answered = new AtomicBoolean();
+    ArchiveFolder.Sync sync =
+        folder -> {
+          if (folder.endsWith("jets")) {
+            slow.set(true);
+            thaw.join();
+          } else if (slow.get()) {
+            new CompletableFuture<Void>()
+                .completeOnTimeout(null, 1_500, TimeUnit.MILLISECONDS)
+                .join();
+            answered.set(true);
+          }
+        };
+    BatchWriter writer = writer(sync, 500);
+    try (writer) {
+      writer.write(kept(1, "jets"));
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> !writer.hangs() && writer.hung() && answered.get());
+    } finally {
+      slow.set(false);
       thaw.complete(null);
     }
     await().atMost(PATIENCE).until(() -> counts.totals().files() == 1);
