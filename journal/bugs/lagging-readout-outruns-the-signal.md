@@ -18,6 +18,8 @@ They also miss a silent readout whose link they take for one that it has left. T
 By reading, the nodes miss what writers hold behind a gateway that answers, once a stall has outlasted the puts' deadline, and what gathers for a stalled group while the client's other puts are saved. [Guessing those](stuck-puts-pause-an-empty-buffer.md) paused triggers on an empty buffer.
 A node that is too large to ask misses it as well, if it owns all the groups that the readout is putting into. A smaller replica of those groups then has no warning.
 
+A tester, a model, also saw 17 fragments stay unsaved in one of six fills whose disks stalled for 3 s. That did not repeat, and its cause is unknown.
+
 **Cause.** In those cases the cluster hears what it would hear if the readout had ended or moved, or nothing had been triggered.
 
 **Tried.** The nodes now ask their readouts, which covers stalls of disks, links and gateways.

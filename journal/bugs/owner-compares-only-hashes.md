@@ -18,6 +18,8 @@ Verdicts need nothing: a repeat is known by its token. A replay makes ordinary p
 
 **Cost.** A first put does one more pass over its batch's codes, and no lookup or read. A repeat costs a read, and delays the other answers of its batch by that. At most 12 MiB of repeats wait for a node's disk, and further ones are sent again.
 
+With reads of 300 ms on every node, a tester, a model, saw 300 MB of resends end another run's first puts in `FULL` or `UNKNOWN`, three times of three.
+
 These are three runs of each, in turn, on four cores of a crowded machine. They were taken before the comparison in memory was added.
 
 | | Before | After |

@@ -19,6 +19,8 @@ Meanwhile: start the missing workers, or hold their stage. Deleting or discardin
 3. Two or three stuck runs are older than the one that should drain. Together they borrow the whole reserve.
 4. The last run's verdicts are refused from then on.
 
+At `413a240f`, 19 of about 20,000 fresh seeds ended with the same complaint. Those were not traced.
+
 By arithmetic, a real node with the least default heap and 24 groups gets there with results of 16 KiB and about seven stuck runs, if small events have filled its heap. That was not run.
 
 **Tried.** In `ebb67d83` each run with events in a group had its own part of the reserve, which its first event there paid for. Eight stuck runs then all got a result in.
