@@ -37,10 +37,10 @@ final class Handshake {
   /** "evbf". */
   static final int MAGIC = 0x65766266;
 
-  private static final int CLIENT_VERSION = 15;
+  private static final int CLIENT_VERSION = 16;
 
   /** Apart from the clients', as nodes send each other items in the disk's format. */
-  private static final int NODE_VERSION = 17;
+  private static final int NODE_VERSION = 18;
 
   private static final String CROWDED = "too many clients are connected to the node";
 

@@ -77,7 +77,7 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 15 to clients and 17 to nodes, not 99"
+                "the node speaks protocol version 16 to clients and 18 to nodes, not 99"
                     + "; the node is in no cluster"));
   }
 

@@ -35,7 +35,7 @@ public record Superblock(
     List<Extent> manifest,
     List<Extent> spare) {
   /** What is written. Every earlier format is still read. */
-  public static final int FORMAT_VERSION = 13;
+  public static final int FORMAT_VERSION = 14;
 
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
