@@ -29,7 +29,7 @@ public final class Trigger {
     burstHz = run.rateHz() * burst.factor();
     burstEvents = Math.min(periodEvents, burstHz * onS);
     lullHz = (periodEvents - burstEvents) / (burst.periodS() - onS);
-    events = countBefore(micros(run.stopS()), MAX_EVENTS);
+    events = firstWhere(MAX_EVENTS, index -> evenDueUs(index) >= micros(run.stopS()));
     if (events == MAX_EVENTS) {
       throw new BenchException(
           "run " + run.run() + ": rate_hz makes over " + MAX_EVENTS + " events");
@@ -45,7 +45,12 @@ public final class Trigger {
     return events;
   }
 
+  /** An event falls due with the first of its bunch. */
   public long dueUs(int index) {
+    return evenDueUs(index - index % run.bunch());
+  }
+
+  private long evenDueUs(int index) {
     long period = (long) (index / periodEvents);
     double into = Math.max(0, index - period * periodEvents);
     double periodS = run.burst().periodS();
@@ -60,11 +65,7 @@ public final class Trigger {
 
   /** How many events happen before this time. */
   public int countBefore(long timeUs) {
-    return countBefore(timeUs, events);
-  }
-
-  private int countBefore(long timeUs, int limit) {
-    return firstWhere(limit, index -> dueUs(index) >= timeUs);
+    return firstWhere(events, index -> dueUs(index) >= timeUs);
   }
 
   /** The event's number, unsigned. */

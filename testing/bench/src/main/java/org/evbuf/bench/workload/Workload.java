@@ -58,6 +58,7 @@ public record Workload(
       double stopS,
       double rateHz,
       Burst burst,
+      int bunch,
       Numbering numbering,
       long eventSpacing,
       Readouts readouts,
@@ -65,7 +66,17 @@ public record Workload(
       Flaws flaws) {
     Run with(long number, double rate) {
       return new Run(
-          number, startS, stopS, rate, burst, numbering, eventSpacing, readouts, size, flaws);
+          number,
+          startS,
+          stopS,
+          rate,
+          burst,
+          bunch,
+          numbering,
+          eventSpacing,
+          readouts,
+          size,
+          flaws);
     }
   }
 
@@ -232,6 +243,7 @@ public record Workload(
             warmUpS,
             0.75 * like.rateHz,
             new Burst(warmUpS, warmUpS / 3, 0.4),
+            like.bunch,
             new Numbering(0, 1, 0, 0, 0),
             1,
             new Readouts(

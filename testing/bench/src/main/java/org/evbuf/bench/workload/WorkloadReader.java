@@ -128,6 +128,7 @@ public final class WorkloadReader {
         stopS,
         run.number("rate_hz", 1000, 0.001, 1e8),
         burst(run.object("burst")),
+        run.integer("bunch", 1, 1, 1_000_000),
         new Workload.Numbering(
             numbering.unsigned("first", 0, 0),
             numbering.unsigned("step", 1, 1),

@@ -36,6 +36,15 @@ class RunPlanTest {
   }
 
   @Test
+  void aBunchFallsDueTogetherAndKeepsTheMean() {
+    Trigger trigger = plan("'bunch': 128").trigger();
+
+    assertThat(trigger.events()).isEqualTo(40_000);
+    assertThat(IntStream.of(0, 127, 128, 255, 256).mapToLong(trigger::dueUs))
+        .containsExactly(0L, 0L, 128_000L, 128_000L, 256_000L);
+  }
+
+  @Test
   void aRunKeepsToItsOwnStartAndStop() {
     Trigger trigger = plan("'start_s': 10, 'stop_s': 12").trigger();
 

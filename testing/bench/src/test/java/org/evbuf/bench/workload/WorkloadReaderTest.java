@@ -22,6 +22,7 @@ class WorkloadReaderTest {
         "halden",
         "main",
         "majority",
+        "starved-15",
         "starved-30",
         "starved-only-30",
         "steady",
