@@ -51,7 +51,8 @@ class StoredDataTest {
     "9, 564185848613",
     "10, 886695919618",
     "11, 403985007539",
-    "12, 882706901033"
+    "12, 882706901033",
+    "13, 536485963460"
   })
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
