@@ -13,4 +13,24 @@ Only the last option was built.
 
 **Cost.** A few reads of three small tables for each file. A volume that is retired needs its line removed, and the error says where.
 
+## What is mounted there
+
+A bind mount puts something at the mount point whether or not the volume is there, so [300 events were lost again](bugs/bind-mount-hides-an-absent-volume.md). The other options were only reasoned.
+
+| Option | Verdict |
+|---|---|
+| Compare the device with fstab's | A container's fstab names none, and names of disks change at a reboot |
+| Refuse a mount of the same device as the one beneath | Mends systemd's case alone. A container has its own root |
+| A marker file at the top of each bound folder | Sure, but someone must make it by hand in a new container, and on every volume that is in use or read-only |
+| The inode number of the mount point | Differs from machine to machine, so an image's fstab can't hold it |
+| **The folder of its file system that the mount shows, from `mountinfo`** | What an absent volume leaves is a folder inside another file system, and never a whole one. So a whole one always does, and a folder only if its line names it |
+
+A folder that is bound onto itself brings no volume, and is no longer listed. Before, an archiver that had run as a service could not be started by hand. A subvolume of btrfs counts as a whole file system.
+
+The same table tells under which other paths a folder lies. If one of those passes a listed mount point, the folder is beneath that volume. This catches a bind mount whose source's volume is absent, or came only after it.
+
+**Cost.** Older lists and lines name no folder, so whoever binds one is refused once, and told the line to add.
+
+## Limits
+
 **What it can't know** is a volume that no fstab lists, and that this user has never written to: its mount point is then a folder like any other. A container that loses its lists at each restart would be in that position each time, so [its first start is refused](bugs/container-forgets-its-volumes.md).

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +18,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.evbuf.archive.MountInfo.Mount;
+import org.evbuf.archive.MountTable.Wanted;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps files from being written beneath a volume that is not mounted, where the next mount would
  * hide them, and such a volume from passing for empty. An empty mount point looks like any folder,
- * so this goes by the machine's fstab and by lists of the volumes that this user has written to.
- * Any thread may call it.
+ * so this goes by the machine's fstab and by lists of the volumes that this user has written to. A
+ * bind mount can put such an empty folder at any mount point, so what is mounted counts too. Any
+ * thread may call it.
  */
 public final class Volumes {
   private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
@@ -44,31 +46,68 @@ public final class Volumes {
   /** A file can be renamed only within one. */
   public record Volume(String mountPoint, Object device) {}
 
-  /**
-   * The volumes that are expected at one moment.
-   *
-   * @param wanted each mount point that should be mounted, with the files that say so
-   */
-  record Mounts(MountTable table, Map<String, String> wanted) {
-    /** The mount points above a folder, which needn't exist. It fails if any is absent. */
-    List<String> require(Path folder) throws IOException {
-      String real = realPath(folder) + "/";
+  /** What has to be mounted at a point, and the files that say so. */
+  private record Expected(Wanted wanted, String files) {
+    Expected and(Expected other) {
+      return new Expected(wanted.equals(other.wanted) ? wanted : Wanted.WHOLE, filesWith(other));
+    }
+
+    Expected overruledBy(Expected other) {
+      return new Expected(other.wanted, filesWith(other));
+    }
+
+    private String filesWith(Expected other) {
+      return files + " and " + other.files;
+    }
+  }
+
+  /** The volumes that are expected at one moment, by their mount points. */
+  record Mounts(Path table, Map<String, Expected> expected) {
+    /**
+     * What is mounted, with a folder in sight that needn't exist. Fails if its volume is absent.
+     */
+    MountInfo require(Path folder) throws IOException {
+      String real = realPath(folder).toString();
       // Only now, since that look has mounted a volume that is mounted on demand.
-      List<String> mounted = table.points();
-      for (Map.Entry<String, String> each : wanted.entrySet()) {
-        if (real.startsWith(each.getKey() + "/") && !mounted.contains(each.getKey())) {
+      MountInfo mounted = MountInfo.read(table);
+      List<MountInfo.Way> ways = mounted.waysTo(real);
+      for (Map.Entry<String, Expected> each : expected.entrySet()) {
+        String point = each.getKey();
+        String files = each.getValue().files;
+        if (MountInfo.holds(point, real)) {
+          require(point, each.getValue(), mounted.volumeOf(point));
+        }
+        if (ways.stream().anyMatch(way -> way.passes(point))) {
           throw new IOException(
-              "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
-                  .formatted(each.getKey(), each.getValue()));
+              "the volume at %s is not mounted where %s leads, which is beneath it. Mount it, and then what is bound from it. If it is gone for good, take its line out of %s, and start again"
+                  .formatted(point, real, files));
         }
       }
-      return mounted.stream().filter(point -> real.startsWith(point + "/")).toList();
+      return mounted;
+    }
+
+    private static void require(String point, Expected expected, Mount found) throws IOException {
+      if (!found.point().equals(point)) {
+        throw new IOException(
+            "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
+                .formatted(point, expected.files));
+      } else if (!expected.wanted.isMetBy(found)) {
+        throw new IOException(
+            "the volume at %s is not mounted: only the folder %s of %s is bound there. If that is meant, put the line 'none %s none noauto,%s' last in %s, and start again"
+                .formatted(
+                    point,
+                    found.folder(),
+                    found.source(),
+                    MountTable.escape(point),
+                    MountTable.optionFor(found),
+                    expected.files));
+      }
     }
 
     /** The mount points below a folder that no walk meets, as they went with their volumes. */
     List<Path> vanishedBelow(Path folder) throws IOException {
       String real = realPath(folder) + "/";
-      return wanted.keySet().stream()
+      return expected.keySet().stream()
           .filter(point -> point.startsWith(real))
           .map(Path::of)
           .filter(point -> Files.notExists(point, NOFOLLOW_LINKS))
@@ -76,21 +115,24 @@ public final class Volumes {
     }
   }
 
-  private final MountTable mounts;
+  private final Path mounts;
   private final MountTable fstab;
   private final List<MountTable> used;
 
-  /** Each mount point that has to be mounted, and the files that say so. */
-  private final Map<String, String> expected = new ConcurrentHashMap<>();
+  /** By mount point. */
+  private final Map<String, Expected> expected = new ConcurrentHashMap<>();
 
-  /** The mount points that a later start is sure to know of. */
-  private final Set<String> noted = ConcurrentHashMap.newKeySet();
+  /** The mount points in fstab, which a later start is sure to know of. */
+  private final Set<String> inFstab = ConcurrentHashMap.newKeySet();
+
+  /** Likewise those in a list that lasts, each with what was found there. */
+  private final Map<String, Wanted> noted = new ConcurrentHashMap<>();
 
   /** Where the paths in fstab lead, as they may pass through links. */
   private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
 
   Volumes(Path mounts, Path fstab, List<Path> used) {
-    this.mounts = new MountTable(mounts);
+    this.mounts = mounts;
     this.fstab = new MountTable(fstab);
     this.used = used.stream().map(MountTable::new).toList();
   }
@@ -101,7 +143,7 @@ public final class Volumes {
     // Java gives a user without an account the home "?".
     lists.removeIf(list -> !list.isAbsolute() && !LocalPath.isStateFolderChosen());
     listOutsideHome(Path.of("/var/tmp")).ifPresent(lists::add);
-    return new Volumes(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), lists);
+    return new Volumes(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"), lists);
   }
 
   /** A home may be absent, or new at each start. Nothing if another user has taken the place. */
@@ -125,23 +167,35 @@ public final class Volumes {
    * @throws IOException if it belongs on one that is not mounted
    */
   public Volume require(Path folder) throws IOException {
-    List<String> above = mounts().require(folder);
-    above.forEach(this::note);
-    return new Volume(
-        above.stream().max(Comparator.comparingInt(String::length)).orElse("/"),
-        Files.getAttribute(existingPart(folder.toAbsolutePath()), "unix:dev"));
+    return noteVolumes(folder, mounts().require(folder));
   }
 
   /** Likewise, for the only copies of data: it also fails if a later start wouldn't know of it. */
   Volume requireNoted(Path folder) throws IOException {
     requireAList();
-    Volume volume = require(folder);
-    if (!volume.mountPoint.equals("/") && !noted.contains(volume.mountPoint)) {
+    MountInfo mounted = mounts().require(folder);
+    Volume volume = noteVolumes(folder, mounted);
+    Mount holder = mounted.volumeOf(realPath(folder).toString());
+    if (!isKnown(holder)) {
       throw new IOException(
           "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder that this user may write to, on the machine's own disk or a volume in that file"
-              .formatted(volume.mountPoint, fstab.file()));
+              .formatted(holder.point(), fstab.file()));
     }
     return volume;
+  }
+
+  private Volume noteVolumes(Path folder, MountInfo mounted) throws IOException {
+    String real = realPath(folder).toString();
+    mounted.volumesAbove(real).forEach(this::note);
+    return new Volume(
+        mounted.at(real).point(),
+        Files.getAttribute(existingPart(folder.toAbsolutePath()), "unix:dev"));
+  }
+
+  private boolean isKnown(Mount volume) {
+    return volume.point().isEmpty()
+        || inFstab.contains(volume.point())
+        || Wanted.as(volume).equals(noted.get(volume.point()));
   }
 
   /** A list on an absent volume reads as empty, so it takes another that lasts. */
@@ -166,24 +220,22 @@ public final class Volumes {
 
   Mounts mounts() throws IOException {
     // A volume is listed only after it has been mounted, so the lists are read first.
-    Map<String, String> listed = new HashMap<>();
+    Map<String, Expected> listed = new HashMap<>();
     for (MountTable list : used) {
-      list.points().forEach(point -> listed.merge(point, list.file().toString(), Volumes::both));
+      String file = list.file().toString();
+      list.lines()
+          .forEach((point, line) -> listed.merge(point, new Expected(line, file), Expected::and));
     }
-    expected.putAll(listed);
-    Map<String, String> wanted = new HashMap<>(expected);
-    List<String> mounted = mounts.points();
-    for (String point : fstab.points()) {
+    List<String> mounted = MountInfo.read(mounts).mounts().stream().map(Mount::point).toList();
+    for (Map.Entry<String, Wanted> line : fstab.lines().entrySet()) {
+      String point = line.getKey();
       String real = mounted.contains(point) ? point : realPoint(point);
-      wanted.put(real, listed.merge(real, fstab.file().toString(), Volumes::both));
-      noted.add(real);
+      listed.merge(
+          real, new Expected(line.getValue(), fstab.file().toString()), Expected::overruledBy);
+      inFstab.add(real);
     }
     expected.putAll(listed);
-    return new Mounts(mounts, wanted);
-  }
-
-  private static String both(String file, String other) {
-    return file + " and " + other;
+    return new Mounts(mounts, Map.copyOf(expected));
   }
 
   /** Only the first call for a path waits for it. */
@@ -232,30 +284,30 @@ public final class Volumes {
    * Whether a start without that volume would still find the list, after a reboot or in a new
    * container. A volume that doesn't outlast those asks no more of its list.
    */
-  private boolean outlasts(MountTable list, String point) throws IOException {
-    return !realPath(list.file()).startsWith(point)
-        && (lasts(list) || FLEETING.contains(mounts.at(Path.of(point)).type()));
+  private boolean outlasts(MountTable list, Mount volume) throws IOException {
+    return !realPath(list.file()).startsWith(volume.point())
+        && (lasts(list) || FLEETING.contains(volume.type()));
   }
 
   private boolean lasts(MountTable list) throws IOException {
-    MountTable.Mount holder = mounts.at(realPath(list.file()));
+    Mount holder = MountInfo.read(mounts).volumeOf(realPath(list.file()).toString());
     return !FLEETING.contains(holder.type())
-        && (holder.point().isEmpty() || fstab.points().contains(holder.point()));
+        && (holder.point().isEmpty() || fstab.lines().containsKey(holder.point()));
   }
 
-  private synchronized void note(String point) {
-    if (noted.contains(point)) {
+  private synchronized void note(Mount volume) {
+    if (isKnown(volume)) {
       return;
     }
     for (MountTable list : used) {
       try {
-        if (outlasts(list, point)) {
-          list.add(point);
-          expected.putIfAbsent(point, list.file().toString());
-          noted.add(point);
+        if (outlasts(list, volume)) {
+          list.add(volume);
+          expected.put(volume.point(), new Expected(Wanted.as(volume), list.file().toString()));
+          noted.put(volume.point(), Wanted.as(volume));
         }
       } catch (IOException failure) {
-        LOG.debug("Can't note the volume at {} in {}", point, list.file(), failure);
+        LOG.debug("Can't note the volume at {} in {}", volume.point(), list.file(), failure);
       }
     }
   }

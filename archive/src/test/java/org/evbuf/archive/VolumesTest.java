@@ -2,6 +2,7 @@ package org.evbuf.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
 class VolumesTest {
+  private static final int ROOT = 1;
+
   private Path top;
   private Path point;
   private Path kept;
@@ -27,17 +30,41 @@ class VolumesTest {
     point = Files.createDirectory(top.resolve("my data"));
     kept = point.resolve("kept");
     lists = List.of(top.resolve("state/used"));
-    list("mounts", point);
+    mountAt(point);
   }
 
-  private void list(String table, Object mountPoint) throws IOException {
-    String field = mountPoint.toString().replace(" ", "\\040");
-    Files.writeString(
-        top.resolve(table), "root / ext4 rw 0 0\n/dev/sdb\t" + field + " xfs rw 0 0\n");
+  private static String field(Object path) {
+    return path.toString().replace(" ", "\\040");
+  }
+
+  private void inFstab(Object mountPoint) throws IOException {
+    writeFstab("root / ext4 rw 0 0\n/dev/sdb\t" + field(mountPoint) + " xfs rw 0 0\n");
+  }
+
+  private void writeFstab(String text) throws IOException {
+    Files.writeString(top.resolve("fstab"), text);
+  }
+
+  /** Makes it the only volume. */
+  private void mountAt(Path mountPoint) throws IOException {
+    unmount();
+    mount(ROOT, "sdb", "xfs", "/", mountPoint);
   }
 
   private void unmount() throws IOException {
-    list("mounts", "/proc");
+    Files.writeString(top.resolve("mounts"), "1 0 sda / / rw shared:1 - ext4 /dev/sda rw\n");
+  }
+
+  /** Mounts a folder of a disk on another mount, and returns the new one's id. */
+  private int mount(int parent, String disk, String type, Object folder, Path mountPoint)
+      throws IOException {
+    Path table = top.resolve("mounts");
+    int id = Files.readAllLines(table).size() + 1;
+    String line =
+        "%d %d %s %s %s rw - %s /dev/%s rw\n"
+            .formatted(id, parent, disk, field(folder), field(mountPoint), type, disk);
+    Files.writeString(table, line, StandardOpenOption.APPEND);
+    return id;
   }
 
   private ArchiveFolder start(Path out) throws IOException {
@@ -64,16 +91,142 @@ class VolumesTest {
     assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining(point + " is not mounted");
     assertThat(point).isEmptyDirectory();
     Files.move(away, kept);
-    list("mounts", point);
+    mountAt(point);
     assertThat(storeIn(folder)).isNotEmptyFile();
   }
 
   private void enterAContainer(Path... volumes) throws IOException {
-    StringBuilder table = new StringBuilder("overlay / overlay rw 0 0\n");
-    for (Path volume : volumes) {
-      table.append("/dev/sdb %s xfs rw 0 0\n".formatted(volume.toString().replace(" ", "\\040")));
+    Files.writeString(top.resolve("mounts"), "1 0 0:9 / / rw - overlay overlay rw\n");
+    for (int i = 0; i < volumes.length; i++) {
+      mount(ROOT, "sdb" + i, "xfs", "/", volumes[i]);
     }
-    Files.writeString(top.resolve("mounts"), table);
+  }
+
+  @Test
+  void aMountPointThatIsBoundOntoItselfIsNoVolume() throws IOException {
+    inFstab(point);
+    unmount();
+    mount(ROOT, "sda", "ext4", point, point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
+    assertThat(point).isEmptyDirectory();
+
+    unmount();
+    mount(mount(ROOT, "sdb", "xfs", "/", point), "sdb", "xfs", "/", point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aServicesOwnBindMountsAreNotMissedOutsideIt() throws IOException {
+    unmount();
+    mount(mount(ROOT, "sdb", "xfs", "/", point), "sdb", "xfs", "/kept", kept);
+    mount(ROOT, "sda", "ext4", top.resolve("state"), top.resolve("state"));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    mountAt(point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aContainerGetsNoEmptyMountPointForItsVolume() throws IOException {
+    writeFstab("none " + field(point) + " none noauto\n");
+    enterAContainer(point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    enterAContainer();
+    mount(ROOT, "sda", "ext4", "/data", point);
+    assertThatThrownBy(() -> start(kept))
+        .hasMessageContaining(point + " is not mounted: only the folder /data of /dev/sda");
+  }
+
+  @Test
+  void aContainerMayGetTheFolderThatItsFstabNames() throws IOException {
+    writeFstab("none " + field(point) + " none noauto\n");
+    enterAContainer();
+    mount(ROOT, "sdb", "xfs", "/a, b", point);
+    String advice = catchThrowableOfType(IOException.class, () -> start(kept)).getMessage();
+    Files.writeString(top.resolve("fstab"), advice.split("'", -1)[2], StandardOpenOption.APPEND);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+
+    enterAContainer();
+    mount(ROOT, "sda", "ext4", "/data/a, b", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aListKnowsWhichFolderWasBound() throws IOException {
+    unmount();
+    mount(ROOT, "sdb", "xfs", "/kept", point);
+    start(kept);
+    ArchiveFolder running = start(kept);
+    unmount();
+    mount(ROOT, "sda", "ext4", "/data/kept", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace() throws IOException {
+    unmount();
+    mount(ROOT, "sda", "ext4", "/data", point);
+    ArchiveFolder running = start(kept);
+    mountAt(point);
+    assertThat(storeIn(running)).isNotEmptyFile();
+    unmount();
+    mount(ROOT, "sda", "ext4", "/data", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aBindMountDoesNotLeadBeneathAVolume() throws IOException {
+    writeFstab("/dev/sdb /big xfs rw\n/big/data " + field(point) + " none bind\n");
+    unmount();
+    mount(ROOT, "sda", "ext4", "/big/data", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("/big is not mounted");
+    mount(ROOT, "sdb", "xfs", "/", Path.of("/big"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("what is bound from it");
+
+    mountAt(Path.of("/big"));
+    mount(ROOT, "sdb", "xfs", "/data", point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void fstabMayBindAFolderOntoItself() throws IOException {
+    writeFstab(field(point) + " " + field(point) + " none nodev,bind\n");
+    unmount();
+    mount(ROOT, "sda", "ext4", point, point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aSubvolumeIsAWholeVolume() throws IOException {
+    inFstab(point);
+    String root = "1 0 0:9 / / rw - btrfs /dev/sda rw,subvolid=5,subvol=/\n";
+    String line = "2 1 0:9 %1$s %1$s rw - btrfs /dev/sda rw,subvol=%2$s\n";
+    Files.writeString(top.resolve("mounts"), root + line.formatted(field(point), field(point)));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    Files.writeString(top.resolve("mounts"), root + line.formatted(field(point), "/"));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aVolumeThatALaterMountCoversIsAbsent() throws IOException {
+    inFstab(kept);
+    mountAt(kept);
+    mount(ROOT, "sdc", "xfs", "/", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining(kept + " is not mounted");
+  }
+
+  @Test
+  void aMoverTakesAnEmptyMountPointNeitherForItsSourceNorForItsTarget() throws IOException {
+    Path spool = top.resolve("spool");
+    Path file = storeIn(start(spool));
+    Destination tape = new Destination.Folder(start(point));
+    unmount();
+    mount(ROOT, "sda", "ext4", "/tape", point);
+    assertThat(new Mover(spool, tape, volumes(), HangWatch.PATIENCE).moveAll().failures()).isOne();
+    assertThat(file).isNotEmptyFile();
+
+    Destination back = new Destination.Folder(start(spool));
+    assertThat(new Mover(point, back, volumes(), HangWatch.PATIENCE).moveAll().failures()).isOne();
   }
 
   @Test
@@ -83,7 +236,7 @@ class VolumesTest {
         .hasMessageContainingAll(point.toString(), "XDG_STATE_HOME");
     assertThat(storeIn(start(top.resolve("trial")))).isNotEmptyFile();
 
-    list("fstab", point);
+    inFstab(point);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
     enterAContainer();
     assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
@@ -93,7 +246,7 @@ class VolumesTest {
   void norDoesAListOnAnotherVolumeThatMayBeAwayToo() throws IOException {
     enterAContainer(point, top.resolve("state"));
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("can't note the volume");
-    list("fstab", top.resolve("state"));
+    inFstab(top.resolve("state"));
     assertThat(storeIn(start(kept))).isNotEmptyFile();
 
     enterAContainer();
@@ -111,8 +264,7 @@ class VolumesTest {
 
   @Test
   void norDoesAListInMemory() throws IOException {
-    String memory = "tmpfs " + top.resolve("state") + " tmpfs rw 0 0\n";
-    Files.writeString(top.resolve("mounts"), memory, StandardOpenOption.APPEND);
+    mount(ROOT, "memory", "tmpfs", "/", top.resolve("state"));
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("XDG_STATE_HOME");
   }
 
@@ -145,7 +297,7 @@ class VolumesTest {
   @Test
   void aListingMissesAVolumeWhoseMountPointWentWithIt() throws IOException {
     Path stream = Files.createDirectories(top.resolve("out/run-7/muons"));
-    list("mounts", stream);
+    mountAt(stream);
     Files.delete(storeIn(start(top.resolve("out"))));
     unmount();
     Files.move(stream.getParent(), top.resolve("away"));
@@ -157,7 +309,7 @@ class VolumesTest {
   void aMoverMissesAStreamsVolumeOnWhichItHasSeenFiles() throws IOException {
     Path out = top.resolve("out");
     Path file = storeIn(start(out));
-    list("mounts", file.getParent());
+    mountAt(file.getParent());
     Shipper refusing = new Shipper("false {file} {name}", Duration.ofMinutes(1));
     Mover mover = new Mover(out, new Destination.Remote(refusing), volumes(), HangWatch.PATIENCE);
     mover.moveAll();
@@ -169,7 +321,7 @@ class VolumesTest {
   @Test
   void aVolumeForTheDraftsGetsNoneThatMustBeRenamedOffIt() throws IOException {
     Path drafts = Files.createDirectories(top.resolve("out/.partial"));
-    list("mounts", drafts);
+    mountAt(drafts);
     List<Path> written = new ArrayList<>();
     start(top.resolve("out"))
         .add(top.resolve("out/run-7/muons/file"), draft -> written.add(draft.path));
@@ -179,7 +331,7 @@ class VolumesTest {
   @Test
   void aFirstStartGoesByFstab() throws IOException {
     unmount();
-    list("fstab", point + "/");
+    inFstab(point + "/");
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
     assertThat(point).isEmptyDirectory();
     assertThat(storeIn(start(top.resolve("my data 2")))).isNotEmptyFile();
@@ -188,9 +340,9 @@ class VolumesTest {
   @Test
   void fstabMayNameTheVolumeThroughALink() throws IOException {
     unmount();
-    list("fstab", Files.createSymbolicLink(top.resolve("mnt"), top).resolve("my data"));
+    inFstab(Files.createSymbolicLink(top.resolve("mnt"), top).resolve("my data"));
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-    list("mounts", point);
+    mountAt(point);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
@@ -198,7 +350,7 @@ class VolumesTest {
   void aVolumeThatNoLaterStartWouldKnowOfIsRefused() throws IOException {
     Files.createFile(top.resolve("state"));
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("XDG_STATE_HOME");
-    list("fstab", point);
+    inFstab(point);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
@@ -222,7 +374,7 @@ class VolumesTest {
   @Test
   void neitherAMoverNorAReplayTakesAStreamsAbsentVolumeForEmpty() throws IOException {
     storeIn(start(kept));
-    list("fstab", Files.createDirectory(kept.resolve("run-7/jets")));
+    inFstab(Files.createDirectory(kept.resolve("run-7/jets")));
     assertThatThrownBy(() -> new ReplaySource(List.of(kept), volumes()))
         .hasMessageContaining("jets is not mounted");
     Destination tape = new Destination.Folder(start(top.resolve("tape")));
@@ -231,11 +383,11 @@ class VolumesTest {
 
   @Test
   void aVolumeCountsThoughOnlyAWalkThroughItHasMountedIt() throws IOException {
-    list("fstab", point);
+    inFstab(point);
     unmount();
     Volumes.Mounts beforeTheWalk = volumes().mounts();
-    list("mounts", point);
-    assertThat(beforeTheWalk.require(kept)).contains(point.toString());
+    mountAt(point);
+    assertThat(beforeTheWalk.require(kept).at(kept.toString()).point()).isEqualTo(point.toString());
   }
 
   @Test
@@ -248,7 +400,7 @@ class VolumesTest {
   @Test
   void oneStreamsVolumeFailsThatStreamAlone() throws IOException {
     Path out = top.resolve("out");
-    list("fstab", out.resolve("run-7/muons"));
+    inFstab(out.resolve("run-7/muons"));
     ArchiveFolder folder = start(out);
     assertThatThrownBy(() -> storeIn(folder))
         .isInstanceOf(PartialFailure.class)

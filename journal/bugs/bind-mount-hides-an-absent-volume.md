@@ -1,0 +1,13 @@
+# A bind mount hides that the archive's volume is absent
+
+Status: fixed
+
+**Found by** a tester of 0.16.0, a model.
+
+**How it showed.** An archiver got its folder as a bind mount, as systemd and containers make them, while the volume was not mounted. It deleted 300 of 300 events as archived, and their files lay beneath the mount point.
+
+**Cause.** It asked only whether something was mounted at that path.
+
+**Fix.** It goes by [which folder of which file system is mounted there](../absent-volumes.md#what-is-mounted-there). So do the mover, a replay and a dump.
+
+**Tests.** `VolumesTest.aMountPointThatIsBoundOntoItselfIsNoVolume`, and the ten after it.
