@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.evbuf.bench.cluster.Meter;
+import org.evbuf.bench.cluster.SocketTable;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Usage;
 import org.evbuf.bench.record.UsageLog;
@@ -57,7 +59,7 @@ final class SampleCommand implements Callable<Integer> {
             .map(
                 pid ->
                     ProcessHandle.of(pid)
-                        .filter(process -> Usage.of(process).isPresent())
+                        .filter(process -> Meter.sample(process, SocketTable.NONE).isPresent())
                         .orElseThrow(
                             () ->
                                 new BenchException(
@@ -73,8 +75,9 @@ final class SampleCommand implements Callable<Integer> {
             .toList();
     for (boolean sampled = true; sampled; Thread.sleep(1000)) {
       sampled = false;
+      SocketTable sockets = SocketTable.read();
       for (int i = 0; i < processes.size(); i++) {
-        Optional<Usage> usage = Usage.of(processes.get(i));
+        Optional<Usage> usage = Meter.sample(processes.get(i), sockets);
         usage.ifPresent(logs.get(i).samples()::add);
         History.writeUsage(folder, machine + "-" + processes.get(i).pid(), logs.get(i));
         sampled |= usage.isPresent();

@@ -85,7 +85,7 @@ class BenchCommandTest {
             folder.resolve("history"));
 
     assertThat(status).as(output.toString()).isZero();
-    assertThat(output.toString()).contains("kill hits node", "RESULT small ok=true");
+    assertThat(output.toString()).contains("kill hits node", "RESULT small ok=true whole=520/520");
     assertThat(report().get("events_finished").asInt()).isEqualTo(520);
     assertThat(report().get("node_deaths")).isEmpty();
     assertThat(
@@ -94,6 +94,7 @@ class BenchCommandTest {
                 "retries",
                 "conflicts",
                 "range_reads",
+                "received_over_saved",
                 "server_cpu_ms_per_event"))
         .allSatisfy(field -> assertThat(report().get(field).asDouble()).isPositive());
     assertThat(data).isEmptyDirectory();

@@ -13,6 +13,7 @@ class MaxSearchTest {
   private static Report trial(double scale, boolean lossless, String... violations) {
     return new Report(
         "t",
+        null,
         1,
         1,
         0,
@@ -23,6 +24,7 @@ class MaxSearchTest {
         0,
         0,
         1000 * scale,
+        null,
         null,
         null,
         null,

@@ -35,7 +35,7 @@ public final class LocalVictim implements Victim {
   @Override
   public long apply(int number, Step step) throws IOException, InterruptedException {
     Fault fault = workload.faults().get(number);
-    node.sampleUsage();
+    node.sampleUsage(SocketTable.NONE);
     long struckMs = System.currentTimeMillis();
     switch (step) {
       case COPY_DISK -> node.order(Order.COPY_DISK, node.undoJournal());

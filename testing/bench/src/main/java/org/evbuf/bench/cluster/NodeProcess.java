@@ -114,7 +114,7 @@ public final class NodeProcess {
             new LinkedBlockingQueue<>(),
             new CompletableFuture<>(),
             new AtomicBoolean(),
-            new CopyOnWriteArrayList<>(List.of(Usage.atStart().plusStolen(thief.stolenMs()))));
+            new CopyOnWriteArrayList<>(List.of(Meter.atStart(cores).plusStolen(thief.stolenMs()))));
     lives.add(life);
     Thread listener = new Thread(() -> listen(life), "bench-node-" + number);
     listener.setDaemon(true);
@@ -226,8 +226,12 @@ public final class NodeProcess {
   }
 
   public void sampleUsage() {
+    sampleUsage(SocketTable.read());
+  }
+
+  void sampleUsage(SocketTable sockets) {
     Life life = life();
-    Usage.of(life.process.toHandle())
+    Meter.sample(life.process.toHandle(), sockets)
         .map(usage -> usage.plusStolen(thief.stolenMs()))
         .ifPresent(life.usage::add);
   }

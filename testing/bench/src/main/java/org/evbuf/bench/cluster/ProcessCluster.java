@@ -124,7 +124,8 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   public void sampleUsage() {
-    nodes.forEach(NodeProcess::sampleUsage);
+    SocketTable sockets = SocketTable.read();
+    nodes.forEach(node -> node.sampleUsage(sockets));
   }
 
   /** The samples of every process that has been a node. */

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import org.evbuf.bench.record.Resolution;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.record.RunLog;
+import org.evbuf.bench.record.SavedSamples;
 import org.evbuf.bench.record.Tally;
 import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.workload.Assignment;
 import org.evbuf.bench.workload.Plan;
+import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.EvbufClient;
@@ -27,6 +28,7 @@ public final class Load implements AutoCloseable {
   private final Share share;
   private final LongPredicate isWarmUp;
   private final List<Readout> readouts = new ArrayList<>();
+  private final List<WholeGauge> gauges;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Thread> pacers = new ArrayList<>();
 
@@ -36,24 +38,36 @@ public final class Load implements AutoCloseable {
     this.share = share;
     this.isWarmUp = isWarmUp;
     context = new LoadContext(plan, share);
+    gauges = context.runs.stream().map(run -> new WholeGauge(run.resolution())).toList();
     Assignment own = new Assignment(plan, share);
     for (Assignment.Readout assigned : own.readouts()) {
       RunLog run = context.runs.get(assigned.place());
       int readout = assigned.number();
       long memoryBytes = run.plan().bytesIn(readout, plan.workload().readoutMemoryMs());
-      readouts.add(
-          new Readout(
-              context, clients.readout(assigned.place(), readout, memoryBytes), run, readout));
+      EvbufClient client = clients.readout(assigned.place(), readout, memoryBytes);
+      readouts.add(new Readout(context, client, run, gauges.get(assigned.place()), readout));
     }
     addWorkers(own.workers());
     context.heap.measureRoom(
-        plan.runs().stream()
-            .mapToLong(run -> new Resolution(plan, run, share.count()).samples())
-            .sum());
+        context.runs.stream().mapToLong(run -> run.resolution().samples()).sum());
   }
 
   public Tally tally() {
     return context.tally;
+  }
+
+  /** By run, the events that have happened and lack no fragment of this share. */
+  public List<SavedSamples> saved() {
+    List<SavedSamples> saved = new ArrayList<>();
+    for (RunPlan run : context.plan.runs()) {
+      int sent =
+          readouts.stream()
+              .filter(readout -> readout.run() == run.run())
+              .mapToInt(Readout::nextIndex)
+              .reduce(run.trigger().countBefore(context.nowUs()), Math::min);
+      saved.add(gauges.get(saved.size()).before(sent));
+    }
+    return saved;
   }
 
   /** Connects every readout to the owners of its run, which must be open. */

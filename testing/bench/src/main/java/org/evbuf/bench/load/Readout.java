@@ -19,15 +19,17 @@ final class Readout {
   private final EvbufClient client;
   private final RunPlan plan;
   private final ReadoutLog log;
+  private final WholeGauge whole;
   private final int readout;
   private final int subdetector;
   private int ordinal;
   private long nextDueUs;
-  private volatile boolean sentAll;
+  private volatile int nextIndex;
 
-  Readout(LoadContext context, EvbufClient client, RunLog run, int readout) {
+  Readout(LoadContext context, EvbufClient client, RunLog run, WholeGauge whole, int readout) {
     this.context = context;
     this.client = client;
+    this.whole = whole;
     this.readout = readout;
     plan = run.plan();
     log = run.addReadout(readout);
@@ -56,7 +58,12 @@ final class Readout {
   }
 
   boolean sentAll() {
-    return sentAll;
+    return nextIndex == plan.events();
+  }
+
+  /** It has sent all its fragments of the events before this one. */
+  int nextIndex() {
+    return nextIndex;
   }
 
   int unanswered() {
@@ -65,12 +72,8 @@ final class Readout {
 
   private void lookAhead() {
     int index = plan.indexAt(readout, ordinal);
-    if (index < plan.events()) {
-      nextDueUs = plan.dueUs(readout, index);
-    } else {
-      nextDueUs = Long.MAX_VALUE;
-      sentAll = true;
-    }
+    nextDueUs = index < plan.events() ? plan.dueUs(readout, index) : Long.MAX_VALUE;
+    nextIndex = index;
   }
 
   private void put(int index, long dueUs) {
@@ -79,6 +82,7 @@ final class Readout {
     int heldBytes = plan.payloads().isGiant(index, subdetector) ? 0 : bytes;
     long sentUs = context.nowUs();
     log.sent(heldBytes, sentUs);
+    whole.sent(index);
     context.heap.sent(bytes);
     if (ordinal % PUTS_PER_LAG_SAMPLE == 0) {
       context.tally.sentLate(sentUs - dueUs);
@@ -106,6 +110,7 @@ final class Readout {
                     trace == null ? null : LatePut.Message.of(trace)));
           }
           if (result.saved()) {
+            whole.saved(index);
             repeatLater(index, Send.RETRY, nowUs, plan.retryAfterUs(index, subdetector));
             repeatLater(index, Send.CONFLICT, nowUs, plan.conflictAfterUs(index, subdetector));
           }

@@ -31,7 +31,7 @@ import org.evbuf.bench.workload.Share;
 public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
   private static final String SHARE_SUFFIX = ".share";
   private static final String USAGE_SUFFIX = ".usage";
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final ObjectMapper SMILE =
       new SmileMapper()
           .enable(SerializationFeature.WRITE_ENUMS_USING_INDEX)

@@ -36,6 +36,10 @@ public final class RunLog {
     return plan;
   }
 
+  public Resolution resolution() {
+    return resolution;
+  }
+
   public synchronized ReadoutLog addReadout(int readout) {
     ReadoutLog log = new ReadoutLog(plan, resolution, readout, readoutMemoryMs, sampleSavedAfterUs);
     readouts.add(log);

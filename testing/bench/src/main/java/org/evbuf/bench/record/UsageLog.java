@@ -2,6 +2,7 @@ package org.evbuf.bench.record;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The samples of one process, oldest first.
@@ -27,5 +28,11 @@ public record UsageLog(String address, List<Usage> samples) {
     Usage to =
         samples.stream().filter(each -> each.epochMs() >= endEpochMs).findFirst().orElse(last);
     return Optional.of(to.since(from));
+  }
+
+  /** The samples that were taken in this time. */
+  public Stream<Usage> during(long startEpochMs, long endEpochMs) {
+    return samples.stream()
+        .filter(each -> each.epochMs() >= startEpochMs && each.epochMs() < endEpochMs);
   }
 }

@@ -5,26 +5,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Usage;
+import org.evbuf.bench.record.Usage.Count;
 import org.evbuf.bench.record.UsageLog;
 
 /** Lines on how busy the nodes' and the shares' machines were, which presume one to a machine. */
 public final class MachineLoads {
   private static final List<Figure> FIGURES =
       List.of(
-          new Figure("cores", "%.2f", spent -> spent.machine().busyMs()),
-          new Figure("process", "%.2f", Usage::cpuMs),
-          new Figure("stolen", "%.2f", spent -> spent.machine().stolenMs()),
-          new Figure("packets", "%.0f", spent -> 1000 * spent.machine().packets()),
-          new Figure("resent", "%.0f", spent -> 1000 * spent.machine().resentPackets()));
+          new Figure("cores", "%.2f", Count.MACHINE_BUSY_MS, 1),
+          new Figure("process", "%.2f", Count.CPU_MS, 1),
+          new Figure("stolen", "%.2f", Count.MACHINE_STOLEN_MS, 1),
+          new Figure("packets", "%.0f", Count.MACHINE_PACKETS, 1000),
+          new Figure("resent", "%.0f", Count.MACHINE_RESENT_PACKETS, 1000));
 
-  /** It is divided by the milliseconds that have passed. */
-  private record Figure(String name, String format, ToLongFunction<Usage> amount) {
+  /** What was counted in so many milliseconds. */
+  private record Figure(String name, String format, Count count, int ms) {
     double of(Usage spent) {
-      return (double) amount.applyAsLong(spent) / spent.epochMs();
+      return ms * spent.perMs(count);
     }
   }
 

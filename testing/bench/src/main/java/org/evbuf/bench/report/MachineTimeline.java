@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.Usage;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.protocol.Fitness;
 
@@ -77,7 +78,7 @@ public record MachineTimeline(
             atMs ->
                 lives.stream()
                     .flatMap(life -> life.between(atMs, atMs + 1).stream())
-                    .map(spent -> (int) (100 * spent.machine().stolenMs() / spent.epochMs()))
+                    .map(spent -> (int) (100 * spent.perMs(Usage.Count.MACHINE_STOLEN_MS)))
                     .findFirst()
                     .orElse(-1))
         .toList();

@@ -15,6 +15,7 @@ import org.evbuf.bench.record.HeldPuts;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Holdup;
 import org.evbuf.bench.record.ShareRecord;
+import org.evbuf.bench.record.Usage;
 
 /** Gives every slow or unsaved put one cause. See journal/causes-of-slow-puts.md. */
 public final class PutCauses {
@@ -95,7 +96,7 @@ public final class PutCauses {
     return share
         .usage()
         .between(fromMs, fromMs + puts.longestMs() + 1)
-        .filter(spent -> spent.machine().stolenMs() >= ROBBED_CORES * spent.epochMs())
+        .filter(spent -> spent.perMs(Usage.Count.MACHINE_STOLEN_MS) >= ROBBED_CORES)
         .isPresent();
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The verdict and figures of one benchmark. journal/benchmark-records.md defines each field. */
 public record Report(
     String workload,
+    @JsonUnwrapped Saving saving,
     long seed,
     int shares,
     double clockErrorMs,
@@ -29,6 +30,7 @@ public record Report(
     long eventsFinished,
     double eventsPerS,
     @JsonUnwrapped Puts puts,
+    @JsonUnwrapped Traffic traffic,
     @JsonUnwrapped Claims claims,
     @JsonUnwrapped Costs costs,
     @JsonUnwrapped Nodes nodes,
@@ -118,13 +120,27 @@ public record Report(
   /** One step of the search for the highest lossless rate. */
   public record Trial(double scale, double eventsPerS, boolean lossless, List<String> shortfalls) {}
 
-  /** Puts count in the second in which they were due; the backlog is that at the second's end. */
+  /**
+   * Whole events and puts count in the second in which they were due. The backlog is that at the
+   * second's end.
+   *
+   * @param unknown those of the unsaved puts that ended in doubt
+   */
   public record Second(
-      int second, long triggered, long finished, long unsaved, Spread putMs, long backlog) {}
+      int second,
+      long triggered,
+      long whole,
+      long finished,
+      long unsaved,
+      long unknown,
+      Spread putMs,
+      @Nullable Double unreadMbMax,
+      long backlog) {}
 
   public Report with(Local newLocal) {
     return new Report(
         workload,
+        saving,
         seed,
         shares,
         clockErrorMs,
@@ -136,6 +152,7 @@ public record Report(
         eventsFinished,
         eventsPerS,
         puts,
+        traffic,
         claims,
         costs,
         nodes,
@@ -154,18 +171,24 @@ public record Report(
   public String summary() {
     return String.format(
         Locale.ROOT,
-        "RESULT %s ok=%s lossless=%s violations=%d events_per_s=%s finished=%d/%d refused_puts=%d"
+        "RESULT %s ok=%s whole=%d/%d %s refused_puts=%d unknown_puts=%d %s"
+            + " lossless=%s violations=%d events_per_s=%s finished=%d/%d"
             + " put_ms=%.1f/%.1f/%.1f send_lag_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
             + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
             + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d false_elections=%d handovers=%d turn_cpu_ms=%d/%d leases_lost=%d node_deaths=%d%s%s",
         workload,
         ok,
+        saving.eventsSavedWhole(),
+        eventsTriggered,
+        saving.summary(),
+        puts.refusedPuts,
+        puts.unknownPuts,
+        traffic.summary(),
         lossless,
         violations.size(),
         eventsPerS,
         eventsFinished,
         eventsTriggered,
-        puts.refusedPuts,
         puts.putMs.p50,
         puts.putMs.p99,
         puts.putMs.max,

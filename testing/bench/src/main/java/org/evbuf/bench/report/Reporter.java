@@ -3,10 +3,11 @@ package org.evbuf.bench.report;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -81,6 +82,7 @@ public final class Reporter {
     List<Report.Second> timeline = timeline();
     return new Report(
         workload.name(),
+        Saving.of(findings.runs(), workload.seconds()),
         workload.seed(),
         history.shares().size(),
         history.clockErrorUs() / 1e3,
@@ -92,6 +94,7 @@ public final class Reporter {
         findings.finishedEvents(),
         Report.round(plan.events() / workload.seconds()),
         puts,
+        Traffic.of(history.shares(), history.nodeUsage()),
         claims,
         ResourceCosts.of(history, plan.events()),
         nodes(),
@@ -224,29 +227,31 @@ public final class Reporter {
   }
 
   private List<Report.Second> timeline() {
-    Map<Integer, Long> unsaved = new HashMap<>();
-    for (JoinedRun run : findings.runs()) {
-      for (ReadoutRecord readout : run.readouts()) {
-        readout
-            .unsaved()
-            .values()
-            .forEach(
-                events ->
-                    events.forEach(
-                        index ->
-                            unsaved.merge(
-                                (int) (run.plan().dueUs(readout.readout(), index) / 1_000_000),
-                                1L,
-                                Long::sum)));
-      }
-    }
-    return IntStream.rangeClosed(0, (int) (drainedUs / 1_000_000))
-        .mapToObj(second -> second(second, unsaved.getOrDefault(second, 0L)))
+    int seconds = (int) (drainedUs / 1_000_000) + 1;
+    long[] unsaved = unsavedBySecond(seconds, answer -> true);
+    long[] unknown = unsavedBySecond(seconds, answer -> answer == Answer.UNKNOWN);
+    return IntStream.range(0, seconds)
+        .mapToObj(second -> second(second, unsaved[second], unknown[second]))
         .toList();
   }
 
-  private Report.Second second(int second, long unsaved) {
+  private long[] unsavedBySecond(int seconds, Predicate<Answer> counts) {
+    long[] puts = new long[seconds];
+    for (JoinedRun run : findings.runs()) {
+      for (ReadoutRecord readout : run.readouts()) {
+        IntConsumer count =
+            index -> puts[(int) (run.plan().dueUs(readout.readout(), index) / 1_000_000)]++;
+        readout.unsaved().entrySet().stream()
+            .filter(byAnswer -> counts.test(byAnswer.getKey()))
+            .forEach(byAnswer -> byAnswer.getValue().forEach(count));
+      }
+    }
+    return puts;
+  }
+
+  private Report.Second second(int second, long unsaved, long unknown) {
     long endUs = Trigger.micros(second + 1);
+    long startMs = history.leader().startEpochMs() + 1000L * second;
     long finished =
         totals()
             .map(Totals::finishedBySecond)
@@ -255,9 +260,12 @@ public final class Reporter {
     return new Report.Second(
         second,
         plan.triggeredBefore(endUs) - plan.triggeredBefore(Trigger.micros(second)),
+        Saving.wholeBetween(findings.runs(), Trigger.micros(second), endUs),
         finished,
         unsaved,
+        unknown,
         Report.Spread.of(Waits.sum(putWaits(second))),
+        Report.roundOrNull(Traffic.unreadMb(history.nodeUsage(), startMs, startMs + 1000)),
         flow.backlogAt(endUs));
   }
 

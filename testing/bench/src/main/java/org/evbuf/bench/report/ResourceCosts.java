@@ -21,14 +21,15 @@ final class ResourceCosts {
     long clientCpuMs =
         history.shares().stream()
             .flatMap(share -> share.usage().between(Long.MIN_VALUE, Long.MAX_VALUE).stream())
-            .mapToLong(Usage::cpuMs)
+            .mapToLong(ResourceCosts::cpuMs)
             .sum();
     Double clientCost = Report.roundOrNull((double) clientCpuMs / events);
     if (spent.isEmpty()) {
       return new Report.Costs(null, clientCost, null, null, null);
     }
-    long[] cpuMs = spent.stream().mapToLong(Usage::cpuMs).sorted().toArray();
-    double writtenBytes = spent.stream().mapToLong(Usage::writtenBytes).sum();
+    long[] cpuMs = spent.stream().mapToLong(ResourceCosts::cpuMs).sorted().toArray();
+    double writtenBytes =
+        spent.stream().mapToLong(usage -> usage.get(Usage.Count.WRITTEN_BYTES)).sum();
     return new Report.Costs(
         Report.roundOrNull((double) LongStream.of(cpuMs).sum() / events),
         clientCost,
@@ -37,5 +38,9 @@ final class ResourceCosts {
         Report.round(
             spent.stream().mapToLong(Usage::peakRssBytes).max().orElseThrow()
                 / (double) (1 << 20)));
+  }
+
+  private static long cpuMs(Usage spent) {
+    return spent.get(Usage.Count.CPU_MS);
   }
 }

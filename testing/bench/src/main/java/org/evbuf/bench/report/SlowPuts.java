@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.LatePut;
+import org.evbuf.bench.record.Usage;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.monitor.DelayText;
 import org.evbuf.protocol.PutStages;
@@ -138,6 +139,6 @@ final class SlowPuts {
                     .between(startMs + put.dueUs() / 1000, startMs + put.answeredUs() / 1000 + 1)
                     .stream())
         .findFirst()
-        .map(spent -> (double) spent.machine().stolenMs() / spent.epochMs());
+        .map(spent -> spent.perMs(Usage.Count.MACHINE_STOLEN_MS));
   }
 }

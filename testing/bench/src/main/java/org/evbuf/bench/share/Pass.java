@@ -12,6 +12,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.evbuf.bench.cluster.Meter;
+import org.evbuf.bench.cluster.SocketTable;
 import org.evbuf.bench.load.Clients;
 import org.evbuf.bench.load.Load;
 import org.evbuf.bench.load.RunClock;
@@ -219,9 +221,11 @@ public final class Pass implements AutoCloseable {
           new Progress(
               nextProgressS,
               nextProgressS > plan.workload().seconds(),
+              load.saved(),
               plan.triggeredBefore(clock.nowUs()),
               tally.get(Count.FINISHED),
               tally.get(Count.REFUSED_PUTS),
+              tally.get(Count.UNKNOWN_PUTS),
               tally.get(Count.STALE_ACTIONS),
               tally.takeLongestRecentWaitUs() / 1e3));
       nextProgressS++;
@@ -272,7 +276,7 @@ public final class Pass implements AutoCloseable {
   }
 
   private void sampleUsage() {
-    Usage.of(ProcessHandle.current()).ifPresent(usage::add);
+    Meter.sample(ProcessHandle.current(), SocketTable.NONE).ifPresent(usage::add);
   }
 
   @Override

@@ -34,13 +34,12 @@ import org.evbuf.protocol.net.Credentials;
 public final class ShareProcess implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String DRAINED = "drained";
-  private static final Progress NOT_STARTED = new Progress(0, false, 0, 0, 0, 0, 0);
 
   private final Process process;
   private final BenchListener listener;
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private volatile Progress progress = NOT_STARTED;
+  private volatile Progress progress = Progress.NOT_STARTED;
   private volatile String lastError = "";
 
   /**
@@ -116,7 +115,7 @@ public final class ShareProcess implements AutoCloseable {
         new Peers() {
           @Override
           public long onConnected() throws InterruptedException {
-            output.onProgress(NOT_STARTED);
+            output.onProgress(Progress.NOT_STARTED);
             return Long.parseLong(input.take());
           }
 

@@ -15,6 +15,7 @@ import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.report.Reporter;
+import org.evbuf.bench.report.Saving;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.protocol.Answer;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,21 @@ class VerdictTest {
 
     assertThat(report.puts().refusedPuts()).isOne();
     assertThat(report.lossless()).isFalse();
+  }
+
+  @Test
+  void aPutInDoubtCostsItsEventAndStrandsTheRest() {
+    Script script = Script.exact("");
+    script.put(0, Answer.UNKNOWN, 5000);
+    script.claim(1, 6000).missing(0).deleted(6010);
+
+    Report report = Reporter.of(script.history());
+
+    assertThat(report.saving()).isEqualTo(new Saving(99, 9.9, 99.497));
+    assertThat(report.timeline().get(0))
+        .extracting(Report.Second::triggered, Report.Second::whole, Report.Second::unknown)
+        .containsExactly(10L, 9L, 1L);
+    assertThat(report.summary()).contains("whole=99/100", "refused_puts=0 unknown_puts=1");
   }
 
   @Test
