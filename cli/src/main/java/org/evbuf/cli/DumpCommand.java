@@ -30,7 +30,7 @@ final class DumpCommand implements Callable<Integer> {
 
   @Option(
       names = "--release",
-      description = "Then read them back, and let the node free its replicas that are set aside.")
+      description = "Then read them back, and let the node free what it has set aside or dropped.")
   boolean release;
 
   @Option(
@@ -42,8 +42,8 @@ final class DumpCommand implements Callable<Integer> {
   @Mixin final Output output = new Output();
 
   private final DumpAccount account = new DumpAccount();
-  private final List<DumpReceipt.Replica> receipts = new ArrayList<>();
   private final List<String> unread = new ArrayList<>();
+  private DumpReceipt receipt = DumpReceipt.NONE;
 
   /** {@code unread} says which parts of the disk were too damaged to be listed. */
   record Dumped(
@@ -52,6 +52,7 @@ final class DumpCommand implements Callable<Integer> {
       String node,
       int files,
       List<DumpAccount.Run> runs,
+      DroppedDump.Counts dropped,
       List<String> unread) {}
 
   @Override
@@ -73,40 +74,52 @@ final class DumpCommand implements Callable<Integer> {
     }
     StoredGroups stored = new StoredGroups(disk, sizes);
     Dump dump = new Dump(out);
+    DroppedDump dropped = new DroppedDump(out);
     if (!stored.damage().isEmpty()) {
       unread.add(stored.damage());
     }
     for (int group : stored.groups()) {
       try {
-        dumpGroup(stored, group, dump);
+        dumpGroup(stored, group, dump, dropped);
       } catch (IOException e) {
         throw new Failure(
             "the dump in " + out + " is unfinished, and nothing is released: " + e, e);
       }
     }
-    boolean intact = unread.isEmpty() && account.damagedFragments() == 0;
+    boolean intact =
+        unread.isEmpty() && account.damagedFragments() + dropped.damagedFragments() == 0;
     boolean released = release && unread.isEmpty() && (intact || acceptDamage);
     if (released) {
       dump.readBack();
-      DumpReceiptFile.write(node.dir, new DumpReceipt(receipts));
+      dropped.readBack();
+      DumpReceiptFile.write(node.dir, receipt);
     }
     return new Dumped(
-        intact, released, Values.id(stored.nodeId()), dump.files(), account.runs(), unread);
+        intact,
+        released,
+        Values.id(stored.nodeId()),
+        dump.files() + dropped.files(),
+        account.runs(),
+        dropped.counts(receipt),
+        unread);
   }
 
-  private void dumpGroup(StoredGroups stored, int number, Dump dump) throws IOException {
+  private void dumpGroup(StoredGroups stored, int number, Dump dump, DroppedDump dropped)
+      throws IOException {
     StoredGroups.Group group = stored.read(number);
     if (!group.damage().isEmpty() && !unread.contains(group.damage())) {
       unread.add("group " + number + ": " + group.damage());
     }
+    String name = "node-%s-group-%d".formatted(Values.id(stored.nodeId()), number);
     if (group.events().isPresent()) {
       StoredEvents events = group.events().get();
       dump.add(events.held());
-      dump.addAccount(
-          "node-%s-group-%d".formatted(Values.id(stored.nodeId()), number),
-          lines -> account.add(events, lines));
+      dump.addAccount(name, lines -> account.add(events, lines));
     }
-    receipts.addAll(group.receipt().replicas());
+    if (group.dropped().isPresent()) {
+      dropped.add(name, group.dropped().get());
+    }
+    receipt = receipt.plus(group.receipt());
   }
 
   private String text(Dumped dumped) {
@@ -144,20 +157,34 @@ final class DumpCommand implements Callable<Integer> {
           "LACKING: it had yet to fetch %s, which other nodes may have."
               .formatted(Values.count(lacking, "fragment")));
     }
-    if (account.damagedFragments() > 0) {
+    if (dumped.dropped.fragments() + dumped.dropped.keeps() > 0) {
+      lines.add(
+          "DROPPED: %s has %s and %s that it dropped at failovers. The cluster may have them too."
+              .formatted(
+                  out.resolve(DroppedDump.FOLDER),
+                  Values.count(dumped.dropped.fragments(), "fragment"),
+                  Values.count(dumped.dropped.keeps(), "keep")));
+    }
+    if (dumped.dropped.freed() > 0) {
+      lines.add(
+          "FREED: it could not keep %,d of the puts and keeps that it dropped."
+              .formatted(dumped.dropped.freed()));
+    }
+    long damaged = account.damagedFragments() + dumped.dropped.damagedFragments();
+    if (damaged > 0) {
       lines.add(
           "DAMAGED: wrong bytes in %s, which other nodes may have."
-              .formatted(Values.count(account.damagedFragments(), "fragment")));
+              .formatted(Values.count(damaged, "fragment")));
     }
     unread.forEach(
         damage -> lines.add("INCOMPLETE: " + damage + ". Events may be absent, and unlisted."));
     if (dumped.intact) {
       lines.add("INTACT: every stored fragment matches its hash.");
     }
-    if (dumped.released && receipts.isEmpty()) {
+    if (dumped.released && receipt.equals(DumpReceipt.NONE)) {
       lines.add("No replica is set aside, so there is none to release.");
     } else if (dumped.released) {
-      lines.add("RELEASED: at its next start, the node frees its replicas that are set aside.");
+      lines.add("RELEASED: at its next start, the node frees what it has set aside or dropped.");
     } else if (release) {
       lines.add(
           unread.isEmpty()

@@ -70,6 +70,7 @@ final class Findings {
     salvage.shutOutNodes();
     cluster.unreadable();
     salvage.setAside();
+    DropFindings.missedPuts(sample, found);
     salvage.reusedNumbers();
     cluster.repair();
     cluster.sharedZones();

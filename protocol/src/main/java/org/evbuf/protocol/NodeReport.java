@@ -33,7 +33,42 @@ public record NodeReport(
     RecentCounts recent,
     Costs costs,
     List<LoggedRun> forgotten,
-    Kin kin) {
+    Kin kin,
+    DroppedPuts dropped) {
+
+  /** Of a node that has dropped nothing. */
+  public NodeReport(
+      long clusterId,
+      long id,
+      String address,
+      String zone,
+      long mapVersion,
+      Gauges gauges,
+      Counters counters,
+      List<Replica> replicas,
+      List<Run> runs,
+      List<Integer> changingOwner,
+      RecentCounts recent,
+      Costs costs,
+      List<LoggedRun> forgotten,
+      Kin kin) {
+    this(
+        clusterId,
+        id,
+        address,
+        zone,
+        mapVersion,
+        gauges,
+        counters,
+        replicas,
+        runs,
+        changingOwner,
+        recent,
+        costs,
+        forgotten,
+        kin,
+        DroppedPuts.NONE);
+  }
 
   /**
    * The nodes and the machine that it has to do with.

@@ -207,7 +207,8 @@ public final class Reporter {
             refusals.byRun(),
             gossip.shares()),
         forgotten(),
-        new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()));
+        new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()),
+        replicas.dropped.counts());
   }
 
   private List<LoggedRun> forgotten() {

@@ -32,6 +32,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
 import org.evbuf.server.maintenance.Compactor;
+import org.evbuf.server.maintenance.DropInquiry;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.Rereader;
 import org.evbuf.server.maintenance.Salvages;
@@ -108,6 +109,7 @@ final class ActiveNode implements NodeState {
   private final SnapshotTransfers transfers;
   private final PayloadRepair repair;
   private final Salvages salvages;
+  private final DropInquiry drops;
   private final MembershipReconciler reconciler;
   private final ControllerService controller;
   private final Reporter reporter;
@@ -195,6 +197,8 @@ final class ActiveNode implements NodeState {
     repair = new PayloadRepair(boot, clockMs, store, space, peers, load, stats, replicas);
     salvages =
         new Salvages(boot, settings.dumped(), store.sizes(), space, cachedMap, peers, replicas);
+    replicas.dropped.release(settings.dumped().dropped());
+    drops = new DropInquiry(settings.limits(), clockMs, space, cachedMap, peers, replicas);
     reconciler = new MembershipReconciler(space, cachedMap, peers, replicas);
     controller =
         new ControllerService(
@@ -244,6 +248,7 @@ final class ActiveNode implements NodeState {
             replicas,
             repair,
             salvages,
+            drops,
             transfers,
             controllerClient,
             seedAddresses,
@@ -401,6 +406,7 @@ final class ActiveNode implements NodeState {
     repair.tick();
     succession.tick();
     salvages.tick(returnCheck.knowsOfLaterLineage());
+    drops.tick();
     scrubber.tick();
     rereader.tick();
     if (surveyDue) {

@@ -8,6 +8,7 @@ import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.maintenance.DropInquiry;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.Salvages;
 import org.evbuf.server.maintenance.SnapshotTransfers;
@@ -23,6 +24,7 @@ final class MessageDispatcher {
   private final Replicas replicas;
   private final PayloadRepair repair;
   private final Salvages salvages;
+  private final DropInquiry drops;
   private final SnapshotTransfers transfers;
   private final ControllerClient controllerClient;
   private final SeedAddresses seedAddresses;
@@ -37,6 +39,7 @@ final class MessageDispatcher {
       Replicas replicas,
       PayloadRepair repair,
       Salvages salvages,
+      DropInquiry drops,
       SnapshotTransfers transfers,
       ControllerClient controllerClient,
       SeedAddresses seedAddresses,
@@ -49,6 +52,7 @@ final class MessageDispatcher {
     this.replicas = replicas;
     this.repair = repair;
     this.salvages = salvages;
+    this.drops = drops;
     this.transfers = transfers;
     this.controllerClient = controllerClient;
     this.seedAddresses = seedAddresses;
@@ -88,6 +92,10 @@ final class MessageDispatcher {
       repair.onPutOff(later);
     } else if (message instanceof PeerMessage.Held held) {
       salvages.onAnswer(from, held);
+    } else if (message instanceof PeerMessage.AskFates question) {
+      drops.onQuestion(from, question);
+    } else if (message instanceof PeerMessage.Fates answer) {
+      drops.onAnswer(answer);
     } else if (message instanceof PeerMessage.OfSalvage news) {
       controllerClient.onSalvageNews(news);
     } else if (message instanceof PeerMessage.SaveMap) {

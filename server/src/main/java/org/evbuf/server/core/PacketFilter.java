@@ -129,6 +129,7 @@ final class PacketFilter {
       excluded |=
           message instanceof PeerMessage.RolledBack verdict && verdict.boot() == self.boot();
     }
+    excluded |= peers.recallsLostPromises(packet);
     if (!excluded && peers.hear(packet, relayed)) {
       restart.onHeard(from);
       returnCheck.onHeard(from);

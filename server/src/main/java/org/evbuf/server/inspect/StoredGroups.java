@@ -32,14 +32,19 @@ public final class StoredGroups {
    * What the disk holds of one group.
    *
    * @param events those that the intact parts of its checkpoint and of the log have
+   * @param dropped the puts and keeps that it has dropped from the group's log
    * @param damage why the events are not all there, or empty
    * @param receipt what a dump of them earns
    * @param committed how far its log is known to have committed
    */
   public record Group(
-      Optional<StoredEvents> events, String damage, DumpReceipt receipt, Position committed) {
+      Optional<StoredEvents> events,
+      Optional<DroppedEvents> dropped,
+      String damage,
+      DumpReceipt receipt,
+      Position committed) {
     private static Group unreadable(String damage) {
-      return new Group(Optional.empty(), damage, DumpReceipt.NONE, Position.NONE);
+      return new Group(Optional.empty(), Optional.empty(), damage, DumpReceipt.NONE, Position.NONE);
     }
   }
 
@@ -109,6 +114,9 @@ public final class StoredGroups {
     loaded.state.unapplied(group).forEach(entry -> events.noteUnapplied(entry.command));
     return new Group(
         Optional.of(events),
+        Optional.of(
+            new DroppedEvents(
+                loaded.state.dropped.all(), loaded.state.recovery, common.state.map.map())),
         loaded.damage,
         loaded.damage.isEmpty() ? receipt : DumpReceipt.NONE,
         loaded.state.committed(group));

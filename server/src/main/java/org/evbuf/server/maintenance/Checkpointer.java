@@ -101,7 +101,7 @@ public final class Checkpointer {
   }
 
   private boolean anyDirty() {
-    boolean dirty = cachedMap.snapshot().dirty();
+    boolean dirty = cachedMap.snapshot().dirty() || replicas.dropped.dirty();
     for (Replica replica : replicas.withState()) {
       dirty |= replica.machine().snapshot().dirty();
     }
@@ -127,11 +127,13 @@ public final class Checkpointer {
     IncrementalSnapshot.Save map = cachedMap.snapshot().cut(store);
     saves.add(map);
     List<RollbackDetector.PeerSequence> sequences = rollbackDetector.of(replicas.neighbours());
+    Manifest.Dropped dropped = replicas.dropped.save();
     return new Begun(
         store.cut(peers.selfId(), cachedMap.map().clusterId()),
         saves,
         () ->
-            new Manifest(map.extents(), sequences, saved.stream().map(Supplier::get).toList())
+            new Manifest(
+                    map.extents(), sequences, saved.stream().map(Supplier::get).toList(), dropped)
                 .encode(),
         onDurable);
   }

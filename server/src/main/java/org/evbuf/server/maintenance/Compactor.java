@@ -79,10 +79,10 @@ public final class Compactor {
       cachedMap.snapshot().vacate(slots);
       for (Replica replica : replicas.withState()) {
         replica.machine().snapshot().vacate(slots);
-        replica.unapplied().stream()
-            .filter(entry -> slots.get(Segments.slotOf(entry.position)))
-            .forEach(unapplied::add);
+        unapplied.addAll(replica.unapplied());
       }
+      replicas.dropped.all().forEach(entry -> unapplied.add(entry.stored));
+      unapplied.removeIf(entry -> !slots.get(Segments.slotOf(entry.position)));
       scan =
           new PayloadScan(
               replicas, store.reader(), position -> slots.get(Segments.slotOf(position)));
@@ -133,6 +133,7 @@ public final class Compactor {
             IntArrayList.of(entry.bytes()),
             (bytes, fromDisk) -> {
               readingEntry = false;
+              replicas.dropped.giveUpIfDamaged(entry, bytes);
               if (space.fitsSurvivors(entry.bytes())) {
                 entry.copyForward(bytes, store);
               }

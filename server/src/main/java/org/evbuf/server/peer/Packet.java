@@ -12,6 +12,7 @@ import org.evbuf.server.support.RoomForRuns;
  * @param to 0 for whichever node is at the address
  * @param sequence the sender's durable sequence, which covers every promise that the packet makes
  * @param yourBoot the receiver's boot, as the sender last saw and accepted it
+ * @param yourSequence the highest that the sender has heard from that boot
  */
 public record Packet(
     Sender from,
@@ -20,6 +21,7 @@ public record Packet(
     long to,
     long sequence,
     long yourBoot,
+    long yourSequence,
     NodeHealth health,
     Work work,
     List<PeerMessage> messages) {
@@ -35,11 +37,12 @@ public record Packet(
       long yourBoot,
       NodeHealth health,
       List<PeerMessage> messages) {
-    this(from, clusterId, lineage, to, sequence, yourBoot, health, Work.NONE, messages);
+    this(from, clusterId, lineage, to, sequence, yourBoot, 0, health, Work.NONE, messages);
   }
 
   public Packet with(List<PeerMessage> others) {
-    return new Packet(from, clusterId, lineage, to, sequence, yourBoot, health, work, others);
+    return new Packet(
+        from, clusterId, lineage, to, sequence, yourBoot, yourSequence, health, work, others);
   }
 
   /** Whether the sender waits for the receiver's word on a log. */
@@ -58,6 +61,7 @@ public record Packet(
         || first instanceof PeerMessage.State
         || first instanceof PeerMessage.HavePayloads
         || first instanceof PeerMessage.Held
+        || first instanceof PeerMessage.AskFates
         || (first instanceof PeerMessage.Relayed relayed && relayed.bulk())
         || first instanceof PeerMessage.WantPayloadsLater;
   }

@@ -10,6 +10,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.events.DoneBlocks;
+import org.evbuf.server.events.Fate;
 import org.evbuf.server.events.Holding;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
@@ -98,6 +99,18 @@ public sealed interface PeerMessage {
   /** The answer, for each payload in turn. */
   @Tag(47)
   record Held(int group, long request, List<Holding> holdings) implements PeerMessage {}
+
+  /** The command of an entry that the sender has dropped, and the digest that the entry had. */
+  record DroppedCommand(long digest, byte[] command) {}
+
+  /** Asks a group's owner what it has of these. */
+  @Tag(48)
+  record AskFates(int group, List<DroppedCommand> commands) implements PeerMessage {}
+
+  record CommandFates(long digest, List<Fate> fates) {}
+
+  @Tag(49)
+  record Fates(int group, List<CommandFates> commands) implements PeerMessage {}
 
   /** Between a group's owner and a node that sets room aside for it. */
   sealed interface OfRoom extends PeerMessage {

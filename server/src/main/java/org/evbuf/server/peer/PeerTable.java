@@ -126,6 +126,14 @@ public final class PeerTable {
         .reduce(roomForRuns, RoomForRuns::worst);
   }
 
+  /**
+   * Whether the sender has heard this very process call more durable than it has synced. Its
+   * machine has then been put back to a snapshot of its memory.
+   */
+  public boolean recallsLostPromises(Packet packet) {
+    return packet.yourBoot() == self.boot() && packet.yourSequence() > log.durableSequence();
+  }
+
   /** Notes a packet, and says whether its messages may be acted on. */
   public boolean hear(Packet packet, boolean relayed) {
     Packet.Sender from = packet.from();
@@ -348,6 +356,7 @@ public final class PeerTable {
         to,
         log.durableSequence(),
         rollbackDetector.bootOf(to),
+        rollbackDetector.sequenceOf(to),
         health,
         new Packet.Work(
             bulk,

@@ -37,8 +37,7 @@ public final class RollbackDetector {
 
   /** Records the sequence of a node whose disk is damaged, and which so has no boot. */
   public void raise(long node, long sequence) {
-    PeerSequence known = sequences.get(node);
-    if (sequence > (known == null ? 0 : known.sequence)) {
+    if (sequence > sequenceOf(node)) {
       sequences.put(node, new PeerSequence(node, 0, sequence));
       unsaved.add(node);
     }
@@ -47,6 +46,11 @@ public final class RollbackDetector {
   long bootOf(long node) {
     PeerSequence known = sequences.get(node);
     return known == null ? 0 : known.boot;
+  }
+
+  long sequenceOf(long node) {
+    PeerSequence known = sequences.get(node);
+    return known == null ? 0 : known.sequence;
   }
 
   public List<PeerSequence> of(Collection<Long> nodes) {

@@ -12,8 +12,17 @@ import org.evbuf.server.store.Frame;
 
 /** A checkpoint's table of contents. In formats 3 to 11, any number of {@link Fork}s follow it. */
 public record Manifest(
-    List<Extent> map, List<RollbackDetector.PeerSequence> sequences, List<Replica> replicas) {
+    List<Extent> map,
+    List<RollbackDetector.PeerSequence> sequences,
+    List<Replica> replicas,
+    Dropped dropped) {
   static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+
+  @FormerComponents(before = 14)
+  public Manifest(
+      List<Extent> map, List<RollbackDetector.PeerSequence> sequences, List<Replica> replicas) {
+    this(map, sequences, replicas, new Dropped(List.of(), 0, 0));
+  }
 
   /** A part of a group's {@link org.evbuf.server.raft.History}. */
   record Fork(int group, Forks.Fork fork) {
@@ -32,6 +41,11 @@ public record Manifest(
    */
   public record Replica(
       int group, boolean everHeld, RaftState raft, List<Extent> chunks, List<Place> unapplied) {}
+
+  /** See {@link DroppedEntries}, and {@link org.evbuf.protocol.DroppedPuts} for the counts. */
+  public record Dropped(List<DroppedEntry> entries, long freed, long freedMissed) {}
+
+  record DroppedEntry(int group, Place place, int headBytes, Fates fates) {}
 
   /**
    * Where a record lies in the log.

@@ -33,6 +33,7 @@ public final class RecoveredState {
   public final MapMachine map;
   public final RollbackDetector rollbackDetector = new RollbackDetector();
   public final Map<Integer, Replica<EventMachine>> eventReplicas = new TreeMap<>();
+  public final DroppedEntries dropped;
   private final LongSupplier clockMs;
   private final IntPredicate wanted;
   private @Nullable Replica<MapMachine> controller;
@@ -57,6 +58,7 @@ public final class RecoveredState {
     this.recovery = recovery;
     this.clockMs = clockMs;
     map = new MapMachine(recovery.segments());
+    dropped = new DroppedEntries(recovery, clockMs);
   }
 
   /** Reads the disk, which must not be blank. Throws {@link DamagedDiskException}. */
@@ -93,6 +95,7 @@ public final class RecoveredState {
         replicaOf(saved.group(), RaftState.BLANK).raft.fork(saved.fork());
       }
     }
+    dropped.restore(manifest.dropped(), wanted, recovery);
     replicas.forEach(this::replayUnapplied);
   }
 
@@ -145,7 +148,7 @@ public final class RecoveredState {
             entry,
             head.commit(),
             replica.replicaState::apply,
-            replica.replicaState::abandon);
+            gone -> replica.replicaState.abandon(gone, replica.raft.log()));
       } else if (replica.raft.log().lastIndex() > 0) {
         straysOf(head.group()).add(head, entry);
       }
@@ -186,7 +189,7 @@ public final class RecoveredState {
             dumped.add(new DumpReceipt.Replica(group, remains.fingerprint()));
           }
         });
-    return new DumpReceipt(dumped);
+    return new DumpReceipt(dumped, dropped.receipt());
   }
 
   /** What {@link #prepareDump} does to each replica. */
@@ -207,7 +210,8 @@ public final class RecoveredState {
           group,
           id ->
               new Replica<>(
-                  ReplicaState.ofEvents(id, recovery.segments(), recovery.sizes(), clockMs),
+                  ReplicaState.ofEvents(
+                      id, recovery.segments(), dropped, recovery.sizes(), clockMs),
                   new RaftReplay<>(ifNew)));
     }
     if (controller == null) {

@@ -103,7 +103,7 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
 
   @Override
   public void abandon(StoredEntry entry) {
-    state.abandon(entry);
+    state.abandon(entry, replica.log());
   }
 
   @Override

@@ -23,6 +23,10 @@ public final class ReplicaState<M extends StateMachine> {
 
   public final int group;
   private final Segments segments;
+
+  /** Null for the controller, whose entries hold no events. */
+  private final @Nullable DroppedEntries dropped;
+
   private final int resultReserveBytes;
   private final Supplier<M> emptyMachine;
   private M machine;
@@ -34,7 +38,12 @@ public final class ReplicaState<M extends StateMachine> {
   boolean everHeld;
 
   private ReplicaState(
-      int group, Segments segments, int resultReserveBytes, Supplier<M> emptyMachine) {
+      int group,
+      Segments segments,
+      @Nullable DroppedEntries dropped,
+      int resultReserveBytes,
+      Supplier<M> emptyMachine) {
+    this.dropped = dropped;
     this.resultReserveBytes = resultReserveBytes;
     this.group = group;
     this.segments = segments;
@@ -43,14 +52,20 @@ public final class ReplicaState<M extends StateMachine> {
   }
 
   static ReplicaState<MapMachine> ofController(Segments segments) {
-    return new ReplicaState<>(ClusterMap.CONTROLLER, segments, 0, () -> new MapMachine(segments));
+    return new ReplicaState<>(
+        ClusterMap.CONTROLLER, segments, null, 0, () -> new MapMachine(segments));
   }
 
   static ReplicaState<EventMachine> ofEvents(
-      int group, Segments segments, StoreSizes sizes, LongSupplier clockMs) {
+      int group,
+      Segments segments,
+      DroppedEntries dropped,
+      StoreSizes sizes,
+      LongSupplier clockMs) {
     return new ReplicaState<>(
         group,
         segments,
+        dropped,
         sizes.resultReserveBytes(),
         () -> new EventMachine(group, segments, clockMs));
   }
@@ -140,7 +155,9 @@ public final class ReplicaState<M extends StateMachine> {
 
   void apply(StoredEntry entry) {
     try {
-      end(entry, outcomeOfApplying(entry));
+      Reply outcome = outcomeOfApplying(entry);
+      entry.release(segments);
+      answer(entry, outcome);
     } catch (MalformedException e) {
       // Left as it is, this would only close the link that told of the commit, and skip the entry.
       throw new IllegalStateException(
@@ -158,13 +175,19 @@ public final class ReplicaState<M extends StateMachine> {
         : machine.apply(entry.command, entry.valuesPosition());
   }
 
-  void abandon(StoredEntry entry) {
+  /** Call it while the entry is still in the log. */
+  void abandon(StoredEntry entry, RaftLog<StoredEntry> log) {
     growth = null;
-    end(entry, IN_DOUBT);
+    // A later owner could have answered it only by having this log take an entry of its own term,
+    // or by a majority without this replica.
+    boolean unanswered = entry.waiter != null && entry.term() == log.termAt(log.lastIndex());
+    if (dropped == null || !dropped.keep(group, entry, unanswered)) {
+      entry.release(segments);
+    }
+    answer(entry, IN_DOUBT);
   }
 
-  private void end(StoredEntry entry, Reply outcome) {
-    entry.release(segments);
+  private static void answer(StoredEntry entry, Reply outcome) {
     Consumer<Reply> waiter = entry.waiter;
     entry.waiter = null;
     if (waiter != null) {

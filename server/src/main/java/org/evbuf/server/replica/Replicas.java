@@ -34,6 +34,7 @@ public final class Replicas {
 
   public final RoomLedger ledger;
   public final RulingRouter rulingRouter;
+  public final DroppedEntries dropped;
   private final LongSupplier clockMs;
   private final ReplicaEnvironment node;
   private final MapMachine cachedMap;
@@ -69,6 +70,7 @@ public final class Replicas {
     clockMs = node.clockMs();
     cachedMap = node.cachedMap();
     peers = node.peers();
+    dropped = recovered.dropped;
     ledger = new RoomLedger(clockMs, peers, byGroup::get);
     rulingRouter = new RulingRouter(cachedMap, peers, this);
     recovered
@@ -119,7 +121,7 @@ public final class Replicas {
             new EventReplica(
                 node,
                 ReplicaState.ofEvents(
-                    group, node.store().segments(), node.store().sizes(), clockMs),
+                    group, node.store().segments(), dropped, node.store().sizes(), clockMs),
                 new RaftReplay<>(RaftState.BLANK)));
   }
 

@@ -16,8 +16,8 @@ import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Raft entry in the node's log. Until it is applied, its bytes are retained and its command is on
- * the heap.
+ * A Raft entry in the node's log. Until it is applied, or dropped and freed, its bytes are retained
+ * and its command is on the heap.
  */
 public final class StoredEntry implements LogEntry {
   static final Codec<Membership> MEMBERSHIP = Codec.of(Membership.class);
@@ -71,7 +71,7 @@ public final class StoredEntry implements LogEntry {
     return bare ? StateMachine.NO_VALUES : position + valuesOffset;
   }
 
-  /** Whether it is still unapplied. Otherwise its position may hold anything by now. */
+  /** Whether it has yet to be released. Otherwise its position may hold anything by now. */
   public boolean retained() {
     return retained;
   }
@@ -90,7 +90,7 @@ public final class StoredEntry implements LogEntry {
     return hasHeadIn(bytes) && new Frame(bytes, 0).valuesIntact();
   }
 
-  /** It has been applied or abandoned. */
+  /** It has been applied, or is of no more use. */
   void release(Segments segments) {
     segments.release(position, length);
     retained = false;
@@ -98,7 +98,7 @@ public final class StoredEntry implements LogEntry {
   }
 
   /**
-   * Moves it to another segment, if it is still unapplied and {@code bytes}, just read from the old
+   * Moves it to another segment, if it is still retained and {@code bytes}, just read from the old
    * one, are its own.
    */
   public void copyForward(ByteBuf bytes, Store store) {

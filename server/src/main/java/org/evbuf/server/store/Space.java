@@ -429,6 +429,14 @@ public final class Space {
     return Math.max(segmentBytes, capacityBytes() / 80);
   }
 
+  /**
+   * What dropped entries may keep. No worker frees them, so they must leave the last reserve to the
+   * fragments that complete events, but for about as much as any segment may waste.
+   */
+  public long roomForDroppedBytes() {
+    return roomForBegunBytes() > 0 ? capacityBytes() / 80 : (long) (THIN * segmentBytes);
+  }
+
   /** What is left of the open segments, of the log and for copies. Other figures count it taken. */
   public long openSegmentsRoomBytes() {
     return (long) store.log().roomBytes() + store.copyRoomBytes();

@@ -216,6 +216,10 @@ public final class Simulation {
     return checker;
   }
 
+  public ReplicationRules replicationRules() {
+    return replicationRules;
+  }
+
   public MajorityRule majorityRule() {
     return majorityRule;
   }

@@ -9,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.simulator.check.DroppedPutRule;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
@@ -81,6 +82,9 @@ public final class Trial {
     if (random.chance(0.8)) {
       simulation.awaitFullCopies();
     }
+    DroppedPutRule droppedPuts =
+        new DroppedPutRule(simulation.timeline(), simulation.cluster(), simulation.coverage());
+    simulation.network().tap(droppedPuts);
     boolean idled = random.chance(0.04);
     if (idled) {
       idle(simulation, random);
@@ -143,6 +147,7 @@ public final class Trial {
         DrainBesideStuckRuns.draw(simulation, random).demand();
       }
     }
+    droppedPuts.check();
     return faults.holdersLost();
   }
 

@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.Packet;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * An owner's machine is resumed from a snapshot of its memory. Two simulations with one seed are
@@ -124,23 +126,86 @@ class TwoHistoriesScenarioTest {
     assertThatTheHolderKeeps(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/last-put-before-a-restore.md",
-      withExceptions = AssertionError.class)
-  void theHolderNeverLearntOfItsLastCommit() {
-    first = new World(3);
+  /** What becomes of the event in the second history. */
+  enum Sequel {
+    NEVER_BEGUN,
+    OTHER_VALUE,
+    OTHER_VALUE_LONG_FINISHED,
+    /** The holder has been replaced, and gives up its whole replica. */
+    HOLDER_REPLACED
+  }
+
+  @ParameterizedTest
+  @EnumSource(Sequel.class)
+  void theHolderNeverLearntOfItsLastCommit(Sequel sequel) {
+    int nodes = sequel == Sequel.HOLDER_REPLACED ? 5 : 3;
+    first = new World(nodes);
     first.vanish(first.other);
     first.save(1, "first");
 
-    second = new World(3);
+    second = new World(nodes);
     second.holder.kill();
     second.restartAllBut(second.holder);
+    if (sequel == Sequel.OTHER_VALUE || sequel == Sequel.OTHER_VALUE_LONG_FINISHED) {
+      second.save(1, "second");
+    }
+    if (sequel == Sequel.OTHER_VALUE_LONG_FINISHED) {
+      second.scenario.drain();
+    }
+    second.scenario.pass(sequel.compareTo(Sequel.OTHER_VALUE) > 0 ? 330_000 : 0);
+    bringTheHolderOver();
 
-    assertThatTheHolderKeeps(1);
+    assertThat(second.holder.report().dropped())
+        .isEqualTo(new DroppedPuts(1, sequel == Sequel.OTHER_VALUE_LONG_FINISHED ? 0 : 1, 0, 0));
+    assertThat(second.scenario.scanAll().answer()).isEqualTo(Answer.OK);
+    second.holder.cutPower();
+    assertThat(second.holder.droppedPuts())
+        .singleElement()
+        .returns(Scenario.key(0, 0), SimNode.DroppedPut::key)
+        .returns(Scenario.bytes("first"), SimNode.DroppedPut::value);
   }
 
-  private void assertThatTheHolderKeeps(long events) {
+  /** The other follower only heard the owner's sequence, and has none of the lost entries. */
+  @Test
+  void aNeighbourThatHeardTheLostHistoryStopsTheResumedOwner() {
+    first = new World(3);
+    long otherId = first.other.report().id();
+    first
+        .scenario
+        .simulation
+        .network()
+        .distort(packet -> packet.to() == otherId ? packet.with(List.of()) : packet);
+    first.save(100, "first");
+    first.scenario.pass(500);
+    first.other.kill();
+
+    second = new World(3);
+    SimNode resumed = second.scenario.ownerOf(0);
+    second.holder.kill();
+    second.other.kill();
+    second.scenario.simulation.checker().onSalvage();
+    second.scenario.cluster.allowTwoHistories();
+    second.other.restore(first.other.disk().backUp());
+    second.other.start();
+    second.scenario.pass(10_000);
+
+    assertThat(second.scenario.put(0, 0, Scenario.bytes("second"))).isNotEqualTo(Answer.SAVED);
+    assertThat(resumed.replicas()).isEmpty();
+
+    second
+        .scenario
+        .simulation
+        .replicationRules()
+        .takeAcksOf(first.scenario.simulation.replicationRules());
+    bringTheHolderOver();
+
+    assertThat(second.scenario.put(0, 0, Scenario.bytes("first"))).isEqualTo(Answer.SAVED);
+    assertThat(second.copyOn(second.holder))
+        .returns(NodeReport.Trust.FULL, NodeReport.Replica::trust)
+        .returns(100L, NodeReport.Replica::heldEvents);
+  }
+
+  private void bringTheHolderOver() {
     first.holder.kill();
     second.scenario.simulation.checker().onSalvage();
     second.scenario.cluster.allowTwoHistories();
@@ -148,6 +213,52 @@ class TwoHistoriesScenarioTest {
 
     second.holder.start();
     second.scenario.pass(20_000);
+  }
+
+  /** The holder's echo stops the resumed machine only after that has saved puts of its own. */
+  @Test
+  void anEchoThatComesLateCostsNeitherHistory() {
+    first = new World(3);
+    first.vanish(first.other);
+    first.save(20, "first");
+    first.scenario.pass(500);
+
+    second = new World(3);
+    second.holder.kill();
+    second.save(1, "second");
+    second.scenario.pass(500);
+    second
+        .scenario
+        .simulation
+        .replicationRules()
+        .takeAcksOf(first.scenario.simulation.replicationRules());
+    bringTheHolderOver();
+
+    List<NodeReport.Replica> copies =
+        List.of(second.copyOn(second.holder), second.copyOn(second.other));
+    assertThat(copies).extracting(NodeReport.Replica::heldEvents).containsExactly(20L, 1L);
+    assertThat(copies).extracting(NodeReport.Replica::trust).contains(NodeReport.Trust.DIVERGED);
+    assertThat(second.scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+  }
+
+  /** As if the resumed machine had since synced more than it has lost. */
+  private static Packet withoutEcho(Packet packet) {
+    return new Packet(
+        packet.from(),
+        packet.clusterId(),
+        packet.lineage(),
+        packet.to(),
+        packet.sequence(),
+        packet.yourBoot(),
+        0,
+        packet.health(),
+        packet.work(),
+        packet.messages());
+  }
+
+  private void assertThatTheHolderKeeps(long events) {
+    second.scenario.simulation.network().distort(TwoHistoriesScenarioTest::withoutEcho);
+    bringTheHolderOver();
 
     assertThat(second.copyOn(second.holder))
         .returns(NodeReport.Trust.DIVERGED, NodeReport.Replica::trust)

@@ -52,6 +52,18 @@ public final class ReplicationRules implements Network.Tap {
   }
 
   /**
+   * A disk is carried over from another simulation, and its commits rest on what was said there.
+   */
+  public void takeAcksOf(ReplicationRules other) {
+    other.ackedThrough.forEach(
+        (group, acks) -> acks.forEach((node, index) -> onAck(group, node, index)));
+  }
+
+  private void onAck(int group, long node, long index) {
+    ackedThrough.computeIfAbsent(group, first -> new HashMap<>()).merge(node, index, Math::max);
+  }
+
+  /**
    * A node that has just been given an older disk may forget that it stood, if no peer heard it.
    * Only the process that cast such a vote could count it, so it binds once that node has won.
    */
@@ -103,9 +115,7 @@ public final class ReplicationRules implements Network.Tap {
       requireOne(votes, new Ballot(lineage, group, message.term(), from), from, "votes");
       requireMajority(group, heartbeat.commit());
     } else if (message instanceof RaftMessage.Ack ack) {
-      ackedThrough
-          .computeIfAbsent(group, first -> new HashMap<>())
-          .merge(from, ack.index(), Math::max);
+      onAck(group, from, ack.index());
     } else if (message instanceof RaftMessage.VoteRequest request && !request.pre()) {
       requireOne(votes, new Ballot(lineage, group, message.term(), from), from, "votes");
     } else if (message instanceof RaftMessage.VoteReply reply && reply.granted() && !reply.pre()) {

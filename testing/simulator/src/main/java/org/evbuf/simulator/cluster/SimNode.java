@@ -5,17 +5,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Boot;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.StoredEvent;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.peer.Marker;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.UnusableDiskException;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Program;
@@ -79,6 +85,29 @@ public final class SimNode {
     state.load();
     configure(zone(), state.prepareDump());
     dumpedUs = timeline.nowUs();
+  }
+
+  /** A fragment that a node has dropped from a log, as a dump gives it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record DroppedPut(Key key, byte[] value) {}
+
+  /** Those that a dump would find after a power cut. */
+  public List<DroppedPut> droppedPuts() {
+    StoredGroups stored = new StoredGroups(disk.durablePart(), settings.sizes());
+    return stored.groups().stream()
+        .flatMap(group -> stored.read(group).dropped().stream())
+        .flatMap(dropped -> dropped.layers().stream().flatMap(List::stream))
+        .flatMap(SimNode::putsOf)
+        .toList();
+  }
+
+  private static Stream<DroppedPut> putsOf(StoredEvent event) {
+    Grant grant = event.grant();
+    return IntStream.of(event.saved())
+        .mapToObj(
+            each ->
+                new DroppedPut(
+                    new Key(grant.run(), grant.event(), each), event.read(each).value()));
   }
 
   public boolean dumpedSince(long timeUs) {

@@ -1,0 +1,156 @@
+package org.evbuf.server.inspect;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.StoredEvent;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Fate;
+import org.evbuf.server.events.PayloadKey;
+import org.evbuf.server.replica.DroppedEntry;
+import org.evbuf.server.store.Recovery;
+
+/** The puts and keeps that a stopped node has dropped of one group, for a dump. */
+public final class DroppedEvents {
+  private static final Comparator<Command.Key> KEY_ORDER =
+      Comparator.comparingLong(Command.Key::run)
+          .thenComparing(Command.Key::event, Long::compareUnsigned);
+
+  private record Payload(PayloadKey key, long position) {}
+
+  private final FragmentHasher hasher = new FragmentHasher();
+  private final Recovery disk;
+  private final ClusterMap map;
+  private final List<NavigableMap<Command.Key, Event>> layers = new ArrayList<>();
+  private final List<Action> keeps = new ArrayList<>();
+
+  DroppedEvents(List<DroppedEntry> entries, Recovery disk, ClusterMap map) {
+    this.disk = disk;
+    this.map = map;
+    entries.forEach(this::add);
+  }
+
+  private void add(DroppedEntry entry) {
+    List<Action> kept = Fate.keepsOf(entry.stored.command);
+    IntStream.range(0, kept.size())
+        .filter(place -> !entry.isShown(place))
+        .forEach(place -> keeps.add(kept.get(place)));
+    long position = entry.stored.valuesPosition();
+    int place = 0;
+    for (PayloadKey key : PayloadKey.ofEntry(entry.stored.command)) {
+      if (!entry.isShown(place++)) {
+        add(new Payload(key, position));
+      }
+      position += key.length();
+    }
+  }
+
+  private void add(Payload payload) {
+    Command.Key key = new Command.Key(payload.key.run(), payload.key.event());
+    for (int layer = 0; ; layer++) {
+      if (layer == layers.size()) {
+        layers.add(new TreeMap<>(KEY_ORDER));
+      }
+      Event event = layers.get(layer).computeIfAbsent(key, Event::new);
+      Payload other = event.payloads.putIfAbsent(payload.key.subdetector(), payload);
+      if (other == null || other.key.equals(payload.key)) {
+        return;
+      }
+    }
+  }
+
+  /** Each in key order. There is more than one only if a fragment was dropped with two values. */
+  public List<List<Event>> layers() {
+    return layers.stream().map(layer -> List.copyOf(layer.values())).toList();
+  }
+
+  public List<Action> keeps() {
+    return keeps;
+  }
+
+  /** The dropped fragments of one event. */
+  public final class Event implements StoredEvent {
+    private final Command.Key key;
+    private final NavigableMap<Integer, Payload> payloads = new TreeMap<>();
+
+    private final BitSet damaged = new BitSet(0);
+
+    private Event(Command.Key key) {
+      this.key = key;
+    }
+
+    @Override
+    public Grant grant() {
+      int subdetectors =
+          Math.max(
+              payloads.lastKey() + 1,
+              map.run(key.run()).map(run -> run.settings().subdetectors()).orElse(0));
+      return new Grant(
+          key.run(),
+          key.event(),
+          /* token= */ 0,
+          /* attempt= */ 0,
+          /* filterAttempts= */ 0,
+          subdetectors,
+          Incomplete.NO,
+          IntStream.range(0, subdetectors).filter(each -> !payloads.containsKey(each)).toArray(),
+          /* leftOut= */ new int[0],
+          /* quarantined= */ false,
+          Optional.empty(),
+          List.of(),
+          /* suspect= */ false,
+          /* ageMs= */ 0,
+          /* inline= */ false,
+          /* rows= */ 0);
+    }
+
+    @Override
+    public Progress progress() {
+      return Progress.FILLING;
+    }
+
+    @Override
+    public boolean unconfirmed() {
+      return true;
+    }
+
+    @Override
+    public int[] saved() {
+      return payloads.keySet().stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    @Override
+    public long payloadBytes() {
+      return payloads.values().stream().mapToLong(payload -> payload.key.length()).sum();
+    }
+
+    @Override
+    public Copy read(int subdetector) {
+      Payload payload = Objects.requireNonNull(payloads.get(subdetector));
+      int length = payload.key.length();
+      ByteBuf value = length == 0 ? Unpooled.EMPTY_BUFFER : disk.read(payload.position, length);
+      boolean intact = hasher.hash(value, 0, length) == payload.key.hash();
+      damaged.set(subdetector, !intact);
+      return new Copy(intact ? Condition.INTACT : Condition.DAMAGED, ByteBufUtil.getBytes(value));
+    }
+
+    /** How many of its payloads a {@link #read} has found damaged. */
+    public int damagedFragments() {
+      return damaged.cardinality();
+    }
+  }
+}
