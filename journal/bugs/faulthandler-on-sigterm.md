@@ -2,7 +2,7 @@
 
 Status: duplicate
 
-That fix was taken out in 0.10.0, as it rewrote the interpreter. A chaining `faulthandler` that is older than the writer loses the buffer again: [an open bug](odd-endings-of-python-lose-the-buffer.md).
+That fix was taken out in 0.10.0, as it rewrote the interpreter. A chaining `faulthandler` that is older than the writer loses the buffer again: [a limit](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** a tester of the fixes, a model. Two fixers, models, found the second and the third case.
 

@@ -2,7 +2,7 @@
 
 Status: duplicate
 
-The fragments are still lost, as one case of [an open bug](odd-endings-of-python-lose-the-buffer.md).
+The fragments are still lost, as one case of [a limit](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** a tester of the fixes, a model.
 
@@ -31,4 +31,4 @@ and the first doesn't come back. That leaves a sender outside the interpreter or
 **Fix.** The promise changed: see [writers' endings](../writers-endings.md). The library leaves such a handler alone, so the child still dies at once, and what it had not saved is gone.
 But the run's summary now names the writer, and its last saved event.
 
-**Test.** `test_unclosed.py` has this ending among six.
+**Test.** `test_unclosed.py` has this ending among eight.

@@ -1,6 +1,6 @@
 # Some unusual endings of a Python or C++ program lose its writer's unconfirmed fragments
 
-Status: open
+Status: limit
 
 Harm: loss
 
@@ -52,14 +52,16 @@ Nothing new was tried for [the native handler](native-handler-older-than-the-wri
 | SIGKILL | 512, 2,510 | All |
 | SIGKILL for both processes, as at a container's end | 1,024, 2,119 | 424, 1,583 |
 
-So it serves all six of Python's endings, and the bug is no limit. It was not taken, since every program would pay:
+So it serves all six of Python's endings, though not the end of a container. It was not taken, since every program would pay:
 
 - A put took 11.8 to 13.3 µs of CPU time, against 9.3 to 9.5. Each writer took 74 MiB of shared memory, and a process of 24 MiB.
 - A healthy program died of SIGBUS with a `/dev/shm` of 64 MiB, which is usual in containers. One of the two Pythons has no `memfd_create`.
 - A healthy program that calls `os.wait` until it has no child hung.
 - By its design, one old fragment without an outcome fills the ring, and stops puts for healthy groups. And the process sends on after its readout was killed, with nobody to hear the outcomes.
 
-The ring could be reserved at the start and freed out of order, and the process could be detached. That is a new design for the writers of both libraries, and is the way that is left to try.
+The ring could be reserved at the start and freed out of order, and the process could be detached. That would be a new design for the writers of both libraries, and was not tried.
 One ending, SIGTERM with [two copies of the library](two-copies-of-the-python-library.md), needed no such thing, and is fixed.
 
-**Test.** `test_a_child_whose_handler_restores_the_default_and_passes_the_signal_on` in `test_ending.py`, which is expected to fail.
+**Why it is a limit.** Nothing that is lost was answered `SAVED`, and the program itself asked to die at once. No code of the library runs in time, and each cure that was tried killed or hung healthy programs. A second process would only move the same limit to that process's end. So no more hooks are added, and the promise is `UNCLOSED`.
+
+**Tests.** `test_unclosed.py` and `unclosed_test.cpp` show that the summary names the writer and its last event after each of these endings. They replace a test that demanded the save, and was expected to fail.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Since 0.10.0 the main thread sets a handler, and in a pool whose writers are made on other threads each put waits. A pool's end still saves. Other children that are terminated are [an open bug](odd-endings-of-python-lose-the-buffer.md).
+Since 0.10.0 the main thread sets a handler, and in a pool whose writers are made on other threads each put waits. A pool's end still saves. Other children that are terminated are [a limit](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** the clients tester, a model.
 

@@ -2,7 +2,7 @@
 
 Status: duplicate
 
-That fix was taken out in 0.10.0, as it rewrote the interpreter. A handler that raises still saves. One that restores the default action doesn't: [an open bug](odd-endings-of-python-lose-the-buffer.md).
+That fix was taken out in 0.10.0, as it rewrote the interpreter. A handler that raises still saves. One that restores the default action doesn't: [a limit](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** the libraries' fixer, a model, as what was left of [another bug](pool-child-with-a-handler.md). The next fixer, a model, found the last two cases.
 

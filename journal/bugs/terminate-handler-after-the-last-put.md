@@ -2,7 +2,7 @@
 
 Status: duplicate
 
-This is one case of [an open bug](odd-endings-of-python-lose-the-buffer.md).
+This is one case of [a limit](odd-endings-of-python-lose-the-buffer.md).
 
 **Found by** the fixer of [the wider bug](later-terminate-handler-drops-the-buffer.md), a model.
 

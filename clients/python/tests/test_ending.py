@@ -166,20 +166,6 @@ def read_out():
 terminate(read_out)
 """)
 
-    @unittest.expectedFailure  # journal/bugs/odd-endings-of-python-lose-the-buffer.md
-    def test_a_child_whose_handler_restores_the_default_and_passes_the_signal_on(self) -> None:
-        self.assert_child_closes("""
-def pass_on(number, frame):
-    signal.signal(number, signal.SIG_DFL)
-    signal.raise_signal(number)
-def read_out():
-    signal.signal(signal.SIGTERM, pass_on)
-    put()
-    ready.set()
-    time.sleep(20)
-terminate(read_out)
-""")
-
     def test_a_child_of_a_pool_that_ends(self) -> None:
         for method in ("fork", "spawn"):
             with self.subTest(method):

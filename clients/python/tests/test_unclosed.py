@@ -12,6 +12,8 @@ RUN = 9_000
 CHILD = """
 import ctypes, faulthandler, multiprocessing, os, resource, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from operator import methodcaller
 from signal import SIGTERM
 import evbuf
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -28,6 +30,10 @@ def pass_on(number, frame):
     terminate()
 def terminate():
     signal.raise_signal(SIGTERM)
+def terminate_and_exit():  # No bytecode runs between the two, so no other thread can close first.
+    sys.setswitchinterval(60)
+    steps = [partial(getattr(ctypes.PyDLL(None), "raise"), SIGTERM), partial(os._exit, 0)]
+    list(map(methodcaller("__call__"), steps))
 def new_writer():
     return evbuf.Client.from_environment(name=sys.argv[2]).writer(int(sys.argv[1]))
 def save():
@@ -44,6 +50,8 @@ ENDINGS = [
     "signal.signal(SIGTERM, pass_on); save(); terminate()",
     "faulthandler.register(SIGTERM, all_threads=False, chain=True); save(); terminate()",
     "ThreadPoolExecutor().submit(save).result(); terminate()",
+    "save(); signal.signal(SIGTERM, signal.SIG_DFL); terminate()",
+    "save(); terminate_and_exit()",
 ]
 
 
