@@ -92,6 +92,14 @@ groups:
         annotations:
           summary: An archiver fails to write the events of run {{ $labels.run }}.
 
+      # An archiver that has stopped fails nothing, and neither does a stream that none selects.
+      - alert: EvbufKeptEventsWait
+        expr: max(evbuf_oldest_kept_seconds) > 30
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Kept events wait {{ $value | humanizeDuration }} for an archiver. Run evbuf status, and start one.
+
       - alert: EvbufLastCopyLate
         expr: max(evbuf_late_copy_age_seconds) > 30 unless on () evbuf_zone_out
         for: 1m

@@ -15,6 +15,7 @@ tests:
       - { series: evbuf_fill_ratio, values: 0.7+0x40 0.9+0x40 }
       - { series: 'evbuf_lacking_events{run="7",subdetector="17"}', values: _x41 50+0x40 }
       - { series: evbuf_oldest_ready_seconds, values: 1+0x40 60+0x40 }
+      - { series: evbuf_oldest_kept_seconds, values: 1+0x40 15+15x40 }
       - { series: evbuf_controller_stopped, values: 0+0x40 1+0x40 }
       - { series: evbuf_owned_groups_short_of_copies, values: 0+0x40 3+0x40 }
       - { series: evbuf_slowest_sync_seconds, values: 0.01+0x40 0.2+0x40 }
@@ -32,7 +33,7 @@ tests:
       - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 18m
-        exp_samples: [{ labels: "{}", value: 22 }]
+        exp_samples: [{ labels: "{}", value: 23 }]
     alert_rule_test:
       - alertname: EvbufSubdetectorSilent
         eval_time: 18m
@@ -111,3 +112,15 @@ tests:
       - expr: count(ALERTS{alertname="EvbufPutsFailing",alertstate="firing"})
         eval_time: 21m
         exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: the only archiver stops for 80 s, after a restart that took 20 s
+    interval: 5s
+    input_series:
+      - { series: 'evbuf_healthy{instance="a"}', values: 1+0x60 }
+      - { series: 'evbuf_oldest_kept_seconds{instance="a"}', values: 0+5x4 0+0x18 0+5x16 0+0x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30s, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 200s
+        exp_samples: [{ labels: '{alertname="EvbufKeptEventsWait"}', value: 1 }]
+      - { expr: ALERTS, eval_time: 225s, exp_samples: [] }
