@@ -74,6 +74,10 @@ public final class Main implements Runnable {
     // Scripts read our numbers, whatever the machine's language.
     Locale.setDefault(Locale.ROOT);
     LogSettings.apply();
+    // Java reads the choice once, and the parsing of options may already start a child.
+    if (args.length > 0 && List.of("server", "archive").contains(args[0])) {
+      startChildrenWithoutAHelper();
+    }
     CommandLine evbuf = commandLine(args);
     evbuf.setExecutionStrategy(Main::runAsProcess);
     int code = Exit.FAILED;
@@ -94,6 +98,16 @@ public final class Main implements Runnable {
       BackgroundStream.replaceStandardStreams();
     }
     return new CommandLine.RunLast().execute(parsed);
+  }
+
+  /**
+   * By default Java starts a child through a helper in its own folder, which an update of Java
+   * removes. Java 25 gives up vfork. A fork takes 50 ms for each GiB of heap, so older ones keep
+   * it.
+   */
+  private static void startChildrenWithoutAHelper() {
+    String mechanism = Runtime.version().feature() < 25 ? "VFORK" : "FORK";
+    System.getProperties().putIfAbsent("jdk.lang.Process.launchMechanism", mechanism);
   }
 
   static CommandLine commandLine(String... args) {
