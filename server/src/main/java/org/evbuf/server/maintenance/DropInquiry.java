@@ -64,7 +64,7 @@ public final class DropInquiry {
     if (nowMs >= dueMs) {
       dueMs = nowMs + ROUND_MS;
       rounds++;
-      dropped.shrinkTo(space.roomForDroppedBytes(), nowMs - RESEND_MS);
+      dropped.fitInto(space, nowMs - RESEND_MS);
       answeredMs.keySet().removeIf(entry -> !entry.stored.retained());
       nextQuestions().forEach(this::ask);
     }

@@ -16,6 +16,7 @@ import org.evbuf.server.events.PayloadKey;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.Space;
 import org.evbuf.server.store.StateMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public final class DroppedEntries {
 
   /** In the order of their drops. */
   private final List<DroppedEntry> entries = new ArrayList<>();
+
+  /** See {@link Space#roomForDroppedBytes}. */
+  private long aboveReserveBytes;
 
   private long freed;
   private long freedMissed;
@@ -83,10 +87,12 @@ public final class DroppedEntries {
    *
    * @param settledMs those that were dropped later stay, as their resends may be on their way
    */
-  public void shrinkTo(long maxBytes, long settledMs) {
+  public void fitInto(Space space, long settledMs) {
+    aboveReserveBytes = space.roomForBegunBytes() > 0 ? bytesOf(entries) : aboveReserveBytes;
+    long maxBytes = space.roomForDroppedBytes(aboveReserveBytes);
     List<DroppedEntry> settled =
         entries.stream().filter(each -> each.sinceMs <= settledMs).toList();
-    long bytes = settled.stream().mapToLong(entry -> entry.stored.bytes()).sum();
+    long bytes = bytesOf(settled);
     long headBytes = settled.stream().mapToLong(DroppedEntries::headBytesOf).sum();
     if (bytes <= maxBytes && headBytes <= maxHeadBytes) {
       return;
@@ -101,6 +107,10 @@ public final class DroppedEntries {
       headBytes -= headBytesOf(inTurn.get(count));
     }
     giveUp(Set.copyOf(inTurn.subList(0, count))::contains);
+  }
+
+  private static long bytesOf(List<DroppedEntry> some) {
+    return some.stream().mapToLong(entry -> entry.stored.bytes()).sum();
   }
 
   private static long headBytesOf(DroppedEntry entry) {
@@ -163,11 +173,12 @@ public final class DroppedEntries {
   public Manifest.Dropped save() {
     dirty = false;
     return new Manifest.Dropped(
-        entries.stream().map(DroppedEntry::save).toList(), freed, freedMissed);
+        entries.stream().map(DroppedEntry::save).toList(), aboveReserveBytes, freed, freedMissed);
   }
 
   /** No promise rests on these entries, so damage to one is no reason to distrust the disk. */
   void restore(Manifest.Dropped saved, IntPredicate wantedGroups, Recovery recovery) {
+    aboveReserveBytes = saved.aboveReserveBytes();
     freed = saved.freed();
     freedMissed = saved.freedMissed();
     for (Manifest.DroppedEntry each : saved.entries()) {

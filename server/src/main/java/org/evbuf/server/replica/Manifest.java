@@ -21,7 +21,7 @@ public record Manifest(
   @FormerComponents(before = 14)
   public Manifest(
       List<Extent> map, List<RollbackDetector.PeerSequence> sequences, List<Replica> replicas) {
-    this(map, sequences, replicas, new Dropped(List.of(), 0, 0));
+    this(map, sequences, replicas, new Dropped(List.of(), 0, 0, 0));
   }
 
   /** A part of a group's {@link org.evbuf.server.raft.History}. */
@@ -43,7 +43,8 @@ public record Manifest(
       int group, boolean everHeld, RaftState raft, List<Extent> chunks, List<Place> unapplied) {}
 
   /** See {@link DroppedEntries}, and {@link org.evbuf.protocol.DroppedPuts} for the counts. */
-  public record Dropped(List<DroppedEntry> entries, long freed, long freedMissed) {}
+  public record Dropped(
+      List<DroppedEntry> entries, long aboveReserveBytes, long freed, long freedMissed) {}
 
   record DroppedEntry(int group, Place place, int headBytes, Fates fates) {}
 

@@ -432,9 +432,11 @@ public final class Space {
   /**
    * What dropped entries may keep. No worker frees them, so they must leave the last reserve to the
    * fragments that complete events, but for about as much as any segment may waste.
+   *
+   * @param aboveReserveBytes what they kept when that reserve was last whole
    */
-  public long roomForDroppedBytes() {
-    return roomForBegunBytes() > 0 ? capacityBytes() / 80 : (long) (THIN * segmentBytes);
+  public long roomForDroppedBytes(long aboveReserveBytes) {
+    return Math.min(capacityBytes() / 80, aboveReserveBytes + (long) (THIN * segmentBytes));
   }
 
   /** What is left of the open segments, of the log and for copies. Other figures count it taken. */
