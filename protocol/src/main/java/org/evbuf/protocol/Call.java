@@ -11,7 +11,7 @@ import org.evbuf.protocol.wire.Codec;
  *     that is another node's, the node says so with an unasked {@link Reply.Busy}
  */
 public record Call(long id, long clusterId, long lineage, String dialled, Request request) {
-  public static final Codec<Call> CODEC = Codec.of(Call.class);
+  public static final Codec<Call> CODEC = Codec.ofUnit(Call.class);
 
   public Call(long id, long clusterId, Request request) {
     this(id, clusterId, "", request);

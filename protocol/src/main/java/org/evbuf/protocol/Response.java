@@ -7,5 +7,5 @@ public record Response(long id, Reply reply) {
   /** The id of a frame that answers no call. */
   public static final long UNASKED = 0;
 
-  public static final Codec<Response> CODEC = Codec.of(Response.class);
+  public static final Codec<Response> CODEC = Codec.ofUnit(Response.class);
 }

@@ -47,6 +47,9 @@ public final class FakeNode {
   /** What it says as it denies. By default it only has outdated credentials. */
   public UnaryOperator<String> denial = reason -> Denials.naming(clusterId(), reason);
 
+  /** How a link ends that it denies. */
+  public Link.Ending refusal = Link.Ending.DENIED;
+
   public int dials;
 
   /** What its links say that they have received, as of frames that come in parts. */
@@ -141,7 +144,7 @@ public final class FakeNode {
     link.readyMs = busyUntilMs;
     links.add(link);
     if (dead || denies) {
-      link.end(dead ? Link.Ending.UNREACHABLE : Link.Ending.DENIED);
+      link.end(dead ? Link.Ending.UNREACHABLE : refusal);
     }
     return link;
   }
@@ -264,7 +267,7 @@ public final class FakeNode {
       if (open) {
         open = false;
         links.remove(this);
-        String reason = ending == Ending.DENIED ? denial.apply(ending.name()) : ending.name();
+        String reason = ending.isRefusal() ? denial.apply(ending.name()) : ending.name();
         cluster.loop.schedule(1, () -> listener.onClosed(this, ending, reason));
       }
     }

@@ -21,6 +21,12 @@ public final class Denials {
     return reason + (clusterId == 0 ? IN_NONE : IN + ClusterMap.nameOf(clusterId));
   }
 
+  /** Another reason, with the cluster that this one names. */
+  static String reworded(String reason, String other) {
+    Matcher named = NAMED.matcher(reason);
+    return other + (named.find() ? named.group() : reason.contains(IN_NONE) ? IN_NONE : "");
+  }
+
   /** Whether the node names another cluster than this one, or doesn't say. */
   public static boolean mayBeFromAnother(long clusterId, String reason) {
     Matcher named = NAMED.matcher(reason);

@@ -1,12 +1,16 @@
 package org.evbuf.protocol.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContext;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +19,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * dialler                             node
- *   Hello(version, role, set id) ->
+ *   Hello(release, role, set id) ->
  *                                 <-  StartTls    (without credentials: Welcome, and done)
  *   ........ mutual TLS, in which each end shows its role's certificate ........
- *                                 <-  Welcome
+ *                                 <-  Welcome(both releases)
  * </pre>
  *
- * <p>The node may send Refusal or Crowded instead. The Hello is in the clear so that a mismatch
- * gets a reason, and nothing in it is believed until TLS has proved it. If the credentials say that
- * links aren't encrypted, both ends leave TLS after the Welcome; neither takes the other's word for
- * that.
+ * <p>The node may send Mismatch, Refusal or Crowded instead. The Hello is in the clear so that a
+ * mismatch gets a reason, and nothing in it is believed until TLS has proved it. If the credentials
+ * say that links aren't encrypted, both ends leave TLS after the Welcome; neither takes the other's
+ * word for that.
  *
- * <p>A node that dials for a client sends HelloFor, and gets WelcomeFor. That repeats the client's
- * role under TLS, so nobody on the path can have changed it. On a link for payloads a node sends
- * BulkHello, which only chooses the thread that serves it.
+ * <p>The link has the highest level that both releases speak. A node that dials for a client sends
+ * HelloFor. The Welcome repeats the dialler's release and the client's role under TLS, so nobody on
+ * the path can have changed them. On a link for payloads a node sends BulkHello, which only chooses
+ * the thread that serves it.
+ *
+ * <p>All releases share these messages. A later one may append to them, so bytes that follow a
+ * message or an introduction are ignored.
  */
 final class Handshake {
   static final int MAX_FRAME_BYTES = 256;
@@ -37,10 +45,11 @@ final class Handshake {
   /** "evbf". */
   static final int MAGIC = 0x65766266;
 
-  private static final int CLIENT_VERSION = 16;
+  /** The first whose introduction begins with a {@link Release}. Levels say the rest. */
+  static final int VERSION = 18;
 
-  /** Apart from the clients', as nodes send each other items in the disk's format. */
-  private static final int NODE_VERSION = 18;
+  /** How a node from before levels begins to refuse another version. */
+  private static final String FORMER_MISMATCH = "the node speaks protocol version ";
 
   private static final String CROWDED = "too many clients are connected to the node";
 
@@ -68,7 +77,10 @@ final class Handshake {
     /** The node's cluster, or 0. */
     long clusterId();
 
-    void open(Role role);
+    void open(Role role, int level);
+
+    /** Opens the link for {@link OutdatedClients} alone. */
+    void openToTurnAway(String mismatch);
 
     void fail(Link.Ending ending, String reason);
   }
@@ -85,8 +97,9 @@ final class Handshake {
   @Tag(3)
   record StartTls() implements Message {}
 
+  /** For {@link OutdatedClients}. */
   @Tag(5)
-  record Welcome() implements Message {}
+  record FormerWelcome() implements Message {}
 
   @Tag(6)
   record Crowded() implements Message {}
@@ -94,17 +107,24 @@ final class Handshake {
   @Tag(7)
   record HelloFor(Role client, Hello hello) implements Message {}
 
-  @Tag(8)
-  record WelcomeFor(Role client) implements Message {}
-
   @Tag(9)
   record BulkHello(Hello hello) implements Message {}
+
+  @Tag(10)
+  record Welcome(Release node, Release dialler, Optional<Role> client) implements Message {}
+
+  /** The releases share no level. {@code clusterId} is as in {@link Denials}. */
+  @Tag(11)
+  record Mismatch(Release node, long clusterId) implements Message {}
 
   record Introduction(Role role, boolean secured, long setId) {
     static final Codec<Introduction> CODEC = Codec.of(Introduction.class);
   }
 
+  private static final Codec<Release> RELEASE = Codec.of(Release.class);
+
   private final Credentials own;
+  private final Release release;
   private final Effects effects;
 
   /** Null while a node waits for the TLS handshake. */
@@ -112,6 +132,9 @@ final class Handshake {
 
   /** The set that the dialler has named. The link keeps to it, whatever becomes of the file. */
   private @Nullable LinkKeys keys;
+
+  /** The other end's, once it has named it. */
+  private Release other = Release.BEFORE_LEVELS;
 
   private boolean dialler;
   private boolean bulk;
@@ -121,8 +144,9 @@ final class Handshake {
   private @Nullable Role client;
 
   /** Waits for a Hello, unless {@link #greet} comes first. */
-  Handshake(Credentials own, Effects effects) {
+  Handshake(Credentials own, Release release, Effects effects) {
     this.own = own;
+    this.release = release;
     this.effects = effects;
     this.role = own.role();
   }
@@ -140,11 +164,13 @@ final class Handshake {
   /** Starts as the dialler. */
   void greet() {
     dialler = true;
-    expected = own.secured() ? StartTls.class : welcomeMessage().getClass();
+    expected = own.secured() ? StartTls.class : Welcome.class;
     keys = own.secured() ? own.used() : null;
     Introduction introduction =
         new Introduction(role, own.secured(), keys == null ? 0 : keys.setId());
-    Hello hello = new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction));
+    ByteBuf both =
+        Unpooled.wrappedBuffer(RELEASE.encode(release), Introduction.CODEC.encode(introduction));
+    Hello hello = new Hello(MAGIC, VERSION, ByteBufUtil.getBytes(both));
     effects.send(
         client != null ? new HelloFor(client, hello) : bulk ? new BulkHello(hello) : hello);
   }
@@ -180,10 +206,13 @@ final class Handshake {
 
   /** Takes frames until it has opened or denied the link. Throws {@link MalformedException}. */
   void onFrame(ByteBuf frame) {
-    Message message = CODEC.decode(frame);
+    Message message = CODEC.read(frame);
     if (dialler && message instanceof Refusal refusal) {
       // The text comes from an unauthenticated peer and ends up in logs, so it is sanitised.
-      effects.fail(Link.Ending.DENIED, refusal.reason.replaceAll("[^ -~]", "?"));
+      onRefusal(refusal.reason.replaceAll("[^ -~]", "?"));
+    } else if (dialler && message instanceof Mismatch mismatch) {
+      other = mismatch.node;
+      effects.fail(Link.Ending.MISMATCHED, Denials.naming(mismatch.clusterId, mismatch()));
     } else if (dialler && message instanceof Crowded) {
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);
     } else if (Hello.class.equals(expected) && message instanceof HelloFor deputy) {
@@ -197,14 +226,31 @@ final class Handshake {
     } else if (message instanceof Hello hello) {
       onHello(hello);
     } else if (message instanceof StartTls) {
-      expected = welcomeMessage().getClass();
+      expected = Welcome.class;
       effects.startTls();
-    } else if (!message.equals(welcomeMessage())) {
-      effects.fail(Link.Ending.DENIED, "the other end took the link for another role's");
-    } else if (!own.secured() || peerIs(Role.NODE)) {
-      open();
     } else {
+      onWelcome((Welcome) message);
+    }
+  }
+
+  private void onRefusal(String reason) {
+    if (reason.startsWith(FORMER_MISMATCH)) {
+      effects.fail(Link.Ending.MISMATCHED, Denials.reworded(reason, mismatch()));
+    } else {
+      effects.fail(Link.Ending.DENIED, reason);
+    }
+  }
+
+  private void onWelcome(Welcome welcome) {
+    other = welcome.node;
+    if (own.secured() && !peerIs(Role.NODE)) {
       effects.fail(Link.Ending.DENIED, "the other end didn't prove that it is a node");
+    } else if (!welcome.client.equals(Optional.ofNullable(client))) {
+      effects.fail(Link.Ending.DENIED, "the other end took the link for another role's");
+    } else if (!welcome.dialler.equals(release) || release.levelWith(other).isEmpty()) {
+      effects.fail(Link.Ending.UNREACHABLE, "the other end took the link for another release's");
+    } else {
+      open();
     }
   }
 
@@ -220,15 +266,22 @@ final class Handshake {
   private void onHello(Hello hello) {
     if (hello.magic != MAGIC) {
       throw new MalformedException("not the evbuf protocol");
-    } else if (hello.version != CLIENT_VERSION && hello.version != NODE_VERSION) {
-      refuseVersion(hello);
-      return;
     }
-    Introduction theirs = Introduction.CODEC.decode(hello.introduction);
+    ByteBuf introduction = Unpooled.wrappedBuffer(hello.introduction);
+    if (hello.version >= VERSION) {
+      other = RELEASE.read(introduction);
+      if (release.levelWith(other).isEmpty()) {
+        effects.send(new Mismatch(release, effects.clusterId()));
+        effects.fail(Link.Ending.MISMATCHED, mismatch());
+        return;
+      }
+    }
+    Introduction theirs = Introduction.CODEC.read(introduction);
     role = theirs.role;
     keys = own.secured() ? own.accepted(theirs.setId).orElse(null) : null;
-    if (hello.version != versionOf(role)) {
-      refuseVersion(hello);
+    if (otherIsOutdated() && role == Role.NODE) {
+      effects.send(new Refusal(Denials.naming(effects.clusterId(), mismatch())));
+      effects.fail(Link.Ending.MISMATCHED, mismatch());
     } else if (client != null && role != Role.NODE) {
       refuse("only a node may dial for a client");
     } else if (theirs.secured != own.secured()) {
@@ -246,14 +299,16 @@ final class Handshake {
     }
   }
 
-  private static int versionOf(Role role) {
-    return role == Role.NODE ? NODE_VERSION : CLIENT_VERSION;
+  private boolean otherIsOutdated() {
+    return other.equals(Release.BEFORE_LEVELS);
   }
 
-  private void refuseVersion(Hello hello) {
-    refuse(
-        "the node speaks protocol version %d to clients and %d to nodes, not %d"
-            .formatted(CLIENT_VERSION, NODE_VERSION, hello.version));
+  /** Both ends say the same. */
+  private String mismatch() {
+    Release node = dialler ? other : release;
+    Release caller = dialler ? release : other;
+    return "the node runs release %s and its caller %s, which can't talk: upgrade the %s"
+        .formatted(node, caller, node.highestLevel() < caller.highestLevel() ? "node" : "caller");
   }
 
   private boolean peerIs(Role wanted) {
@@ -261,33 +316,35 @@ final class Handshake {
   }
 
   private void welcome() {
-    if (effects.admit(role())) {
-      expected = null;
-      Runnable rest =
-          () -> {
-            effects.send(welcomeMessage());
-            open();
-          };
-      if (bulk || role() != Role.NODE) {
-        effects.settle(rest);
-      } else {
-        rest.run();
-      }
-    } else {
+    expected = null;
+    if (!effects.admit(role())) {
       effects.send(new Crowded());
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);
+    } else if (otherIsOutdated()) {
+      effects.send(new FormerWelcome());
+      leaveTlsIfUnwanted();
+      effects.openToTurnAway(mismatch());
+    } else if (bulk || role() != Role.NODE) {
+      effects.settle(this::welcomeAndOpen);
+    } else {
+      welcomeAndOpen();
     }
   }
 
-  private Message welcomeMessage() {
-    return client == null ? new Welcome() : new WelcomeFor(client);
+  private void welcomeAndOpen() {
+    effects.send(new Welcome(release, other, Optional.ofNullable(client)));
+    open();
   }
 
   private void open() {
+    leaveTlsIfUnwanted();
+    effects.open(role(), release.levelWith(other).orElseThrow());
+  }
+
+  private void leaveTlsIfUnwanted() {
     if (keys != null && !keys.keyring().tls()) {
       effects.stopTls();
     }
-    effects.open(role());
   }
 
   private void refuse(String reason) {

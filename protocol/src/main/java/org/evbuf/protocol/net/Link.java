@@ -3,6 +3,7 @@ package org.evbuf.protocol.net;
 import io.netty.buffer.ByteBuf;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Release;
 
 /**
  * One connection of frames. Only its event loop's thread may use it, and only {@link #read} calls
@@ -12,11 +13,17 @@ public interface Link {
   /**
    * Encodes a message at once, and queues it as one frame. The caller may reuse its buffers, except
    * that a read-only one may be retained in place of a copy, and must not change while it is. A
-   * link that is still connecting queues too, and a closed one drops.
+   * link that is still connecting queues too, and a closed one drops. It is written at the link's
+   * {@link #level}, and all that is sent on a link has one codec.
    *
    * @throws OversizeFrameException if the message doesn't fit a frame
    */
   <T> void send(Codec<T> codec, T message);
+
+  /** The highest level that both ends speak. Until the link is open, it is this end's highest. */
+  default int level() {
+    return Release.OWN.highestLevel();
+  }
 
   /** Starts writing what {@link #send} has queued. */
   void flush();
@@ -113,8 +120,17 @@ public interface Link {
     UNREACHABLE,
     /** The other end refused our credentials, or we its. Nothing that was sent was acted on. */
     DENIED,
+    /**
+     * The two releases share no level, until one is upgraded. Nothing that was sent was acted on.
+     */
+    MISMATCHED,
     /** It was open, and anything that was sent may have arrived. */
-    BROKEN
+    BROKEN;
+
+    /** Whether a node is there, which won't talk to this end. */
+    public boolean isRefusal() {
+      return this == DENIED || this == MISMATCHED;
+    }
   }
 
   /** Opens links for a node's clients. */

@@ -2,13 +2,16 @@ package org.evbuf.protocol.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.LevelException;
 import org.evbuf.protocol.wire.Splicer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,11 @@ final class Outbox {
   private int partBytes;
   private long flushedBytes;
 
+  /** That of the unflushed frames, and the highest of their levels. */
+  private @Nullable Codec<?> codec;
+
+  private int level;
+
   /** Tells {@code onHeld} of each change in the memory that it holds. */
   Outbox(ByteBufAllocator allocator, IntConsumer onHeld, Consumer<String> onFailure) {
     this.allocator = allocator;
@@ -54,13 +62,22 @@ final class Outbox {
     return partBytes + (fields == null ? 0 : fields.capacity());
   }
 
-  <T> void add(Codec<T> codec, T message) {
+  /** Throws {@link LevelException} or {@link OversizeFrameException}, and then adds nothing. */
+  <T> void add(Codec<T> codec, int level, T message) {
+    this.codec = codec;
+    this.level = fields == null ? level : Math.max(this.level, level);
     int heldBefore = unflushedHeldBytes();
     ByteBuf out = fields == null ? allocator.directBuffer(FIRST_FIELDS_BYTES) : fields;
     fields = out;
     int start = out.writerIndex();
     int partBytesBefore = partBytes;
-    codec.write(out.writeInt(0), message, splicer);
+    try {
+      codec.at(level).write(out.writeInt(0), message, splicer);
+    } catch (LevelException e) {
+      dropFrom(out, start);
+      onHeld.accept(partBytes + out.capacity() - heldBefore);
+      throw e;
+    }
     int frameBytes = out.writerIndex() - start - Integer.BYTES + partBytes - partBytesBefore;
     out.setInt(start, frameBytes);
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
@@ -70,6 +87,31 @@ final class Outbox {
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       throw new OversizeFrameException(frameBytes);
     }
+  }
+
+  /**
+   * Encodes anew what was queued before the link's level was known, if that has turned out lower.
+   * Throws {@link LevelException}.
+   */
+  void lowerTo(int linkLevel) {
+    if (fields == null || level <= linkLevel) {
+      return;
+    }
+    ByteBuf frames = Unpooled.buffer(fields.readableBytes() + partBytes);
+    for (Part part : parts) {
+      frames.writeBytes(fields, part.offset - fields.readerIndex());
+      frames.writeBytes(part.bytes, part.bytes.readerIndex(), part.bytes.readableBytes());
+    }
+    frames.writeBytes(fields);
+    fields.readerIndex(0);
+    discard();
+    while (frames.isReadable()) {
+      addAgain(Objects.requireNonNull(codec), linkLevel, frames.readSlice(frames.readInt()));
+    }
+  }
+
+  private <T> void addAgain(Codec<T> codec, int level, ByteBuf frame) {
+    add(codec, level, codec.decode(frame));
   }
 
   private void splice(ByteBuf out, ByteBuf part) {

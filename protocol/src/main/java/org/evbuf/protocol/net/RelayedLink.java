@@ -93,10 +93,16 @@ final class RelayedLink implements Link {
               Transport.ALLOCATOR, unsentBytes::addAndGet, reason -> farEnd.socket().end(reason));
     }
     try {
-      unflushed.add(codec, message);
+      unflushed.add(codec, level(), message);
     } catch (OutOfMemoryError e) {
       end(socket -> socket.endAfter(e));
     }
+  }
+
+  @Override
+  public int level() {
+    SocketLink socket = farEnd.socket;
+    return socket == null ? thread.transport.release.highestLevel() : socket.level();
   }
 
   @Override
@@ -163,7 +169,7 @@ final class RelayedLink implements Link {
 
   /** The part that belongs to the I/O thread. */
   final class FarEnd implements Listener {
-    private @Nullable SocketLink socket;
+    private volatile @Nullable SocketLink socket;
     private boolean lastHadPayloads;
 
     void attach(SocketLink socket) {

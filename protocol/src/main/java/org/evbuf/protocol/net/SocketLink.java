@@ -21,6 +21,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.LevelException;
 import org.evbuf.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,9 @@ final class SocketLink implements Link {
 
   private State state = State.OPENING;
 
+  /** A {@link RelayedLink} reads it from another thread. */
+  private volatile int level;
+
   private boolean flushWanted;
   private boolean waitingForRoom;
   private boolean paused;
@@ -85,7 +89,8 @@ final class SocketLink implements Link {
     this.address = address;
     this.caller = caller;
 
-    handshake = new Handshake(transport.credentials, new Opener());
+    level = transport.release.highestLevel();
+    handshake = new Handshake(transport.credentials, transport.release, new Opener());
     int limitMs = transport.bounds.handshakeMs();
     handshakeDeadline =
         transport.loop.schedule(
@@ -223,7 +228,7 @@ final class SocketLink implements Link {
   public <T> void send(Codec<T> codec, T message) {
     if (state != State.CLOSED) {
       try {
-        outbox.add(codec, message);
+        outbox.add(codec, level, message);
       } catch (OutOfMemoryError e) {
         endAfter(e);
       }
@@ -231,14 +236,23 @@ final class SocketLink implements Link {
   }
 
   @Override
+  public int level() {
+    return level;
+  }
+
+  @Override
   public void flush() {
     flushWanted = true;
     if (state == State.OPEN) {
       try {
+        outbox.lowerTo(level);
         outbox.flushTo(channel());
         while (!relayed.isEmpty()) {
+          relayed.element().lowerTo(level);
           relayed.remove().flushTo(channel());
         }
+      } catch (LevelException e) {
+        end(String.valueOf(e.getMessage()));
       } catch (OutOfMemoryError e) {
         endAfter(e);
       }
@@ -517,11 +531,18 @@ final class SocketLink implements Link {
     }
 
     @Override
-    public void open(Role proved) {
+    public void openToTurnAway(String mismatch) {
+      transport.noteCutOff(address, mismatch);
+      listener = new OutdatedClients(mismatch, transport.clusterId);
+      open(role(), level);
+    }
+
+    @Override
+    public void open(Role proved, int shared) {
       if (state == State.CLOSED) {
         return;
       }
-
+      level = shared;
       if (caller != null && proved != Role.NODE) {
         countMemoryAsClients();
       }

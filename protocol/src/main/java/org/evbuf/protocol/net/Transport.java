@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.wire.Release;
 
 /**
  * Links over TCP, for clients and nodes alike, on one event loop. Any number of transports may
@@ -77,6 +78,7 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   final UnfinishedFrames unfinishedFrames;
   volatile LongSupplier clusterId = () -> 0;
   volatile List<IoThread> ioThreads = List.of();
+  volatile Release release = Release.OWN;
   volatile Resolver resolver = Addresses::resolveAll;
 
   private final Set<SocketLink> links = new HashSet<>();

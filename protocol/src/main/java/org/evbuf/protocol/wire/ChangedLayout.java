@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 final class ChangedLayout implements Layout {
   /** A former layout, and the mark of the one that replaced it. */
   private record Former(Executable maker, List<Function<ByteBuf, Object>> parts, int nextMark) {
-    static Former of(Executable maker) {
+    static Former of(Executable maker, Layouts atLevel) {
       maker.setAccessible(true);
       return new Former(
           maker,
-          Arrays.stream(maker.getParameters()).map(ChangedLayout::readerOf).toList(),
+          Arrays.stream(maker.getParameters()).map(part -> readerOf(part, atLevel)).toList(),
           -maker.getAnnotation(FormerComponents.class).before());
     }
 
@@ -52,18 +52,18 @@ final class ChangedLayout implements Layout {
   }
 
   /** The layout of the record's present components is all of it, if they never changed. */
-  static Layout around(Layout current, Class<?> record) {
+  static Layout around(Layout current, Class<?> record, Layouts atLevel) {
     List<Former> formers =
         Stream.<Executable[]>of(record.getDeclaredConstructors(), record.getDeclaredMethods())
             .flatMap(Arrays::stream)
             .filter(maker -> maker.isAnnotationPresent(FormerComponents.class))
-            .map(Former::of)
+            .map(maker -> Former.of(maker, atLevel))
             .sorted(Comparator.comparingInt(Former::nextMark).reversed())
             .toList();
     return formers.isEmpty() ? current : new ChangedLayout(current, formers);
   }
 
-  private static Function<ByteBuf, Object> readerOf(Parameter parameter) {
+  private static Function<ByteBuf, Object> readerOf(Parameter parameter, Layouts atLevel) {
     Type type = parameter.getParameterizedType();
     if (type == boolean.class) {
       return ByteBuf::readBoolean;
@@ -73,7 +73,7 @@ final class ChangedLayout implements Layout {
       return ByteBuf::readLong;
     }
     try {
-      return PackedLayout.around(Layouts.of(type), parameter)::read;
+      return PackedLayout.around(atLevel.of(type), parameter)::read;
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot lay out " + parameter, e);
     }
@@ -87,6 +87,11 @@ final class ChangedLayout implements Layout {
   @Override
   public void write(ByteBuf out, Object value, Splicer splicer) {
     current.write(out.writeByte(mark), value, splicer);
+  }
+
+  @Override
+  public Object blank() {
+    return current.blank();
   }
 
   @Override

@@ -2,6 +2,8 @@ package org.evbuf.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The binary form of a record, or of a sealed interface of records, on the wire and on disk.
@@ -18,25 +20,89 @@ import io.netty.buffer.Unpooled;
  * sealed interface                  the record's {@link Tag} in 1 byte, then the record
  * </pre>
  *
+ * <p>A codec writes one {@link Release level}: the lowest of this release, unless it was got from
+ * {@link #at}. A <i>unit</i> is a value that is sent or stored by itself. It begins with a byte
+ * that names its level, and is read at that one. Any other value is read at its codec's level.
+ *
  * <p>A decoded {@code ByteBuf} is a slice of the input, valid only as long as the input is. Codecs
  * are immutable and may be shared between threads.
  */
 public final class Codec<T> {
+  /**
+   * A unit's first byte is this plus its level. Before levels, units began with no negative byte
+   * but the marks of {@link FormerComponents}, which are greater.
+   */
+  private static final int LEVEL_ZERO = Byte.MIN_VALUE;
+
   private final Class<T> type;
+  private final boolean unit;
+  private final Release release;
+  private final int level;
   private final Layout layout;
 
-  private Codec(Class<T> type) {
+  /** This one and its kin, from the release's lowest level up. */
+  private final List<Codec<T>> byLevel;
+
+  private Codec(Class<T> type, boolean unit, Release release, int level, List<Codec<T>> byLevel) {
     this.type = type;
-    this.layout = Layouts.of(type);
+    this.unit = unit;
+    this.release = release;
+    this.level = level;
+    this.layout = Layouts.at(level).of(type);
+    this.byLevel = byLevel;
   }
 
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(type);
+    return of(type, false, Release.OWN);
   }
 
-  /** The exact number of bytes that {@link #write} adds. */
+  public static <T> Codec<T> ofUnit(Class<T> type) {
+    return ofUnit(type, Release.OWN);
+  }
+
+  /** As another release would have it. */
+  public static <T> Codec<T> ofUnit(Class<T> type, Release release) {
+    return of(type, true, release);
+  }
+
+  private static <T> Codec<T> of(Class<T> type, boolean unit, Release release) {
+    List<Codec<T>> byLevel = new ArrayList<>();
+    for (int level = release.lowestLevel(); level <= release.highestLevel(); level++) {
+      byLevel.add(new Codec<>(type, unit, release, level, byLevel));
+    }
+    return byLevel.get(0);
+  }
+
+  /** The codec of a level that the release speaks. */
+  public Codec<T> at(int level) {
+    if (!release.speaks(level)) {
+      throw new IllegalArgumentException("release " + release + " lacks level " + level);
+    }
+    return byLevel.get(level - release.lowestLevel());
+  }
+
+  public Class<T> type() {
+    return type;
+  }
+
+  /** The level of a unit that begins with this byte. Older units count as of the first level. */
+  public static int levelOf(byte first) {
+    return namesLevel(first) ? first - LEVEL_ZERO : Release.FIRST_LEVEL;
+  }
+
+  /** Whether a unit that begins with this byte was written since there are levels. */
+  public static boolean namesLevel(byte first) {
+    return first < -Release.FIRST_LEVEL;
+  }
+
+  /** The first byte of a unit of this level. */
+  public static byte markOf(int level) {
+    return (byte) (LEVEL_ZERO + level);
+  }
+
+  /** The exact number of bytes that {@link #write} adds. Both throw {@link LevelException}. */
   public int size(T value) {
-    return layout.size(value);
+    return (unit ? 1 : 0) + layout.size(value);
   }
 
   public void write(ByteBuf out, T value) {
@@ -44,7 +110,7 @@ public final class Codec<T> {
   }
 
   public void write(ByteBuf out, T value, Splicer splicer) {
-    layout.write(out, value, splicer);
+    layout.write(unit ? out.writeByte(markOf(level)) : out, value, splicer);
   }
 
   public byte[] encode(T value) {
@@ -56,10 +122,18 @@ public final class Codec<T> {
   /** Reads one value and leaves {@code in} after it. Throws only {@link MalformedException}. */
   public T read(ByteBuf in) {
     try {
-      return type.cast(layout.read(in));
+      return type.cast((unit ? readLevel(in) : this).layout.read(in));
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new MalformedException("malformed " + type.getSimpleName() + ": " + e.getMessage(), e);
     }
+  }
+
+  private Codec<T> readLevel(ByteBuf in) {
+    byte first = in.getByte(in.readerIndex());
+    if (namesLevel(first)) {
+      in.skipBytes(1);
+    }
+    return at(levelOf(first));
   }
 
   /** Reads a value that must fill {@code in}. */

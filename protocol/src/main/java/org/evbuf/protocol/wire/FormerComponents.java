@@ -13,6 +13,9 @@ import java.lang.annotation.Target;
  * <p>Logs and checkpoints mix the records of several formats, so each must tell its own. The record
  * is therefore written after one byte: the format that changed it, negated. Its oldest form has no
  * such byte, and so must never begin with one like it.
+ *
+ * <p>It serves up to format 14, the first level. A later change is marked {@link Since}, as a
+ * release must also write the level before its own.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.CONSTRUCTOR, ElementType.METHOD})

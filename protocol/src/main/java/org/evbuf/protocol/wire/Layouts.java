@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -12,10 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Derives a type's layout, by the rules in {@link Codec}. */
+/** Derives each type's layout at one level, by the rules in {@link Codec}. */
 final class Layouts {
-  private Layouts() {}
+  private static final Map<Integer, Layouts> BY_LEVEL = new ConcurrentHashMap<>();
 
   private static final Map<Class<?>, Layout> LEAVES =
       Map.of(
@@ -40,23 +43,46 @@ final class Layouts {
           long[].class,
           new LongsLayout());
 
+  private final int level;
+
   /** One for each type, so that a record in many messages is looked into once. */
-  private static final ClassValue<Layout> BY_CLASS =
+  private final ClassValue<Layout> byClass =
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
           if (type.isRecord()) {
-            return ChangedLayout.around(new RecordLayout(type), type);
+            return ChangedLayout.around(new RecordLayout(type, Layouts.this), type, Layouts.this);
           } else if (type.isEnum()) {
-            return new EnumLayout(type.getEnumConstants());
+            return EnumLayout.of(type, level);
           } else if (type.isSealed()) {
-            return new SealedLayout(type);
+            return new SealedLayout(type, Layouts.this);
           }
           throw new IllegalArgumentException("no layout for " + type);
         }
       };
 
-  static Layout of(Type type) {
+  private Layouts(int level) {
+    this.level = level;
+  }
+
+  static Layouts at(int level) {
+    return BY_LEVEL.computeIfAbsent(level, Layouts::new);
+  }
+
+  private static int since(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null ? Release.FIRST_LEVEL : since.value();
+  }
+
+  Layout of(RecordComponent component) throws ReflectiveOperationException {
+    if (since(component) > level) {
+      return AbsentLayout.of(component, at(since(component)).of(component), level);
+    }
+    Layout plain = of(component.getGenericType());
+    return UsualLayout.around(PackedLayout.around(plain, component), component);
+  }
+
+  Layout of(Type type) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
       return new ListLayout(of(list.getActualTypeArguments()[0]));
     }
@@ -65,7 +91,7 @@ final class Layouts {
     }
     Class<?> plain = (Class<?>) type;
     Layout leaf = LEAVES.get(plain);
-    return leaf != null ? leaf : BY_CLASS.get(plain);
+    return leaf != null ? leaf : byClass.get(plain);
   }
 
   /**
@@ -79,20 +105,47 @@ final class Layouts {
     return count;
   }
 
-  private record EnumLayout(Object[] constants) implements Layout {
+  /** {@code sinces} has the level of each constant. */
+  private record EnumLayout(Object[] constants, int[] sinces, int level) implements Layout {
+    static EnumLayout of(Class<?> type, int level) {
+      Object[] constants = type.getEnumConstants();
+      int[] sinces = new int[constants.length];
+      try {
+        for (int i = 0; i < sinces.length; i++) {
+          sinces[i] = since(type.getField(((Enum<?>) constants[i]).name()));
+        }
+      } catch (NoSuchFieldException e) {
+        throw new LinkageError("cannot lay out " + type, e);
+      }
+      return new EnumLayout(constants, sinces, level);
+    }
+
+    private int ordinalOf(Object value) {
+      int ordinal = ((Enum<?>) value).ordinal();
+      if (sinces[ordinal] > level) {
+        throw new LevelException(value.toString(), sinces[ordinal], level);
+      }
+      return ordinal;
+    }
+
     @Override
     public int size(Object value) {
+      ordinalOf(value);
       return 1;
     }
 
     @Override
     public void write(ByteBuf out, Object value, Splicer splicer) {
-      out.writeByte(((Enum<?>) value).ordinal());
+      out.writeByte(ordinalOf(value));
     }
 
     @Override
     public Object read(ByteBuf in) {
-      return constants[in.readByte()];
+      int ordinal = in.readByte();
+      if (sinces[ordinal] > level) {
+        throw new MalformedException("level " + level + " has no " + constants[ordinal]);
+      }
+      return constants[ordinal];
     }
   }
 
@@ -314,8 +367,10 @@ final class Layouts {
 
     private final IdentityHashMap<Class<?>, Case> byClass = new IdentityHashMap<>();
     private final Layout[] byTag = new Layout[128];
+    private final Layouts atLevel;
 
-    SealedLayout(Class<?> type) {
+    SealedLayout(Class<?> type, Layouts atLevel) {
+      this.atLevel = atLevel;
       addCases(type);
     }
 
@@ -324,21 +379,26 @@ final class Layouts {
         if (permitted.isSealed()) {
           addCases(permitted);
           continue;
-        } else if (byClass.containsKey(permitted)) {
-          // It implements two of the interfaces.
+        } else if (byClass.containsKey(permitted) || since(permitted) > atLevel.level) {
+          // It implements two of the interfaces, or is of a later level.
           continue;
         }
         int tag = Objects.requireNonNull(permitted.getAnnotation(Tag.class)).value();
         if (byTag[tag] != null) {
           throw new IllegalStateException("two records of " + type + " have tag " + tag);
         }
-        byTag[tag] = of(permitted);
+        byTag[tag] = atLevel.of(permitted);
         byClass.put(permitted, new Case(tag, byTag[tag]));
       }
     }
 
     private Case caseOf(Object value) {
-      return Objects.requireNonNull(byClass.get(value.getClass()));
+      Class<?> type = value.getClass();
+      Case match = byClass.get(type);
+      if (match == null) {
+        throw new LevelException(type.getSimpleName(), since(type), atLevel.level);
+      }
+      return match;
     }
 
     @Override
@@ -359,6 +419,11 @@ final class Layouts {
         throw new MalformedException("unknown message tag " + tag);
       }
       return byTag[tag].read(in);
+    }
+
+    @Override
+    public Object blank() {
+      throw new IllegalStateException("a sealed interface has no blank value: use an Optional");
     }
   }
 }

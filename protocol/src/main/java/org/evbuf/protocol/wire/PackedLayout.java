@@ -34,6 +34,11 @@ record PackedLayout<T>(Layout plain, Packer<T> packer) implements Layout {
   }
 
   @Override
+  public Object blank() {
+    return List.of();
+  }
+
+  @Override
   public Object read(ByteBuf in) {
     if (in.getInt(in.readerIndex()) >= 0) {
       return plain.read(in);

@@ -20,7 +20,7 @@ final class RecordLayout implements Layout {
   /** The components whose sizes are not in {@link #fixedBytes}. */
   private final int[] varying;
 
-  RecordLayout(Class<?> type) {
+  RecordLayout(Class<?> type, Layouts atLevel) {
     RecordComponent[] components = type.getRecordComponents();
     fields = new Field[components.length];
     layouts = new Layout[components.length];
@@ -29,11 +29,12 @@ final class RecordLayout implements Layout {
       for (int i = 0; i < components.length; i++) {
         fields[i] = type.getDeclaredField(components[i].getName());
         fields[i].setAccessible(true);
-        Layout plain = Layouts.of(components[i].getGenericType());
-        layouts[i] = UsualLayout.around(PackedLayout.around(plain, components[i]), components[i]);
-        types[i] = components[i].getType();
+        layouts[i] = atLevel.of(components[i]);
+        types[i] = layouts[i] instanceof AbsentLayout ? Object.class : components[i].getType();
       }
-      constructor = type.getDeclaredConstructor(types);
+      constructor =
+          type.getDeclaredConstructor(
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot lay out " + type, e);
@@ -106,6 +107,15 @@ final class RecordLayout implements Layout {
         components[i] = layouts[i].read(in);
       }
     }
+    return make(components);
+  }
+
+  @Override
+  public Object blank() {
+    return make(Arrays.stream(layouts).map(Layout::blank).toArray());
+  }
+
+  private Object make(Object[] components) {
     try {
       return constructor.newInstance(components);
     } catch (InvocationTargetException e) {

@@ -29,6 +29,9 @@ final class Endpoint implements Link.Listener, AutoCloseable {
   final Transport transport;
   volatile BiConsumer<Link, byte[]> onFrame = (link, bytes) -> frames.add(new Frame(link, bytes));
 
+  /** If set, it takes the frames in place of {@link #onFrame}. */
+  volatile Consumer<ByteBuf> onRawFrame;
+
   volatile Consumer<Link> onReadable = Endpoint::readAll;
 
   private final EventLoopGroup loops;
@@ -107,7 +110,11 @@ final class Endpoint implements Link.Listener, AutoCloseable {
 
   @Override
   public void onFrame(Link link, ByteBuf frame) {
-    onFrame.accept(link, BYTES.decode(frame));
+    if (onRawFrame != null) {
+      onRawFrame.accept(frame);
+    } else {
+      onFrame.accept(link, BYTES.decode(frame));
+    }
   }
 
   @Override

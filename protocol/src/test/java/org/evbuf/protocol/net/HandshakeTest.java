@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.protocol.wire.Release;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,34 +68,9 @@ class HandshakeTest {
   void aDiallerWithCredentialsRefusesToSkipTheProof() {
     Party dialler = new Party(worker);
     dialler.handshake.greet();
-    byte[] welcome = Handshake.CODEC.encode(new Handshake.Welcome());
+    byte[] welcome =
+        Handshake.CODEC.encode(new Handshake.Welcome(Release.OWN, Release.OWN, Optional.empty()));
     assertThatThrownBy(() -> dialler.receive(welcome)).isInstanceOf(MalformedException.class);
-  }
-
-  @Test
-  void anotherVersionIsToldWhy() {
-    Party acceptor = new Party(node);
-    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 99, new byte[3])));
-    assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
-        .isEqualTo(
-            new Handshake.Refusal(
-                "the node speaks protocol version 16 to clients and 18 to nodes, not 99"
-                    + "; the node is in no cluster"));
-  }
-
-  @Test
-  void aNodeThatSpeaksTheClientsVersionIsRefused() {
-    assertThat(greetedAsAClient(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("17 to nodes, not 15");
-  }
-
-  private static Party greetedAsAClient(Role role) {
-    byte[] introduction =
-        Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
-    Party acceptor = new Party(Credentials.none(Role.NODE));
-    acceptor.receive(
-        Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 15, introduction)));
-    return acceptor;
   }
 
   @Test

@@ -4,13 +4,17 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.wire.Release;
 
 /** One end of a handshake, with a record of its effects in place of a socket. */
 final class Party implements Handshake.Effects {
   final Handshake handshake;
   final List<byte[]> sent = new ArrayList<>();
   Role opened;
+  int level;
   String denial;
+  Link.Ending ending;
+  String turnedAway;
   boolean underTls;
   long clusterId;
 
@@ -20,12 +24,16 @@ final class Party implements Handshake.Effects {
   private final Credentials credentials;
 
   Party(Credentials credentials) {
+    this(credentials, Release.OWN);
+  }
+
+  Party(Credentials credentials, Release release) {
     this.credentials = credentials;
-    handshake = new Handshake(credentials, this);
+    handshake = new Handshake(credentials, release, this);
   }
 
   boolean done() {
-    return opened != null || denial != null;
+    return opened != null || denial != null || turnedAway != null;
   }
 
   byte[] lastSent() {
@@ -84,12 +92,19 @@ final class Party implements Handshake.Effects {
   }
 
   @Override
-  public void open(Role role) {
+  public void open(Role role, int level) {
     opened = role;
+    this.level = level;
+  }
+
+  @Override
+  public void openToTurnAway(String mismatch) {
+    turnedAway = mismatch;
   }
 
   @Override
   public void fail(Link.Ending ending, String reason) {
+    this.ending = ending;
     denial = reason;
   }
 }

@@ -169,7 +169,7 @@ public final class PeerLinks implements Link.Listener {
     route.redialAtMs = ending == Link.Ending.BROKEN ? 0 : clockMs.getAsLong() + REDIAL_MS;
     if (ending == Link.Ending.BROKEN && !key.bulk) {
       broken.add(key.address);
-    } else if (ending == Link.Ending.DENIED && !route.denied) {
+    } else if (ending.isRefusal() && !route.denied) {
       route.denied = true;
       LOG.warn("{} and this node refuse each other: {}", key.address, reason);
     }

@@ -89,6 +89,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private boolean foreign;
   private boolean denies;
   private @Nullable String lastDenial;
+  private boolean mismatched;
   private String trouble = "it doesn't answer";
   private long silenceLimitMs = MIN_SILENCE_LIMIT_MS;
   private long redialMs = MIN_REDIAL_MS;
@@ -238,9 +239,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return foreign;
   }
 
-  /** Whether its last link ended with its refusing the client's credentials or version. */
+  /** Whether its last link ended with its refusing the client's credentials or release. */
   boolean denies() {
     return denies;
+  }
+
+  /** Whether its last denial was of the release. An upgrade cures that, so it is never final. */
+  boolean mismatched() {
+    return mismatched;
   }
 
   /**
@@ -568,12 +574,16 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     disconnect();
     if (wasLinked) {
       seedCheck.onLinkLost(this);
-    } else if (ending != Link.Ending.DENIED) {
+    } else if (!ending.isRefusal()) {
       detour.onTrouble(context.nowMs());
     }
-    denies = ending == Link.Ending.DENIED;
-    lastDenial = denies ? reason : lastDenial;
-    Link.Ending told = denies && !standing.denied() ? Link.Ending.UNREACHABLE : ending;
+    denies = ending.isRefusal();
+    if (denies) {
+      lastDenial = reason;
+      mismatched = ending == Link.Ending.MISMATCHED;
+    }
+    Link.Ending told =
+        denies && (mismatched || !standing.denied()) ? Link.Ending.UNREACHABLE : ending;
     backOff(told, reason);
     losePending(told, reason);
     onChange.run();

@@ -261,8 +261,13 @@ final class SeedCheck implements DeadlineTimer.Task {
       endRound(askedMs + validMs);
     } else if (Standing.most(seeds, this::hasLeft)) {
       String why = "most seeds refuse this client, and don't name its cluster as theirs";
-      String first = seeds.stream().filter(this::hasLeft).findFirst().orElseThrow().lastEnding();
-      denial = new Reply.Refused(Answer.DENIED, why + " (" + first + ")");
+      List<NodeConnection> left = seeds.stream().filter(this::hasLeft).toList();
+      NodeConnection named =
+          left.stream().filter(NodeConnection::mismatched).findFirst().orElse(left.get(0));
+      denial =
+          new Reply.Refused(
+              named.mismatched() ? Answer.NO_MAJORITY : Answer.DENIED,
+              why + " (" + named.lastEnding() + ")");
       endRound(context.nowMs() + DENIAL_MS);
     }
   }

@@ -45,14 +45,15 @@ final class Standing {
   }
 
   /**
-   * Whether most seeds, or most nodes of the map, deny the client, and no other answers. It asks
-   * those of which it isn't sure, so a later call knows more.
+   * Whether most seeds, or most nodes of the map, deny its credentials, and no other answers. It
+   * asks those of which it isn't sure, so a later call knows more.
    */
   boolean denied() {
     List<NodeConnection> seeds = connections.seeds();
     List<NodeConnection> nodes = nodes();
     seeds.stream().filter(seed -> !seed.denies()).forEach(NodeConnection::probe);
-    if (!most(seeds, NodeConnection::denies) && !most(nodes, NodeConnection::denies)) {
+    Predicate<NodeConnection> forGood = node -> node.denies() && !node.mismatched();
+    if (!most(seeds, forGood) && !most(nodes, forGood)) {
       return false;
     }
     List<NodeConnection> others =

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowPut;
+import org.evbuf.protocol.net.Link;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +73,37 @@ class PutRefusalTest extends PutFixture {
     cluster.nodes.forEach(FakeNode::breakLinks);
     assertThat(loop.await(result).answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(loop.await(put()).answer()).isEqualTo(Answer.DENIED);
+  }
+
+  @Test
+  void aPutWaitsForNodesOfAnotherReleaseToBeUpgraded() {
+    useAnotherRelease(true);
+    CompletableFuture<PutResult> result = put();
+    loop.pass(1_000);
+    assertThat(result).isNotDone();
+    useAnotherRelease(false);
+    assertThat(loop.await(result).answer()).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void aPutThatOutwaitsNodesOfAnotherReleaseSaysWhyAndIsCounted() {
+    useAnotherRelease(true);
+    PutResult result = loop.await(put());
+    assertThat(result.answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(result.message()).contains("MISMATCHED");
+    loop.pass(60_000);
+    useAnotherRelease(false);
+    loop.pass(60_000);
+    assertThat(cluster.received(Request.ReportRefusals.class)).isNotEmpty();
+  }
+
+  private void useAnotherRelease(boolean another) {
+    for (FakeNode node : cluster.nodes) {
+      node.denies = another;
+      node.refusal = Link.Ending.MISMATCHED;
+      node.breakLinks();
+    }
+    loop.pass(10);
   }
 
   @Test

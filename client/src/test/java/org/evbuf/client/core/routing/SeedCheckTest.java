@@ -26,6 +26,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Denials;
+import org.evbuf.protocol.net.Link;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -373,6 +374,15 @@ class SeedCheckTest {
     cluster.nodes.forEach(node -> node.denies = false);
     cluster.loop.pass(1_000);
     assertThat(put(client)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void seedsOfAnotherReleaseAndClusterStopPutsButNotForGood() {
+    EvbufClient client = pausedReadout(3);
+    cluster.nodes.forEach(node -> node.refusal = Link.Ending.MISMATCHED);
+    replaceCredentials(3, Links.RESET_WHEN_USED);
+    assertThat(put(client)).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(cluster.received(Request.Put.class)).hasSize(1);
   }
 
   @Test

@@ -1,0 +1,54 @@
+package org.evbuf.protocol.wire;
+
+import java.util.OptionalInt;
+import java.util.ResourceBundle;
+
+/**
+ * A release of evbuf, and the levels that it speaks. A level is one set of layouts, for the wire
+ * and the disk, and of rules for applying entries. All releases read this record, so it is fixed.
+ */
+public record Release(String name, int lowestLevel, int highestLevel) {
+  /** Levels go on from the disk formats, of which 13 was the last. */
+  public static final int FIRST_LEVEL = 14;
+
+  /** This program's. A release speaks the level that it brings, and the one before. */
+  public static final Release OWN = new Release(ownName(), FIRST_LEVEL, 14);
+
+  /** Those that had versions of the protocol in place of levels. */
+  public static final Release BEFORE_LEVELS = new Release("0.16.0 or earlier", 0, 0);
+
+  /** A name may come from a stranger, and ends up in logs. */
+  public Release {
+    if (name.length() > 40 || !name.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+      throw new IllegalArgumentException("that is no name of a release");
+    }
+    if (lowestLevel > highestLevel) {
+      throw new IllegalArgumentException("no levels from " + lowestLevel + " to " + highestLevel);
+    }
+  }
+
+  private static String ownName() {
+    return ResourceBundle.getBundle("org.evbuf.protocol.wire.release").getString("name");
+  }
+
+  public boolean speaks(int level) {
+    return level >= lowestLevel && level <= highestLevel;
+  }
+
+  /** The highest level that both speak. */
+  public OptionalInt levelWith(Release other) {
+    int level = Math.min(highestLevel, other.highestLevel);
+    return speaks(level) && other.speaks(level) ? OptionalInt.of(level) : OptionalInt.empty();
+  }
+
+  /** Such as "0.18.0 (levels 14 to 15)". */
+  @Override
+  public String toString() {
+    if (highestLevel < FIRST_LEVEL) {
+      return name;
+    }
+    return lowestLevel == highestLevel
+        ? "%s (level %d)".formatted(name, highestLevel)
+        : "%s (levels %d to %d)".formatted(name, lowestLevel, highestLevel);
+  }
+}
