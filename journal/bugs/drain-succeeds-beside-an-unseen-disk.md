@@ -1,10 +1,6 @@
 # `node drain` exits with 0 for a stopped or lost node whose folder has the only copies of events
 
-Status: open
-
-Harm: misleading
-
-Meanwhile: Dump a node that missed a salvage, or that the status names for another history, before you empty its folder. The drain's answer names each disk that it hasn't seen.
+Status: fixed
 
 **Found by** the operator's tester, by reading, and shown by the tester of suspected losses, both models.
 
@@ -12,8 +8,10 @@ Meanwhile: Dump a node that missed a salvage, or that the status names for anoth
 
 **Cause.** Only a running node can say what its disk has. [The drain fails](drain-calls-a-shut-out-node-empty.md) for a silent one only after a salvage, and only until it is declared lost.
 
-**What was done.** The answer no longer calls such a disk empty. A script that goes by the exit code is still misled.
+**Fix.** The command fails for every named address that doesn't report, lost or not, unless `--accept-unseen` names it. That replaces the rule for salvaged clusters, and the exception for lost nodes. The replicas move regardless. With `--json`, the answer lists those disks as `unseen`, whether it fails or not.
 
-**What was weighed.** Failing for every silent node would fail the plain drain of a dead one. Failing for a lost one would fail each later drain of its server, for good. The map would have to note which disks are owed a dump, as it does for nodes that are shut out.
+**What was weighed.** At first the answer only named the disk, which left scripts misled. A note in the map of the disks that are owed a dump would spare the plain drain of a dead node, but would miss a node with another history that never returned.
 
-**Test.** `DrainCommandTest.aDrainFailsBesideAStoppedNodeThatMayHaveAnotherHistory` is expected to fail.
+**Cost.** Each drain of a server with a stopped or lost node needs the option. For one that is stopped and not lost, the command first waits 15 s for a report.
+
+**Tests.** `DrainCommandTest.aDrainFailsBesideAStoppedNodeThatMayHaveAnotherHistory`, the test after it, and `NodeCommandsTest.aDrainOfAStoppedNodeNamesItsDiskAndFailsUntilThatIsAccepted`.

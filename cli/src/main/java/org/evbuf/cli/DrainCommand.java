@@ -1,5 +1,6 @@
 package org.evbuf.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.SalvageState;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +41,22 @@ final class DrainCommand extends ClientCommand {
   @Option(names = "--no-wait", description = "Start the move, and return at once.")
   boolean noWait;
 
-  record Drained(String node, boolean draining, long replicas) {}
+  @Option(
+      names = "--accept-unseen",
+      paramLabel = "NODE",
+      description = "Succeed though this node doesn't report, as its folder is dumped or gone.")
+  List<String> acceptedWords = List.of();
+
+  /**
+   * @param unseen the addresses of the nodes that hold no replica, but didn't say so themselves
+   * @param message why the command has failed
+   */
+  record Drained(
+      String node,
+      boolean draining,
+      long replicas,
+      List<String> unseen,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message) {}
 
   @Override
   int run(EvbufClient client) throws InterruptedException {
@@ -50,6 +67,7 @@ final class DrainCommand extends ClientCommand {
     ClusterMap map = admin.map().join();
     Set<Long> ids = identities(map);
     Set<String> addresses = addresses(map);
+    Set<String> accepted = accepted(map);
 
     if (undo) {
       // Each name stands for the last drain of its own nodes.
@@ -66,14 +84,17 @@ final class DrainCommand extends ClientCommand {
     } else if (!undo && left == 0) {
       left = replicasLeft(admin.status().join(), ids);
     }
-    String caveat =
-        !undo && left == 0 ? requireNoUndrainedDisk(admin, ids, addresses).caveat() : "";
     String are = names().size() == 1 ? " is" : " are";
-    String text =
-        undo
-            ? " may hold replicas again"
-            : left == 0 ? are + " empty, and can be stopped" + caveat : are + " draining";
-    output.print(name() + text, new Drained(name(), !undo, left));
+    if (undo || left > 0) {
+      String text = undo ? " may hold replicas again" : are + " draining";
+      output.print(name() + text, new Drained(name(), !undo, left, List.of(), null));
+      return Exit.OK;
+    }
+    UndrainedDisks disks = awaitReports(admin, addresses, accepted);
+    requireEmpty(disks, ids);
+    output.print(
+        name() + are + " empty, and can be stopped" + disks.caveat(),
+        new Drained(name(), true, 0, disks.unseen(), null));
     return Exit.OK;
   }
 
@@ -96,17 +117,30 @@ final class DrainCommand extends ClientCommand {
         map.nodes().stream()
             .filter(node -> zones.contains(node.zone()))
             .map(ClusterMap.Node::address);
+    return Stream.concat(inZones, addressesOf(map, NodeNames.of(words)))
+        .collect(Collectors.toSet());
+  }
+
+  private Set<String> accepted(ClusterMap map) {
+    List<String> names = NodeNames.of(acceptedWords);
+    for (String name : names) {
+      if (addressesOf(map, List.of(name)).noneMatch(addresses(map)::contains)) {
+        throw new IllegalArgumentException(
+            "--accept-unseen names " + name + ", which is none of the nodes to drain");
+      }
+    }
+    return addressesOf(map, names).collect(Collectors.toSet());
+  }
+
+  private static Stream<String> addressesOf(ClusterMap map, List<String> names) {
     Servers servers = new Servers(map);
-    List<String> names = NodeNames.of(words);
-    Stream<String> named =
-        map.nodes().stream()
-            .filter(
-                node ->
-                    names.contains(servers.at(node.address()))
-                        || names.contains(node.address())
-                        || names.contains(Values.id(node.id())))
-            .map(ClusterMap.Node::address);
-    return Stream.concat(inZones, named).collect(Collectors.toSet());
+    return map.nodes().stream()
+        .filter(
+            node ->
+                names.contains(servers.at(node.address()))
+                    || names.contains(node.address())
+                    || names.contains(Values.id(node.id())))
+        .map(ClusterMap.Node::address);
   }
 
   private Stream<List<ClusterMap.Node>> byName(ClusterMap map) {
@@ -155,16 +189,27 @@ final class DrainCommand extends ClientCommand {
             .formatted(Values.count(shown, "replica"), name()));
   }
 
-  private static UndrainedDisks requireNoUndrainedDisk(
-      Admin admin, Set<Long> ids, Set<String> addresses) throws InterruptedException {
-    UndrainedDisks disks = new UndrainedDisks(admin.status().join(), addresses);
-    for (long waitedMs = 0; disks.awaitReports() && waitedMs < PATIENCE_MS; waitedMs += POLL_MS) {
+  private static UndrainedDisks awaitReports(
+      Admin admin, Set<String> addresses, Set<String> accepted) throws InterruptedException {
+    for (long waitedMs = 0; ; waitedMs += POLL_MS) {
+      UndrainedDisks disks = new UndrainedDisks(admin.status().join(), addresses, accepted);
+      if (!disks.awaitReports() || waitedMs >= PATIENCE_MS) {
+        return disks;
+      }
       Thread.sleep(POLL_MS);
-      disks = new UndrainedDisks(admin.status().join(), addresses);
     }
-    requireNothingSetAside(up(disks.status()), ids);
-    disks.requireNone();
-    return disks;
+  }
+
+  private void requireEmpty(UndrainedDisks disks, Set<Long> ids) {
+    try {
+      requireNothingSetAside(up(disks.status()), ids);
+      disks.requireNone();
+    } catch (Failure failure) {
+      if (output.json) {
+        output.print("", new Drained(name(), true, 0, disks.unseen(), failure.getMessage()));
+      }
+      throw failure;
+    }
   }
 
   static void requireNothingSetAside(List<NodeReport> reports, Set<Long> ids) {

@@ -15,7 +15,6 @@ import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DrainCommandTest {
   private static final ClusterMap.Node FIRST = new ClusterMap.Node(1, "b:1", "d", false);
@@ -57,7 +56,9 @@ class DrainCommandTest {
     DrainCommand drain = new DrainCommand();
     drain.words = name.equals("zone") ? List.of() : List.of(name);
     drain.zones = name.equals("zone") ? List.of("d") : List.of();
-    var disks = new UndrainedDisks(new ClusterStatus(map, 1, List.of()), drain.addresses(map));
+    var disks =
+        new UndrainedDisks(
+            new ClusterStatus(map, 1, List.of()), drain.addresses(map), Set.of("b:1", "b:2"));
 
     assertThatThrownBy(disks::requireNone).hasMessageContaining("don't empty b:2:");
   }
@@ -67,39 +68,32 @@ class DrainCommandTest {
     var kept = new Unheard("b:2", ClusterStatus.Cause.UNTRUSTED, SalvageState.DISK_KEPT);
     var status = new ClusterStatus(mapOf(List.of(), FIRST, SECOND), 1, List.of(), List.of(kept));
 
-    assertThatThrownBy(new UndrainedDisks(status, Set.of("b:2"))::requireNone)
+    assertThatThrownBy(new UndrainedDisks(status, Set.of("b:2"), Set.of("b:2"))::requireNone)
         .hasMessageContaining("don't empty b:2:");
-    assertThatNoException().isThrownBy(new UndrainedDisks(status, Set.of("b:1"))::requireNone);
+    assertThatNoException()
+        .isThrownBy(new UndrainedDisks(status, Set.of("b:1"), Set.of("b:1"))::requireNone);
   }
 
   @Test
-  void norOneThatIsSilentAfterASalvageUntilItIsDeclaredLost() {
-    ClusterMap.Group salvaged =
-        LossesTest.mapOf(1).groups().get(0).withHeir(new ClusterMap.Heir(1, 65));
-    ClusterMap map = mapOf(List.of(salvaged), FIRST.declaredLost(), SECOND);
-    var disks = new UndrainedDisks(new ClusterStatus(map, 1, List.of()), Set.of("b:1", "b:2"));
-
-    assertThatThrownBy(disks::requireNone).hasMessageContaining("don't empty b:2:");
-  }
-
-  @Test
-  void theWordEmptyLeavesOutEveryDiskThatDoesNotReport() {
-    var status = new ClusterStatus(mapOf(List.of(), FIRST.declaredLost(), SECOND), 1, List.of());
-
-    assertThat(new UndrainedDisks(status, Set.of("b:1", "b:2")).caveat())
-        .contains("leaves out the disk of b:1, b:2,");
-    assertThat(new UndrainedDisks(status, Set.of()).caveat()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/drain-succeeds-beside-an-unseen-disk.md",
-      withExceptions = AssertionError.class)
   void aDrainFailsBesideAStoppedNodeThatMayHaveAnotherHistory() {
     var status = new ClusterStatus(mapOf(List.of(), FIRST, SECOND), 1, List.of());
 
-    assertThatThrownBy(new UndrainedDisks(status, Set.of("b:2"))::requireNone)
+    assertThatThrownBy(new UndrainedDisks(status, Set.of("b:2"), Set.of())::requireNone)
         .hasMessageContaining("don't empty b:2:");
+  }
+
+  @Test
+  void andBesideALostOneUntilEachIsAccepted() {
+    var status = new ClusterStatus(mapOf(List.of(), FIRST.declaredLost(), SECOND), 1, List.of());
+    Set<String> both = Set.of("b:1", "b:2");
+    var oneAccepted = new UndrainedDisks(status, both, Set.of("b:2"));
+    var accepted = new UndrainedDisks(status, both, both);
+
+    assertThatThrownBy(oneAccepted::requireNone)
+        .hasMessageContainingAll("don't empty b:1:", "--accept-unseen b:1`");
+    assertThat(oneAccepted.awaitReports()).isFalse();
+    assertThatNoException().isThrownBy(accepted::requireNone);
+    assertThat(accepted.caveat()).contains("leaves out the disk of b:1, b:2,");
   }
 
   private static ClusterMap mapOf(List<ClusterMap.Group> groups, ClusterMap.Node... nodes) {

@@ -261,6 +261,27 @@ class NodeCommandsTest {
   }
 
   @Test
+  void aDrainOfAStoppedNodeNamesItsDiskAndFailsUntilThatIsAccepted() throws IOException {
+    form(4);
+    assertThat(evbuf("node drain " + address(3), 0)).isEqualTo(Exit.OK);
+    nodes.get(3).close();
+    assertThat(evbuf("node declare-lost --yes " + address(3), 0)).isEqualTo(Exit.OK);
+    String drain = "node drain %s --json --connect %s".formatted(address(3), address(0));
+    String unseen = "\"unseen\":[\"%s\"]".formatted(address(3));
+
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(Printed.by(drain, "")).contains(unseen));
+    assertThat(Printed.by(drain, "")).contains(unseen, "don't empty").endsWith("exit 1");
+    assertThat(Printed.by(drain + " --accept-unseen " + address(2), ""))
+        .contains("none of the nodes to drain")
+        .endsWith("exit 2");
+    assertThat(Printed.by(drain + " --accept-unseen " + address(3), ""))
+        .contains(unseen)
+        .endsWith("exit 0");
+  }
+
+  @Test
   void nodesMayBeRestartedInTurnBesideAnUnreadableFragment() throws IOException {
     form(3);
     try (EvbufClient client = EvbufClient.connect(address(0))) {
