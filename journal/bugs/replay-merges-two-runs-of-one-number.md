@@ -1,10 +1,6 @@
 # A replay builds events from two different runs that had the same number
 
-Status: open
-
-Harm: wrong answer
-
-Meanwhile: Never use a run's number again, even after a salvage or a new cluster has forgotten it. If you have, dump the disks from before and after into separate folders, and replay each into a run of its own.
+Status: fixed
 
 **Found by** the tester of suspected losses, a model.
 
@@ -12,9 +8,6 @@ Meanwhile: Never use a run's number again, even after a salvage or a new cluster
 
 **Cause.** A run has no identity but its number: not in the map, in a group's state, or in a file.
 
-**What was weighed, and not built.**
+**Fix.** Each run gets [a random identity](../run-identity.md) as it opens, which its groups, claims, files and manifests carry. A replay refuses a mix, within one command and across several. The manual's reader had the same fault, and dropped one run's event as a repeat of the other's. [Earlier runs](old-runs-have-no-identity.md) have no identity.
 
-- Files could name their cluster and its lineage. The cluster would tell a new one apart, but a salvage keeps it. The lineage would keep apart the dumps of one run from before and after a salvage, which must merge.
-- The right fix gives each run a random identity as it opens, in its record and its groups' state, and writes that into every file. A replay then refuses a mix. That changes the disk format and both protocols.
-
-**Test.** `DumpTest.aReplayRefusesTwoRunsOfOneNumber` is expected to fail.
+**Tests.** `DumpTest.aReplayRefusesTwoRunsOfOneNumber`, `ReplayTest.twoRunsOfOneNumberMixNeitherInOneReplayNorInTwo`, `ManifestTest.eachRunOfOneNumberGetsItsOwn` and `DumpFilesTest.theManualsReaderTakesNoOtherRunsEventForARepeat`.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
+import org.evbuf.protocol.Provenance;
 
 /** Reads a file of {@link Hdf5Layout}, also after HDF5's tools have compressed it. */
 final class ArchiveFile implements AutoCloseable {
@@ -24,6 +25,7 @@ final class ArchiveFile implements AutoCloseable {
 
   final Path path;
   final long run;
+  final long runIdentity;
   final int events;
   final int subdetectors;
 
@@ -42,6 +44,11 @@ final class ArchiveFile implements AutoCloseable {
       throw new IOException(path + " was written by a later version of evbuf");
     }
     run = attribute("run");
+    Attribute identity = file.getAttribute(Hdf5Layout.RUN_IDENTITY);
+    runIdentity =
+        identity == null
+            ? Provenance.NO_IDENTITY
+            : Provenance.identityNamed((String) identity.getData());
     events = dataset("state").getDimensions()[0];
     subdetectors = dataset("state").getDimensions()[1];
     data = new DatasetWindow(dataset("data"));
@@ -114,7 +121,8 @@ final class ArchiveFile implements AutoCloseable {
     try (ArchiveFile file = open(path, FileChannelFromSeekableByteChannel::new)) {
       file.checkTables(file.file.getChildren().keySet());
       file.checkValues();
-      return new Batch.Key(file.run, (String) file.file.getAttribute("stream").getData());
+      return new Batch.Key(
+          file.run, file.runIdentity, (String) file.file.getAttribute("stream").getData());
     } catch (RuntimeException e) {
       throw new IOException(path + " is unfinished or damaged", e);
     }

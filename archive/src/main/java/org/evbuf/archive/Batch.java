@@ -9,13 +9,17 @@ import org.evbuf.protocol.Runs;
 /** The events of one file, each once and in order. */
 final class Batch {
   /** Which events share a file. */
-  record Key(long run, String stream) {
+  record Key(long run, long runIdentity, String stream) {
+    static Key of(Grant grant, String stream) {
+      return new Key(grant.run(), grant.runIdentity(), stream);
+    }
+
     static List<Key> allOf(Grant grant) {
       List<String> streams =
           grant.streams().isEmpty()
               ? List.of(Runs.nameOfNoStream(grant.quarantined()))
               : grant.streams();
-      return streams.stream().map(stream -> new Key(grant.run(), stream)).toList();
+      return streams.stream().map(stream -> of(grant, stream)).toList();
     }
   }
 

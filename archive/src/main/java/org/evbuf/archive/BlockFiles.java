@@ -129,9 +129,12 @@ final class BlockFiles implements AutoCloseable {
         map = admin.map().join();
       }
       for (BlockNotes.Pending block : pending) {
-        if (isClosed(block, map)) {
+        RunRecord run = map.run(block.run()).orElse(null);
+        if (run != null && isClosed(block, run)) {
           watch.begin("A manifest of run " + block.run(), 0);
-          writeIfFinal(block, FileNote.originOf(map));
+          writeIfFinal(
+              block,
+              new BlockNotes.LedgerOrigin(FileNote.originOf(map), run.provenance().identity()));
         }
       }
     } catch (IOException | RuntimeException | Error failure) {
@@ -141,16 +144,11 @@ final class BlockFiles implements AutoCloseable {
     failed = passFailed;
   }
 
-  private static boolean isClosed(BlockNotes.Pending block, ClusterMap map) {
-    return map.run(block.run())
-        .filter(
-            run ->
-                run.state() != RunRecord.State.OPEN
-                    || run.settings().blocks().isClosed(block.block()))
-        .isPresent();
+  private static boolean isClosed(BlockNotes.Pending block, RunRecord run) {
+    return run.state() != RunRecord.State.OPEN || run.settings().blocks().isClosed(block.block());
   }
 
-  private void writeIfFinal(BlockNotes.Pending block, String ofLedger) {
+  private void writeIfFinal(BlockNotes.Pending block, BlockNotes.LedgerOrigin ofLedger) {
     try {
       Optional<BlockLedger> ledger = ledgerOf(block);
       if (ledger.map(BlockLedger::isFinal).orElse(true)) {

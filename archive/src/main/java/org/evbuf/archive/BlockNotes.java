@@ -2,7 +2,8 @@ package org.evbuf.archive;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,12 +17,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Provenance;
 
 /**
  * The {@link FileNote notes} of the blocks that have no manifest yet, a folder for each. Archivers
@@ -41,6 +44,19 @@ final class BlockNotes {
 
   /** {@code seal} is empty while notes may be added. */
   record Pending(long run, long block, String seal) {}
+
+  /**
+   * Whose a ledger is.
+   *
+   * @param origin see {@link FileNote#originOf}
+   */
+  record LedgerOrigin(String origin, long runIdentity) {
+    /** What ends the name of the file's manifest: nothing if the ledger counts its events. */
+    private String suffixFor(FileNote file) {
+      long its = Provenance.identityNamed(file.runIdentity());
+      return file.isFrom(origin) && its == runIdentity ? "" : "-" + Long.toHexString(its);
+    }
+  }
 
   private final ArchiveFolder folder;
   private final Path all;
@@ -104,10 +120,10 @@ final class BlockNotes {
 
   /**
    * Replaces the notes of a block whose events have all been archived, and returns the manifests'
-   * names: none if another archiver is at it. Files of another origin than the ledger's get one of
-   * their own, without a ledger.
+   * names: none if another archiver is at it. Files of another run or origin than the ledger's get
+   * one of their own, without a ledger.
    */
-  List<Path> turnIntoManifests(Pending notes, Optional<BlockLedger> ledger, String origin)
+  List<Path> turnIntoManifests(Pending notes, Optional<BlockLedger> ledger, LedgerOrigin origin)
       throws IOException {
     Pending sealed = notes;
     if (notes.seal.isEmpty()) {
@@ -138,19 +154,17 @@ final class BlockNotes {
   }
 
   private List<Path> deliver(
-      Pending sealed, List<FileNote> files, Optional<BlockLedger> ledger, String origin)
+      Pending sealed, List<FileNote> files, Optional<BlockLedger> ledger, LedgerOrigin origin)
       throws IOException {
-    Map<Boolean, List<FileNote>> byOwn =
-        files.stream().collect(partitioningBy(file -> file.isFrom(origin)));
+    Map<String, List<FileNote>> bySuffix =
+        files.stream().collect(groupingBy(origin::suffixFor, TreeMap::new, toList()));
     List<Path> names = new ArrayList<>();
-    for (Map.Entry<Boolean, List<FileNote>> part : byOwn.entrySet()) {
-      boolean own = part.getKey();
-      if (!part.getValue().isEmpty()) {
-        names.add(
-            deliver(
-                Manifest.of(sealed.run, sealed.block, ledger.filter(any -> own), part.getValue()),
-                sealed.seal + (own ? "" : "-0")));
-      }
+    for (Map.Entry<String, List<FileNote>> part : bySuffix.entrySet()) {
+      Optional<BlockLedger> own = ledger.filter(any -> part.getKey().isEmpty());
+      names.add(
+          deliver(
+              Manifest.of(sealed.run, sealed.block, own, part.getValue()),
+              sealed.seal + part.getKey()));
     }
     return names;
   }

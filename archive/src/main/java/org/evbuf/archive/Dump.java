@@ -85,8 +85,8 @@ public final class Dump {
 
   private static List<Batch.Key> streamsOf(StoredEvent event) {
     return switch (event.progress()) {
-      case FILLING -> List.of(new Batch.Key(event.grant().run(), "_filling"));
-      case UNFILTERED -> List.of(new Batch.Key(event.grant().run(), "_unfiltered"));
+      case FILLING -> List.of(Batch.Key.of(event.grant(), "_filling"));
+      case UNFILTERED -> List.of(Batch.Key.of(event.grant(), "_unfiltered"));
       case KEPT -> Batch.Key.allOf(event.grant());
     };
   }

@@ -9,7 +9,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Provenance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path within the archive
  * @param origin see {@link #originOf}; notes from before 0.15.0 have none
+ * @param runIdentity as in the file; notes from before 0.17.0 have none
  */
 record FileNote(
     String path,
@@ -24,8 +27,14 @@ record FileNote(
     long bytes,
     String sha256,
     List<Long> events,
-    @Nullable String origin) {
-  /** A run's number means one run only within a cluster, and within a lineage of that. */
+    @Nullable String origin,
+    String runIdentity) {
+  FileNote {
+    runIdentity =
+        Objects.requireNonNullElse(runIdentity, Provenance.nameOf(Provenance.NO_IDENTITY));
+  }
+
+  /** A ledger counts only what its cluster has archived, within one lineage of that. */
   static String originOf(ClusterMap map) {
     return ClusterMap.nameOf(map.clusterId()) + "/" + map.lineage().id();
   }
@@ -49,6 +58,7 @@ record FileNote(
         bytes,
         HexFormat.of().formatHex(digest.digest()),
         batch.events().stream().map(event -> event.grant().event()).toList(),
-        origin);
+        origin,
+        Provenance.nameOf(batch.key().runIdentity()));
   }
 }

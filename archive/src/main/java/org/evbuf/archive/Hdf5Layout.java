@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Provenance;
 
 /**
  * Lays a batch out as HDF5: one row an event, one column a subdetector, and all payloads end to
@@ -34,6 +35,9 @@ final class Hdf5Layout {
 
   /** Files of 0.6.0 and earlier lack this dataset. */
   static final String ROW_CHECKS = "row_crc32";
+
+  /** Files of 0.16.0 and earlier lack this attribute. */
+  static final String RUN_IDENTITY = "run_identity";
 
   private final Hdf5Writer file;
   private final List<? extends Row> events;
@@ -60,6 +64,7 @@ final class Hdf5Layout {
     Hdf5Writer file = new Hdf5Writer(draft);
     file.intAttribute("format_version", FORMAT_VERSION, true);
     file.intAttribute("run", (int) key.run(), false);
+    file.textAttribute(RUN_IDENTITY, Provenance.nameOf(key.runIdentity()));
     file.textAttribute("stream", key.stream());
     Hdf5Layout layout = new Hdf5Layout(file, rows);
     layout.writeFragments(key.stream());

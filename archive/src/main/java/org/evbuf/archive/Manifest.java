@@ -1,5 +1,6 @@
 package org.evbuf.archive;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -15,22 +16,30 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
  * A final block's ledger, and the files of it that one folder got.
  *
+ * @param runIdentity that of all its files; manifests from before 0.17.0 have none
  * @param complete whether the ledger is final and unsalvaged, and these files have all the events
  *     that it counts, in every stream
  * @param ledger as {@link BlockLedger#fields}, or empty if the buffer had forgotten it
  */
 record Manifest(
-    long run, BigInteger block, boolean complete, Map<String, Object> ledger, List<Listed> files) {
+    long run,
+    @JsonProperty("run_identity") @Nullable String runIdentity,
+    BigInteger block,
+    boolean complete,
+    Map<String, Object> ledger,
+    List<Listed> files) {
   static final String FOLDER = "_manifests";
   static final ObjectMapper JSON = new ObjectMapper();
 
   record Listed(String path, String stream, long events, long bytes, String sha256) {}
 
+  /** The notes are of one run, and there is at least one. */
   static Manifest of(long run, long block, Optional<BlockLedger> ledger, List<FileNote> notes) {
     Map<String, Roaring64Bitmap> events = new TreeMap<>();
     for (FileNote note : notes) {
@@ -46,6 +55,7 @@ record Manifest(
             .toList();
     return new Manifest(
         run,
+        notes.get(0).runIdentity(),
         new BigInteger(Long.toUnsignedString(block)),
         ledger
             .filter(known -> known.isFinal() && !known.salvaged())

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -17,6 +20,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RunRecord;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
@@ -81,7 +85,8 @@ public final class Replay {
   /**
    * Waits while the busy signal is up or the buffer is full. The client needs the operator's role.
    *
-   * @param paths files, or folders to search; all must be of one run
+   * @param paths files, or folders to search; all must be of one run, and of the same as in any
+   *     earlier replay into this run
    * @throws EvbufException if the run doesn't suit the files, or a put fails; it is {@code UNKNOWN}
    *     if others may have been saved
    * @throws IOException if a file is damaged, in which case events before it may have been put; or,
@@ -89,10 +94,16 @@ public final class Replay {
    */
   public static Totals into(EvbufClient client, long run, List<Path> paths)
       throws IOException, InterruptedException {
-    ReplaySource source = new ReplaySource(paths);
+    return into(client, run, paths, Optional.empty());
+  }
+
+  /** The same, but with an identity it passes over the files of every run that has another. */
+  public static Totals into(EvbufClient client, long run, List<Path> paths, Optional<Long> identity)
+      throws IOException, InterruptedException {
+    ReplaySource source = new ReplaySource(paths, Volumes.local(), identity);
     Replay replay = new Replay(client, run, source);
-    replay.check(source.files);
     try (source) {
+      replay.begin(source.files);
       for (var slice = source.nextSlice(); !slice.isEmpty(); slice = source.nextSlice()) {
         replay.put(slice);
       }
@@ -153,7 +164,7 @@ public final class Replay {
                 : "");
   }
 
-  private void check(List<ReplaySource.Entry> files) {
+  private void begin(List<ReplaySource.Entry> files) {
     RunRecord record =
         client
             .admin()
@@ -162,9 +173,8 @@ public final class Replay {
             .run(run)
             .filter(found -> found.state() == RunRecord.State.OPEN)
             .orElseThrow(() -> invalid("run " + run + " is not open"));
-    SortedSet<Long> runs = new TreeSet<>();
+    Provenance.Source from = onlyRunOf(files);
     for (ReplaySource.Entry file : files) {
-      runs.add(file.run());
       if (file.subdetectors() != record.settings().subdetectors()) {
         throw invalid(
             "%s has %d subdetectors, and run %d has %d"
@@ -172,15 +182,35 @@ public final class Replay {
                     file.path(), file.subdetectors(), run, record.settings().subdetectors()));
       }
     }
-    if (runs.size() > 1) {
+    if (from.equals(new Provenance.Source(run, record.provenance().identity()))) {
+      throw invalid(
+          "the files are of run " + run + " itself, which takes no event twice: open another");
+    }
+    client.admin().beginReplay(run, from).join();
+  }
+
+  private static Provenance.Source onlyRunOf(List<ReplaySource.Entry> files) {
+    Map<Provenance.Source, Path> sources = new LinkedHashMap<>();
+    files.forEach(file -> sources.putIfAbsent(file.source(), file.path()));
+    SortedSet<Long> runs = new TreeSet<>();
+    sources.keySet().forEach(each -> runs.add(each.run()));
+    if (runs.isEmpty()) {
+      throw invalid("no file is of a run with that identity");
+    } else if (runs.size() > 1) {
       throw invalid(
           "the files are of the runs "
               + runs
               + ", whose event numbers may clash: replay each into a run of its own");
-    } else if (runs.contains(run)) {
+    } else if (sources.size() > 1) {
       throw invalid(
-          "the files are of run " + run + " itself, which takes no event twice: open another");
+          "the files are of %d different runs with one number: %s. Replay each into a run of its own, with --identity"
+              .formatted(
+                  sources.size(),
+                  sources.entrySet().stream()
+                      .map(each -> each.getKey() + ", as in " + each.getValue())
+                      .collect(Collectors.joining("; "))));
     }
+    return files.get(0).source();
   }
 
   private static EvbufException invalid(String reason) {

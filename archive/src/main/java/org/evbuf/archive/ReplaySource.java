@@ -11,9 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.evbuf.protocol.Provenance;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
@@ -28,7 +30,8 @@ final class ReplaySource implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 5;
 
   /** What is known of a file without opening it again. */
-  record Entry(Path path, long run, int subdetectors, long firstEvent, long lastEvent) {}
+  record Entry(
+      Path path, Provenance.Source source, int subdetectors, long firstEvent, long lastEvent) {}
 
   final List<Entry> files = new ArrayList<>();
   private final Roaring64Bitmap events = new Roaring64Bitmap();
@@ -40,16 +43,31 @@ final class ReplaySource implements AutoCloseable {
     this(paths, Volumes.local());
   }
 
-  /** Opens each file once, so that a damaged table shows before anything is put. */
   ReplaySource(List<Path> paths, Volumes volumes) throws IOException {
+    this(paths, volumes, Optional.empty());
+  }
+
+  /**
+   * Opens each file once, so that a damaged table shows before anything is put.
+   *
+   * @param identity that of the only run whose files count, if any
+   */
+  ReplaySource(List<Path> paths, Volumes volumes, Optional<Long> identity) throws IOException {
     for (Path path : filesIn(paths, volumes)) {
       try (ArchiveFile file = ArchiveFile.open(path)) {
+        if (identity.orElse(file.runIdentity) != file.runIdentity) {
+          continue;
+        }
         for (int row = 0; row < file.events; row++) {
           (events.contains(file.event(row)) ? repeated : events).addLong(file.event(row));
         }
         files.add(
             new Entry(
-                path, file.run, file.subdetectors, file.event(0), file.event(file.events - 1)));
+                path,
+                new Provenance.Source(file.run, file.runIdentity),
+                file.subdetectors,
+                file.event(0),
+                file.event(file.events - 1)));
       }
     }
     unsliced = events.getLongIterator();

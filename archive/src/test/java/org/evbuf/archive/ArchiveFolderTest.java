@@ -91,7 +91,7 @@ class ArchiveFolderTest {
                 print(file.attrs["format_version"], file.attrs["run"], file.attrs["stream"].decode())
                 for name in "state", "incomplete", "quarantined", "filter_attempts", "archive_attempt":
                     print(name, file[name][:].tolist())
-                print(list(read_events(folder))[0][3])
+                print(list(read_events(folder))[0][4])
                 """))
         .containsExactly(
             "1 4294967295 _quarantined",
@@ -162,7 +162,7 @@ class ArchiveFolderTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "run-7", "run-7/muons"})
   void aFileWhoseFolderCannotBeSyncedIsRemoved(String level) throws IOException {
-    Batch batch = new Batch(new Batch.Key(7, "muons"), 0);
+    Batch batch = new Batch(Events.key("muons"), 0);
     batch.add(emptyEvent());
     ArchiveFolder folder = new ArchiveFolder(out, failingAt(out.resolve(level)));
     assertThatThrownBy(() -> folder.store(batch))

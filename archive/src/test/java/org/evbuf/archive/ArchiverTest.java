@@ -319,7 +319,7 @@ class ArchiverTest {
             H5py.run(
                 out,
                 """
-    for _, stream, event, streams, result in read_decisions(folder):
+    for _, _, stream, event, streams, result in read_decisions(folder):
         print(stream, event, *streams, result.hex())
     """))
         .containsOnly(

@@ -39,6 +39,7 @@ class BatchWriterTest {
   @TempDir Path out;
   private final FileCounts counts = new FileCounts();
   private final StoredStreams stored = new StoredStreams();
+  private long identity;
 
   @BeforeAll
   static void startCluster(@TempDir Path folder) throws Exception {
@@ -54,7 +55,11 @@ class BatchWriterTest {
 
   @BeforeEach
   void openRun() {
-    client.admin().openRun(++run, RunSettings.of(1)).join();
+    identity = client.admin().openRun(++run, RunSettings.of(1)).join().provenance().identity();
+  }
+
+  private Batch.Key jets() {
+    return new Batch.Key(run, identity, "jets");
   }
 
   private static Optional<Claim> claim(long event, Queue queue) {
@@ -65,7 +70,7 @@ class BatchWriterTest {
     assertThat(client.put(run, event, 0, new byte[] {1}).join().saved()).isTrue();
     claim(event, Queue.READY).orElseThrow().keep(stream).join();
     Claim claim = claim(event, Queue.KEPT).orElseThrow();
-    Batch batch = new Batch(new Batch.Key(run, stream), 0);
+    Batch batch = new Batch(Batch.Key.of(claim.grant(), stream), 0);
     batch.add(new Event(claim, claim.fragments().join()));
     return batch;
   }
@@ -86,9 +91,7 @@ class BatchWriterTest {
         };
     try (BatchWriter writer = writer(sync, 60_000)) {
       writer.write(kept(1, "jets"));
-      await()
-          .atMost(PATIENCE)
-          .until(() -> writer.streamsBehind().anyMatch(new Batch.Key(run, "jets")::equals));
+      await().atMost(PATIENCE).until(() -> writer.streamsBehind().anyMatch(jets()::equals));
       writer.write(kept(2, "muons"));
     }
     assertThat(counts.failing()).isTrue();
@@ -103,7 +106,7 @@ class BatchWriterTest {
     try (writer) {
       writer.write(kept(1, "jets"));
       await().atMost(PATIENCE).until(() -> !writer.hangs() && writer.hung());
-      assertThat(writer.streamsBehind()).containsExactly(new Batch.Key(run, "jets"));
+      assertThat(writer.streamsBehind()).containsExactly(jets());
       writer.write(kept(2, "jets"));
       writer.write(kept(3, "muons"));
       await().atMost(PATIENCE).until(() -> counts.totals().files() == 1);

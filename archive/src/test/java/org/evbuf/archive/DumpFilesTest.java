@@ -33,7 +33,18 @@ class DumpFilesTest {
                 print(*(file[name][:].tolist() for name in ("state", "length", "unconfirmed")))
                 print(*read_events(folder))
                 """))
-        .containsExactly("[[4, 3, 0]] [[5, 0, 5]] [1]", "(7, '_unfiltered', 5, {2: b'value'})");
+        .containsExactly(
+            "[[4, 3, 0]] [[5, 0, 5]] [1]", "(7, 'none', '_unfiltered', 5, {2: b'value'})");
+  }
+
+  @Test
+  void theManualsReaderTakesNoOtherRunsEventForARepeat() throws Exception {
+    H5py.require();
+    for (long identity : new long[] {1, 2, 2}) {
+      new ArchiveFolder(out).store(Events.batch(new Batch.Key(7, identity, "jets")));
+    }
+    assertThat(H5py.run(out, "for row in read_events(folder): print(*row[:4])"))
+        .containsExactlyInAnyOrder("7 0000000000000001 jets 1", "7 0000000000000002 jets 1");
   }
 
   @ParameterizedTest

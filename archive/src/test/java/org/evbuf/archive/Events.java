@@ -13,6 +13,7 @@ import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.StoredEvent;
 import org.evbuf.protocol.StoredEvent.Condition;
 
@@ -57,9 +58,17 @@ final class Events {
     return new Event((Claim) onlyGrant, fragments);
   }
 
+  static Batch.Key key(String stream) {
+    return new Batch.Key(7, Provenance.NO_IDENTITY, stream);
+  }
+
   /** Of event 1 alone. */
   static Batch batch(String stream) {
-    Batch batch = new Batch(new Batch.Key(7, stream), 0);
+    return batch(key(stream));
+  }
+
+  static Batch batch(Batch.Key key) {
+    Batch batch = new Batch(key, 0);
     batch.add(event(whole(1, 1), List.of(new Fragment(1, 0, new byte[1]))));
     return batch;
   }
@@ -111,7 +120,7 @@ final class Events {
   /** The same, with the fragments of only the first {@code present} subdetectors. */
   static Path store(Path out, String stream, LongStream numbers, int subdetectors, int present)
       throws IOException {
-    Batch batch = new Batch(new Batch.Key(7, stream), 0);
+    Batch batch = new Batch(key(stream), 0);
     numbers.forEach(
         number ->
             batch.add(

@@ -53,7 +53,7 @@ class GiantEventTest {
     }
     String script =
         """
-        for _, _, _, fragments in read_events(folder):
+        for *_, fragments in read_events(folder):
             print(sum(value == bytes([n]) * 2**20 for n, value in fragments.items()))
         """;
     assertThat(H5py.run(out.resolve("run-1"), script))

@@ -36,7 +36,7 @@ final class H5py {
     return run(
         folder,
         """
-        for run, stream, event, fragments in read_events(folder):
+        for run, _, stream, event, fragments in read_events(folder):
             for subdetector, value in fragments.items():
                 print(run, stream, event, subdetector, value.hex())
         """);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.EventSpans;
+import org.evbuf.protocol.Provenance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A manifest says no more than is so, and follows its files. */
 class ManifestTest {
+  private static final BlockNotes.LedgerOrigin HERE =
+      new BlockNotes.LedgerOrigin("here", Provenance.NO_IDENTITY);
+
   @TempDir Path out;
   @TempDir Path tape;
 
@@ -34,7 +39,10 @@ class ManifestTest {
   }
 
   private static Path storeWithNote(ArchiveFolder folder) throws IOException {
-    Batch batch = Events.batch("muons");
+    return storeWithNote(folder, Events.batch("muons"));
+  }
+
+  private static Path storeWithNote(ArchiveFolder folder, Batch batch) throws IOException {
     return folder.store(
         batch.key(),
         batch.events(),
@@ -46,13 +54,13 @@ class ManifestTest {
   private static Path writeManifest(ArchiveFolder folder) throws IOException {
     BlockNotes notes = new BlockNotes(folder);
     return folder.resolve(
-        notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), "here").get(0));
+        notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), HERE).get(0));
   }
 
   @Test
   void itIsCompleteOnlyIfItsLedgerIsFinalAndUnsalvaged() {
     List<FileNote> notes =
-        List.of(new FileNote("run-7/muons/1.h5", "muons", 1, "", List.of(1L), null));
+        List.of(new FileNote("run-7/muons/1.h5", "muons", 1, "", List.of(1L), null, "none"));
     assertThat(List.of(ledger(true, false), ledger(true, true), ledger(false, false)))
         .map(ledger -> Manifest.of(7, 0, ledger, notes).complete())
         .containsExactly(true, false, false);
@@ -63,12 +71,36 @@ class ManifestTest {
     ArchiveFolder folder = new ArchiveFolder(out);
     storeWithNote(folder);
     BlockNotes notes = new BlockNotes(folder);
-    List<Path> names = notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), "new");
+    List<Path> names =
+        notes.turnIntoManifests(
+            notes.pending().get(0),
+            ledger(true, false),
+            new BlockNotes.LedgerOrigin("new", Provenance.NO_IDENTITY));
     assertThat(names).hasSize(1);
     Manifest manifest = Manifest.read(folder.resolve(names.get(0)));
     assertThat(manifest.complete()).isFalse();
     assertThat(manifest.ledger()).isEmpty();
     assertThat(manifest.files()).hasSize(1);
+  }
+
+  @Test
+  void eachRunOfOneNumberGetsItsOwn() throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(out);
+    for (long identity = 0; identity < 3; identity++) {
+      storeWithNote(folder, Events.batch(new Batch.Key(7, identity, "muons")));
+    }
+    BlockNotes notes = new BlockNotes(folder);
+    Map<String, Boolean> complete = new HashMap<>();
+    for (Path name :
+        notes.turnIntoManifests(
+            notes.pending().get(0), ledger(true, false), new BlockNotes.LedgerOrigin("here", 1))) {
+      Manifest manifest = Manifest.read(folder.resolve(name));
+      assertThat(manifest.files()).hasSize(1);
+      assertThat(folder.resolve(name)).content().contains("run_identity");
+      complete.put(manifest.runIdentity(), manifest.complete());
+    }
+    assertThat(complete)
+        .isEqualTo(Map.of("none", false, "0000000000000001", true, "0000000000000002", false));
   }
 
   @Test
@@ -85,7 +117,7 @@ class ManifestTest {
     await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(tape.resolve("log")));
 
     BlockNotes notes = new BlockNotes(second);
-    List<Path> names = notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), "here");
+    List<Path> names = notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), HERE);
     Files.createFile(tape.resolve("go"));
 
     assertThat(names).isEmpty();

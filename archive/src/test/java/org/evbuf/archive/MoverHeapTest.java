@@ -22,7 +22,7 @@ class MoverHeapTest {
   void aMoverNeedsNoHeapForAllOfAFilesResults(@TempDir Path kept, @TempDir Path tape)
       throws IOException {
     Optional<Decision> decision = Optional.of(new Decision("muons", new byte[16_000]));
-    Batch batch = new Batch(new Batch.Key(7, "muons"), 0);
+    Batch batch = new Batch(Events.key("muons"), 0);
     for (long event = 0; event < 3_000; event++) {
       batch.add(
           Events.event(

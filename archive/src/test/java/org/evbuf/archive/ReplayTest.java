@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
@@ -23,6 +24,7 @@ import org.evbuf.client.Fragment;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
@@ -73,6 +75,35 @@ class ReplayTest {
     Replay.into(finishing(event -> !order.add(event)), run, List.of(out));
     assertThat(order.lastIndexOf(0L)).isLessThan(order.indexOf(5_001L));
     assertThat(client.admin().ledger(run).join().ready()).isEqualTo(12_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Provenance.NO_IDENTITY, 2})
+  void twoRunsOfOneNumberMixNeitherInOneReplayNorInTwo(long other) throws Exception {
+    ArchiveFolder folder = new ArchiveFolder(out);
+    Path first = folder.store(wholeEvent(1, 5));
+    Path second = folder.store(wholeEvent(other, 6));
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContainingAll(
+            "2 different runs", first.toString(), second.toString(), "identity 0000000000000001");
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out), Optional.of(3L)))
+        .hasMessageContaining("no file is of a run with that identity");
+
+    assertThat(Replay.into(client, run, List.of(out), Optional.of(1L)).events()).isOne();
+    assertThat(Replay.into(client, run, List.of(first)).events()).isOne();
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(second)))
+        .hasMessageStartingWith("INVALID: run %d is a replay of run 7", run);
+    assertThat(client.get(run, 5, 0).join()).isPresent();
+    assertThat(client.get(run, 6, 0).join()).isEmpty();
+  }
+
+  private static Batch wholeEvent(long runIdentity, long event) {
+    Batch batch = new Batch(new Batch.Key(7, runIdentity, "jets"), 0);
+    batch.add(
+        Events.event(
+            Events.whole(event, 2),
+            List.of(new Fragment(event, 0, new byte[1]), new Fragment(event, 1, new byte[1]))));
+    return batch;
   }
 
   @Test
@@ -214,7 +245,7 @@ class ReplayTest {
     for (byte value = 1; value <= 2; value++) {
       ByteBuffer framed = ByteBuffer.allocate(5).order(ByteOrder.LITTLE_ENDIAN).put(value);
       framed.putInt((int) Hdf5Layout.crc32Of(new byte[] {value}));
-      Batch batch = new Batch(new Batch.Key(7, "jets"), 0);
+      Batch batch = new Batch(Events.key("jets"), 0);
       batch.add(
           Events.event(
               Events.whole(3, 2),

@@ -3,9 +3,13 @@ package org.evbuf.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.archive.Replay;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Provenance;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -26,9 +30,17 @@ final class ReplayCommand extends ClientCommand {
       description = "An archiver's files or folders, all of one run.")
   List<Path> paths = List.of();
 
+  @Option(
+      names = "--identity",
+      paramLabel = "ID",
+      description = "Of several runs with one number, take only the files of this one.")
+  @Nullable String identity;
+
   @Override
   int run(EvbufClient client) throws IOException, InterruptedException {
-    Replay.Totals totals = Replay.into(client, run, paths);
+    Replay.Totals totals =
+        Replay.into(
+            client, run, paths, Optional.ofNullable(identity).map(Provenance::identityNamed));
     output.print(
         "replayed %s (%s, %d incomplete) from %s%s"
             .formatted(

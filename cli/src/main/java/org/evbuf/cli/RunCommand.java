@@ -10,6 +10,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.PartialStream;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
@@ -47,13 +48,20 @@ final class RunCommand {
 
   /** A run's record as it is printed. */
   record View(
-      long run, RunRecord.State state, @JsonUnwrapped RunSettings settings, List<Gap> leftOut) {
+      long run,
+      RunRecord.State state,
+      @JsonUnwrapped RunSettings settings,
+      List<Gap> leftOut,
+      String identity,
+      @Nullable Replayed replayOf) {
     static View of(RunRecord record) {
       return new View(
           record.run(),
           record.state(),
           record.settings().withStandIns(record.judges().exist()),
-          record.leftOut().stream().map(Gap::of).toList());
+          record.leftOut().stream().map(Gap::of).toList(),
+          Provenance.nameOf(record.provenance().identity()),
+          record.provenance().replayed().map(Replayed::of).orElse(null));
     }
 
     String text() {
@@ -61,6 +69,10 @@ final class RunCommand {
       text.append(", with ").append(Values.count(settings.subdetectors(), "subdetector"));
       if (settings.eventSpacing() > 1) {
         text.append(" and an event spacing of ").append(settings.eventSpacing());
+      }
+      if (replayOf != null) {
+        text.append(
+            "\nit is a replay of run %d (identity %s)".formatted(replayOf.run, replayOf.identity));
       }
       if (settings.hasShare()) {
         text.append("\nits share of the buffer is ").append(settings.maxFillPercent()).append('%');
@@ -87,6 +99,12 @@ final class RunCommand {
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
       StageCommands.linesOf(settings).forEach(line -> text.append('\n').append(line));
       return text.toString();
+    }
+  }
+
+  record Replayed(long run, String identity) {
+    static Replayed of(Provenance.Source source) {
+      return new Replayed(source.run(), Provenance.nameOf(source.identity()));
     }
   }
 
@@ -429,6 +447,8 @@ final class RunCommand {
       List<GapView> gaps = GapView.of(client.admin().gaps(key.run, 0, -1).join());
       output.print(
           view.text()
+              + "\nits identity is "
+              + view.identity
               + "\n"
               + table
               + "\n"

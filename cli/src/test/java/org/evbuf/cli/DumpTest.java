@@ -16,10 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.Provenance;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -29,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dumps the samples of stored data, and replays them into a cluster. */
 @Tag("slow")
@@ -83,28 +85,37 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/replay-merges-two-runs-of-one-number.md",
-      withExceptions = AssertionError.class)
   void aReplayRefusesTwoRunsOfOneNumber() throws IOException {
-    dumpNewClusterWith(0, 1);
-    dumpNewClusterWith(2);
+    String first = dumpNewClusterWith(0, 1);
+    String second = dumpNewClusterWith(2);
 
-    assertThat(replay()).doesNotEndWith("exit 0");
+    assertThat(replay()).contains("2 different runs", first, second).doesNotEndWith("exit 0");
+    assertThat(replayAgain(" --identity " + first.toUpperCase(Locale.ROOT)))
+        .contains("1 incomplete")
+        .endsWith("exit 0");
+    assertThat(replayAgain(" --identity " + second))
+        .contains("is a replay of run 1")
+        .doesNotEndWith("exit 0");
+    assertThat(replayAgain(" --identity 12")).contains("16 hexadecimal digits").endsWith("exit 2");
+    assertThat(client.get(run, 0, 2).join()).isEmpty();
+    assertThat(Printed.by("run show %d --json --connect %s".formatted(run, cluster.address(0)), ""))
+        .contains("\"replay_of\":{\"run\":1,\"identity\":\"" + first);
   }
 
-  /** Its run 1 has these fragments of event 0. */
-  private void dumpNewClusterWith(int... subdetectors) throws IOException {
+  /** Its run 1 has these fragments of event 0. Returns that run's identity. */
+  private String dumpNewClusterWith(int... subdetectors) throws IOException {
     Path node;
+    RunRecord opened;
     try (LocalCluster other = LocalCluster.start(Files.createTempDirectory(data, "cluster"), 1);
         EvbufClient readout = EvbufClient.connect(other.address(0))) {
-      readout.admin().openRun(1, RunSettings.of(3)).join();
+      opened = readout.admin().openRun(1, RunSettings.of(3)).join();
       for (int subdetector : subdetectors) {
         assertThat(readout.put(1, 0, subdetector, value(0, subdetector)).join().saved()).isTrue();
       }
       node = other.dataFolder(0);
     }
     assertThat(dump(node, "")).endsWith("exit 0");
+    return Provenance.nameOf(opened.provenance().identity());
   }
 
   @Test
@@ -201,8 +212,12 @@ class DumpTest {
 
   private String replay() {
     client.admin().openRun(++run, RunSettings.of(3)).join();
+    return replayAgain("");
+  }
+
+  private String replayAgain(String flags) {
     return Printed.by(
-        "replay %d %s/run-1 --connect %s".formatted(run, out, cluster.address(0)), "");
+        "replay %d %s/run-1 --connect %s%s".formatted(run, out, cluster.address(0), flags), "");
   }
 
   private static void expectValues(LongStream events) {

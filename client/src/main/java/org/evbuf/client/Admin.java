@@ -13,6 +13,7 @@ import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.RunChange;
@@ -109,6 +110,12 @@ public interface Admin {
    * @return how many it marked, over all its sends
    */
   CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent);
+
+  /**
+   * Notes whose files a replay is about to put into an open run. It fails with {@code INVALID} if
+   * an earlier replay has named another run. Repeating it is safe.
+   */
+  CompletableFuture<RunRecord> beginReplay(long run, Provenance.Source source);
 
   /**
    * Marks a filling event incomplete for a replay, which has put every fragment that the event was

@@ -11,6 +11,7 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
@@ -157,7 +158,8 @@ class SalvageFindingsTest {
   private static List<Finding> findingsOfRun(long run) {
     ModelCluster cluster = new ModelCluster(5);
     cluster.forgotten.add(
-        new LoggedRun(3, run, RunSettings.of(1), 5, 2, 1, false, false, 10, Judges.NONE));
+        new LoggedRun(
+            3, run, RunSettings.of(1), 5, 2, 1, false, false, 10, Judges.NONE, Provenance.UNKNOWN));
     return cluster.diagnose().findings();
   }
 

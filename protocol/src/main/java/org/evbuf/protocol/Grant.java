@@ -22,6 +22,7 @@ import java.util.Optional;
  *     being repaired), read them with the token
  * @param rows how many rows of the reply's fragments are this event's
  * @param partial for a kept event that is in a {@link PartialStream}
+ * @param runIdentity tells its run from others of that number; see {@link Provenance}
  */
 public record Grant(
     long run,
@@ -40,7 +41,8 @@ public record Grant(
     long ageMs,
     boolean inline,
     int rows,
-    Optional<Partial> partial) {
+    Optional<Partial> partial,
+    long runIdentity) {
   /**
    * What its files go without.
    *
@@ -49,7 +51,7 @@ public record Grant(
    */
   public record Partial(byte[] freed, List<PartialStream> streams) {}
 
-  /** Of an event that is in no partial stream. */
+  /** Of an event that is in no partial stream, and whose run has no identity. */
   public Grant(
       long run,
       long event,
@@ -84,7 +86,8 @@ public record Grant(
         ageMs,
         inline,
         rows,
-        Optional.empty());
+        Optional.empty(),
+        Provenance.NO_IDENTITY);
   }
 
   /** The subdetectors whose fragments were freed at its keep, as none of its streams needs them. */
@@ -125,6 +128,7 @@ public record Grant(
         ageMs,
         false,
         0,
-        partial);
+        partial,
+        runIdentity);
   }
 }

@@ -16,7 +16,8 @@ public record LoggedRun(
     boolean closed,
     boolean leavesOut,
     long heldEvents,
-    Judges judges) {
+    Judges judges,
+    Provenance provenance) {
 
   /** A report has so many of each replica at most, those with the lowest numbers. */
   public static final int MOST_REPORTED = 16;
@@ -38,7 +39,7 @@ public record LoggedRun(
       return InMap.MISSING;
     }
     int[] groups = map.groupListOf(record);
-    if (!isCutLike(record.settings(), groups.length)
+    if (!isSameRun(record.provenance(), record.settings(), groups.length)
         || groups[slot] != group
         || (judges.exist() && !judges.equals(record.judges()))) {
       return InMap.OTHER_RUN;
@@ -47,15 +48,19 @@ public record LoggedRun(
     boolean same =
         open != closed
             && settings.equals(record.settings())
+            && provenance.equals(record.provenance())
             && leavesOut != record.leftOut().isEmpty();
     boolean ignored = revision > record.revision() || (revision == record.revision() && !same);
     boolean behind = closed ? open || (ignored && heldEvents > 0) : ignored;
     return behind ? InMap.BEHIND : InMap.CURRENT;
   }
 
-  /** Whether it agrees in all that never changes in a run. */
-  public boolean isCutLike(RunSettings other, int otherSlots) {
-    return slots == otherSlots
+  /**
+   * Whether it agrees in all that never changes. Runs without an identity differ only in the rest.
+   */
+  public boolean isSameRun(Provenance its, RunSettings other, int otherSlots) {
+    return provenance.identity() == its.identity()
+        && slots == otherSlots
         && settings.subdetectors() == other.subdetectors()
         && settings.stages().names().equals(other.stages().names())
         && settings.blocks().size() == other.blocks().size()

@@ -601,6 +601,10 @@ public sealed interface Request {
   @Tag(125)
   record CloseBlock(long run, long block) implements RunOrder {}
 
+  /** Names the one run whose files an open run takes. The answer is {@link Reply.Run}. */
+  @Tag(63)
+  record BeginReplay(long run, Provenance.Source source) implements RunOrder {}
+
   /** The group's share of a block's ledger: {@link Reply.BlockCounted}. */
   @Tag(126)
   record CountBlock(int group, long run, long block) implements Bookkeeping {}

@@ -16,6 +16,8 @@ import java.util.function.Function;
  * the page   count: small | the records | zeros to the end of the byte
  * a record   run: change | group list: change | state: small | revision: small | settings | leave-outs
  *            | judges, if it has any. Its state is then 3 more
+ *            | provenance, if any is known. Its state is then 6 more
+ * provenance identity less run: change | 0, or 1 and the replayed run: long | its identity: long
  * those      0, length: small, and their bytes; or which of the page's earlier ones, the last as 1
  * a byte     of the last two, 8 bits. Of settings, 0 if it is as in the last ones, else 1 and 8 bits
  * </pre>
@@ -29,6 +31,10 @@ final class RunPage {
   /** The commonest first. */
   private static final List<RunRecord.State> STATES =
       List.of(RunRecord.State.CLOSED, RunRecord.State.OPEN, RunRecord.State.CLOSING);
+
+  // What follows a record's leave-outs.
+  private static final int JUDGED = 1;
+  private static final int KNOWN = 2;
 
   /** More than any settings take. */
   private static final int MAX_SETTINGS_BYTES = 1 << 15;
@@ -49,11 +55,14 @@ final class RunPage {
     byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
     long run = 0;
     int groupList = 0;
+    long draw = 0;
     for (RunRecord record : records) {
+      boolean known = !record.provenance().equals(Provenance.UNKNOWN);
       out.writeChange(run + 1, record.run())
           .writeChange(groupList, record.groupList())
           .writeSmall(
-              STATES.indexOf(record.state()) + (record.judges().exist() ? STATES.size() : 0))
+              STATES.indexOf(record.state())
+                  + STATES.size() * ((record.judges().exist() ? JUDGED : 0) | (known ? KNOWN : 0)))
           .writeSmall(record.revision());
       if (isNew(out, settings, record.settings())) {
         writeSettings(out, RunSettings.CODEC.encode(record.settings()), lastSettings);
@@ -66,6 +75,10 @@ final class RunPage {
         writeBytes(out, record.judges().packed());
       }
       run = record.run();
+      if (known) {
+        writeProvenance(out, record.provenance(), draw + run);
+        draw = record.provenance().identity() - run;
+      }
       groupList = record.groupList();
     }
     return new RunPage(records, out.toBytes());
@@ -76,6 +89,14 @@ final class RunPage {
     Integer place = earlier.putIfAbsent(value, earlier.size());
     out.writeSmall(place == null ? 0 : earlier.size() - place);
     return place == null;
+  }
+
+  private static void writeProvenance(BitWriter out, Provenance provenance, long likelyIdentity) {
+    out.writeChange(likelyIdentity, provenance.identity())
+        .writeFlag(provenance.replayed().isPresent());
+    provenance
+        .replayed()
+        .ifPresent(source -> out.writeLong(source.run()).writeLong(source.identity()));
   }
 
   private static void writeBytes(BitWriter out, byte[] bytes) {
@@ -106,19 +127,26 @@ final class RunPage {
     byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
     long run = 0;
     int groupList = 0;
+    long draw = 0;
     while (records.size() < count) {
       run = in.readChange(run + 1);
       groupList = (int) in.readChange(groupList);
-      int stateCode = in.readUpTo(2 * STATES.size() - 1);
+      int stateCode = in.readUpTo((1 + (JUDGED | KNOWN)) * STATES.size() - 1);
+      int parts = stateCode / STATES.size();
       RunRecord.State state = STATES.get(stateCode % STATES.size());
       int revision = in.readSmall();
       RunSettings own = earlierOrNew(in, settings, from -> readSettings(from, lastSettings));
       LeftOuts leftOut = earlierOrNew(in, leftOuts, from -> LEFT_OUTS.unpack(readBytes(from)));
       Judges judges =
-          stateCode < STATES.size()
+          (parts & JUDGED) == 0
               ? Judges.NONE
               : earlierOrNew(in, earlierJudges, from -> new Judges(readBytes(from)));
-      records.add(new RunRecord(run, own, groupList, state, revision, leftOut, judges));
+      Provenance provenance = Provenance.UNKNOWN;
+      if ((parts & KNOWN) != 0) {
+        provenance = readProvenance(in, draw + run);
+        draw = provenance.identity() - run;
+      }
+      records.add(new RunRecord(run, own, groupList, state, revision, leftOut, judges, provenance));
     }
     return new RunPage(records, in.readSoFar());
   }
@@ -129,6 +157,11 @@ final class RunPage {
       earlier.add(read.apply(in));
     }
     return earlier.get(earlier.size() - Math.max(1, back));
+  }
+
+  private static Provenance readProvenance(BitReader in, long likelyIdentity) {
+    Provenance own = Provenance.of(in.readChange(likelyIdentity));
+    return in.readFlag() ? own.replaying(new Provenance.Source(in.readLong(), in.readLong())) : own;
   }
 
   private static RunSettings readSettings(BitReader in, byte[] last) {

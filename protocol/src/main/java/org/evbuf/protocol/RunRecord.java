@@ -17,13 +17,27 @@ public record RunRecord(
     State state,
     int revision,
     @Packed(LeftOuts.Form.class) List<LeftOut> leftOut,
-    Judges judges) {
+    Judges judges,
+    Provenance provenance) {
 
   /** A run that the controller forgot, and rebuilt from its groups, goes on above this revision. */
   public static final int RESTORED_REVISION = 1 << 24;
 
   public RunRecord {
     leftOut = LeftOuts.of(leftOut);
+  }
+
+  /** A run without an identity. */
+  @FormerComponents(before = 14)
+  public RunRecord(
+      long run,
+      RunSettings settings,
+      int groupList,
+      State state,
+      int revision,
+      @Packed(LeftOuts.Form.class) List<LeftOut> leftOut,
+      Judges judges) {
+    this(run, settings, groupList, state, revision, leftOut, judges, Provenance.UNKNOWN);
   }
 
   /** A run without judges. */
@@ -36,6 +50,16 @@ public record RunRecord(
       int revision,
       @Packed(LeftOuts.Form.class) List<LeftOut> leftOut) {
     this(run, settings, groupList, state, revision, leftOut, Judges.NONE);
+  }
+
+  /** The same run, with new values for all that can change but its provenance. */
+  public RunRecord with(RunSettings changed, State newState, int newRevision, List<LeftOut> spans) {
+    return new RunRecord(run, changed, groupList, newState, newRevision, spans, judges, provenance);
+  }
+
+  public RunRecord replaying(Provenance.Source source) {
+    return new RunRecord(
+        run, settings, groupList, state, revision, leftOut, judges, provenance.replaying(source));
   }
 
   public enum State {

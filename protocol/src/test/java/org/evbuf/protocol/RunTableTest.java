@@ -81,7 +81,19 @@ class RunTableTest {
         random.nextInt(3),
         State.values()[random.nextInt(3)],
         random.nextInt(100),
-        random.nextBoolean() ? List.of() : LeftOutsTest.spansOf(new Random(random.nextInt(200))));
+        random.nextBoolean() ? List.of() : LeftOutsTest.spansOf(new Random(random.nextInt(200))),
+        Judges.NONE,
+        anyProvenance(run, random));
+  }
+
+  private static Provenance anyProvenance(long run, Random random) {
+    Provenance own =
+        random.nextBoolean()
+            ? Provenance.UNKNOWN
+            : Provenance.of(run + new Random(random.nextInt(3)).nextLong());
+    return random.nextInt(4) > 0
+        ? own
+        : own.replaying(new Provenance.Source(random.nextInt(1000), random.nextLong()));
   }
 
   private static RunRecord record(long run, State state) {

@@ -36,6 +36,7 @@ import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.Reply;
@@ -251,6 +252,11 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
     return context.call(() -> bookkeeping.markIncomplete(run, firstEvent, lastEvent, false));
+  }
+
+  @Override
+  public CompletableFuture<RunRecord> beginReplay(long run, Provenance.Source source) {
+    return context.call(() -> askAboutRun(orderOnRun(run, new Request.BeginReplay(run, source))));
   }
 
   @Override

@@ -74,6 +74,7 @@ public final class ControllerService {
   private RecentOrders recentOrders = new RecentOrders(Long.MAX_VALUE);
   private BlockCensus blocks = new BlockCensus();
   private long term;
+  private long identityDraw;
   private boolean editing;
   private long plannedMs;
   private boolean planSoon;
@@ -105,6 +106,7 @@ public final class ControllerService {
       liveness = new NodeLiveness(clockMs, () -> recorder.uptimeMs(replica()));
       recentOrders = new RecentOrders(clockMs.getAsLong());
       blocks = new BlockCensus();
+      identityDraw = AdminCommands.drawIdentities(replica().random);
       editing = false;
     }
     return liveness;
@@ -347,7 +349,11 @@ public final class ControllerService {
   private void takeCommands(NodeLiveness current) {
     AdminCommands commands =
         new AdminCommands(
-            records().map(), records().summaries(), current, peers.leastRoomForRuns());
+            records().map(),
+            records().summaries(),
+            current,
+            peers.leastRoomForRuns(),
+            identityDraw);
     List<Consumer<Reply>> answers = new ArrayList<>();
     boolean tried = false;
     while (!waiting.isEmpty()

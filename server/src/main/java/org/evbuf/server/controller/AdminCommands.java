@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Blocks;
@@ -18,6 +19,7 @@ import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -84,6 +86,7 @@ public final class AdminCommands {
   private final RunSummaries summaries;
   private final NodeLiveness liveness;
   private final RoomForRuns roomForRuns;
+  private final long identityDraw;
   private final MapEdit edit;
 
   /** The committed map, with the edit so far. */
@@ -94,17 +97,30 @@ public final class AdminCommands {
 
   private @Nullable Judges newJudges;
 
+  /**
+   * @param identityDraw see {@link #drawIdentities}
+   */
   public AdminCommands(
       ClusterMap committed,
       RunSummaries summaries,
       NodeLiveness liveness,
-      RoomForRuns roomForRuns) {
+      RoomForRuns roomForRuns,
+      long identityDraw) {
+    this.identityDraw = identityDraw;
     this.roomForRuns = roomForRuns;
     this.summaries = summaries;
     this.committed = committed;
     this.liveness = liveness;
     map = committed;
     edit = MapEdit.of(committed);
+  }
+
+  /**
+   * A run's identity is its number plus this. One draw serves a whole term of the controller, in
+   * which no number opens twice, so that the map needs no eight bytes for each run.
+   */
+  public static long drawIdentities(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
   }
 
   /** The edit that must commit before any answer is given. It may be empty. */
@@ -122,6 +138,8 @@ public final class AdminCommands {
       return withRun(close.run(), run -> closeBlock(run, close.block()));
     } else if (request instanceof Request.ChangeRun change) {
       return withRun(change.run(), run -> change(run, change.change()));
+    } else if (request instanceof Request.BeginReplay replay) {
+      return withRun(replay.run(), run -> beginReplay(run, replay.source()));
     } else if (request instanceof Request.Expect expect) {
       return withRun(expect.run(), run -> expect(run, expect));
     }
@@ -229,7 +247,10 @@ public final class AdminCommands {
         JudgeChoice.areWanted(settings.standIns(), map, groupList)
             ? judgesOf(groupList)
             : Judges.NONE;
-    return record(new RunRecord(run, withWidth(settings), index, State.OPEN, 1, List.of(), judges));
+    Provenance provenance = Provenance.of(identityDraw + run);
+    return record(
+        new RunRecord(
+            run, withWidth(settings), index, State.OPEN, 1, List.of(), judges, provenance));
   }
 
   private Judges judgesOf(int[] groupList) {
@@ -349,6 +370,21 @@ public final class AdminCommands {
     return revise(limit, run, settings, run.state(), run.leftOut());
   }
 
+  private Reply beginReplay(RunRecord run, Provenance.Source source) {
+    Provenance.Source begun = run.provenance().replayed().orElse(null);
+    if (run.state() != State.OPEN) {
+      return closed(run);
+    } else if (begun == null) {
+      return revise(
+          MapLimit.CHANGES, run.replaying(source), run.settings(), State.OPEN, run.leftOut());
+    }
+    return begun.equals(source)
+        ? new Reply.Run(run)
+        : invalid(
+            "run %d is a replay of %s, and the files are of %s: replay each into a run of its own"
+                .formatted(run.run(), begun, source));
+  }
+
   private static Reply closed(RunRecord run) {
     return new Reply.Refused(Answer.RUN_CLOSED, "run " + run.run() + " is closed");
   }
@@ -400,15 +436,7 @@ public final class AdminCommands {
     if (mapBytes() > limit.bytes) {
       return limit.refusal();
     }
-    return record(
-        new RunRecord(
-            run.run(),
-            settings,
-            run.groupList(),
-            state,
-            run.revision() + 1,
-            leftOut,
-            run.judges()));
+    return record(run.with(settings, state, run.revision() + 1, leftOut));
   }
 
   private Reply record(RunRecord run) {

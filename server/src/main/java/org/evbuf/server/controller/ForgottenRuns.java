@@ -133,7 +133,8 @@ final class ForgottenRuns {
               State.OPEN,
               RunRecord.RESTORED_REVISION,
               List.of(),
-              newest.judges());
+              newest.judges(),
+              newest.provenance());
       edit.runs().add(overtaking(record, logs));
     }
   }
@@ -141,14 +142,22 @@ final class ForgottenRuns {
   /** The map's settings stand, since an operator may have given them after the salvage. */
   private static RunRecord overtaking(RunRecord record, List<LoggedRun> logs) {
     boolean closes = record.state() == State.OPEN && logs.stream().anyMatch(LoggedRun::closed);
-    return new RunRecord(
-        record.run(),
-        withClosesOf(logs, withKeptSpansOf(logs, record.settings())),
-        record.groupList(),
-        closes ? State.CLOSING : record.state(),
-        1 + logs.stream().mapToInt(LoggedRun::revision).reduce(record.revision(), Math::max),
-        record.leftOut(),
-        record.judges());
+    return withReplayOf(logs, record)
+        .with(
+            withClosesOf(logs, withKeptSpansOf(logs, record.settings())),
+            closes ? State.CLOSING : record.state(),
+            1 + logs.stream().mapToInt(LoggedRun::revision).reduce(record.revision(), Math::max),
+            record.leftOut());
+  }
+
+  /** No order ends a replay, so one that a group has was forgotten. */
+  private static RunRecord withReplayOf(List<LoggedRun> logs, RunRecord known) {
+    return logs.stream()
+        .flatMap(logged -> logged.provenance().replayed().stream())
+        .findFirst()
+        .filter(any -> known.provenance().replayed().isEmpty())
+        .map(known::replaying)
+        .orElse(known);
   }
 
   /** No order opens a block again, so a close that a group has was forgotten. */
@@ -182,7 +191,7 @@ final class ForgottenRuns {
     BitSet taken = new BitSet();
     for (LoggedRun logged : logs) {
       taken.set(logged.group());
-      if (logged.isCutLike(newest.settings(), groups.length)) {
+      if (logged.isSameRun(newest.provenance(), newest.settings(), groups.length)) {
         groups[logged.slot()] = logged.group();
       }
     }

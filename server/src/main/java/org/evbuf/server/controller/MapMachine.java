@@ -45,7 +45,7 @@ public final class MapMachine extends Item implements StateMachine {
   private static final int MAX_RECENT_BYTES = 256 << 10;
 
   /** An estimate of a run's record and summary. */
-  private static final int RUN_HEAP_BYTES = 420;
+  private static final int RUN_HEAP_BYTES = 450;
 
   /** So many are part of what a node takes when it is empty. */
   private static final int USUAL_RUNS = 16_384;

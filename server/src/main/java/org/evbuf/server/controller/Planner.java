@@ -164,15 +164,7 @@ public final class Planner {
         if (Arrays.stream(map.groupListOf(run)).allMatch(closed::get)
             && edit.runs().size() < MAX_RECORDS_PER_EDIT) {
           edit.runs()
-              .add(
-                  new RunRecord(
-                      run.run(),
-                      run.settings(),
-                      run.groupList(),
-                      RunRecord.State.CLOSED,
-                      run.revision(),
-                      run.leftOut(),
-                      run.judges()));
+              .add(run.with(run.settings(), RunRecord.State.CLOSED, run.revision(), run.leftOut()));
         }
       }
     }

@@ -264,7 +264,8 @@ public final class ClaimSelector {
         Math.max(0, index.clockMs.getAsLong() - event.sinceMs),
         inline,
         rows,
-        event.run.partialKeeps().forArchiver(event));
+        event.run.partialKeeps().forArchiver(event),
+        event.run.config().provenance().identity());
   }
 
   private static long bytesOf(Event event, Selection selection) {

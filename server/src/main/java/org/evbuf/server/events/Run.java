@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** One group's share of a run: the index of its events, and its ledger. */
 final class Run extends Item {
   /** Estimates for a run without its events. */
-  static final int HEAP_BYTES = 2250;
+  static final int HEAP_BYTES = 2280;
 
-  static final int SNAPSHOT_BYTES = 102 + RunConfig.PLAIN_SETTINGS_BYTES;
+  static final int SNAPSHOT_BYTES = 111 + RunConfig.PLAIN_SETTINGS_BYTES;
 
   /** Its {@link Duties}, and the {@link Share} of its guests. */
   static final int JUDGED_BYTES = Duties.BYTES + 3 * Long.BYTES;

@@ -8,6 +8,7 @@ import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Placement;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -33,12 +34,40 @@ public record RunConfig(
     @Packed(LeftOuts.Form.class) List<RunRecord.LeftOut> leftOut,
     boolean leftOutInMap,
     Optional<Duties> anyDuties,
-    Judges judges) {
+    Judges judges,
+    Provenance provenance) {
 
   static final int PLAIN_SETTINGS_BYTES = RunSettings.of(1).storedBytes();
 
   public RunConfig {
     leftOut = LeftOuts.of(leftOut);
+  }
+
+  /** In a run without an identity. */
+  @FormerComponents(before = 14)
+  public RunConfig(
+      long run,
+      RunSettings settings,
+      int slots,
+      int slot,
+      int revision,
+      boolean closed,
+      @Packed(LeftOuts.Form.class) List<RunRecord.LeftOut> leftOut,
+      boolean leftOutInMap,
+      Optional<Duties> anyDuties,
+      Judges judges) {
+    this(
+        run,
+        settings,
+        slots,
+        slot,
+        revision,
+        closed,
+        leftOut,
+        leftOutInMap,
+        anyDuties,
+        judges,
+        Provenance.UNKNOWN);
   }
 
   /** In a run without judges. */
@@ -93,7 +122,8 @@ public record RunConfig(
             record.leftOut(),
             false,
             Duties.of(record.judges(), groupList, slot),
-            record.judges());
+            record.judges(),
+            record.provenance());
       }
     }
     return null;
@@ -101,23 +131,53 @@ public record RunConfig(
 
   public RunConfig withLeftOut(List<RunRecord.LeftOut> spans) {
     return new RunConfig(
-        run, settings, slots, slot, revision, closed, spans, false, anyDuties, judges);
+        run, settings, slots, slot, revision, closed, spans, false, anyDuties, judges, provenance);
   }
 
   public RunConfig withLeftOutInMap() {
     return new RunConfig(
-        run, settings, slots, slot, revision, closed, List.of(), true, anyDuties, judges);
+        run,
+        settings,
+        slots,
+        slot,
+        revision,
+        closed,
+        List.of(),
+        true,
+        anyDuties,
+        judges,
+        provenance);
   }
 
   RunConfig reopened() {
     return new RunConfig(
-        run, settings, slots, slot, revision, false, leftOut, leftOutInMap, anyDuties, judges);
+        run,
+        settings,
+        slots,
+        slot,
+        revision,
+        false,
+        leftOut,
+        leftOutInMap,
+        anyDuties,
+        judges,
+        provenance);
   }
 
   /** Without what only its events had a use for, so that all retired runs' records are alike. */
   RunConfig retired() {
     return new RunConfig(
-        run, settings, slots, slot, revision, closed, List.of(), false, anyDuties, Judges.NONE);
+        run,
+        settings,
+        slots,
+        slot,
+        revision,
+        closed,
+        List.of(),
+        false,
+        anyDuties,
+        Judges.NONE,
+        provenance);
   }
 
   /** If not, all of the slot's ranges are this group's, and no others. */
@@ -164,17 +224,28 @@ public record RunConfig(
     return LeftOuts.of(leftOut).packedBytes();
   }
 
-  /** The same, with what judges and lists of settings add to the run's record. */
+  /** The same, with what judges, a replay and lists of settings add to the run's record. */
   int variableBytes() {
     return leftOutBytes()
         + (settings.storedBytes() - PLAIN_SETTINGS_BYTES)
+        + (provenance.replayed().isPresent() ? 2 * Long.BYTES : 0)
         + (judged() ? Run.JUDGED_BYTES + judges.packed().length : 0);
   }
 
   LoggedRun loggedBy(int group, long heldEvents) {
     boolean leavesOut = leftOutInMap || !leftOut.isEmpty();
     return new LoggedRun(
-        group, run, settings, slots, slot, revision, closed, leavesOut, heldEvents, judges);
+        group,
+        run,
+        settings,
+        slots,
+        slot,
+        revision,
+        closed,
+        leavesOut,
+        heldEvents,
+        judges,
+        provenance);
   }
 
   public Placement placement() {

@@ -148,7 +148,8 @@ public final class StoredEvents {
           /* ageMs= */ 0,
           /* inline= */ false,
           /* rows= */ 0,
-          PartialKeeps.forDump(event));
+          PartialKeeps.forDump(event),
+          event.run.config().provenance().identity());
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.evbuf.server.replica;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.PayloadStatus;
@@ -12,12 +13,14 @@ import org.evbuf.server.support.CoverageMark;
 
 /** A replica of the controller's group, whose state is the map. */
 public final class ControllerReplica extends Replica {
+  public final RandomGenerator random;
   private final ReplicaState<MapMachine> state;
   private final MapMachine cachedMap;
 
   ControllerReplica(
       ReplicaEnvironment node, ReplicaState<MapMachine> state, RaftReplay<StoredEntry> replayed) {
     super(node, state, replayed);
+    random = node.random();
     this.state = state;
     cachedMap = node.cachedMap();
   }

@@ -13,9 +13,11 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunChange;
@@ -289,13 +291,37 @@ class AdminCommandsTest {
   }
 
   @Test
+  void aRunKeepsItsIdentityAndTakesTheReplayOfOneRun() {
+    RunRecord opened = cluster.open(1);
+    Provenance.Source source = new Provenance.Source(7, 0xabc);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(cluster.order(new Request.BeginReplay(1, source))).isInstanceOf(Reply.Run.class);
+    }
+    assertInvalid(
+        new Request.BeginReplay(1, new Provenance.Source(7, 0xabd)),
+        "a replay of run 7 (identity 0000000000000abc)");
+    assertInvalid(new Request.BeginReplay(1, new Provenance.Source(8, 0xabc)), "a replay of run 7");
+    cluster.order(new Request.CloseRun(1));
+
+    assertThat(cluster.map.run(1).orElseThrow().provenance())
+        .isEqualTo(opened.provenance().replaying(source));
+    assertThat(opened.provenance().identity())
+        .isNotIn(Provenance.NO_IDENTITY, cluster.open(2).provenance().identity());
+  }
+
+  @Test
   void aMillionRunsLeaveRoomForMore() {
     RunRecord first = cluster.open(1);
     List<RunSettings> kinds = List.of(first.settings(), RunSettings.of(40).withRangeWidth(4096));
     MapEdit edit = MapEdit.of(cluster.map);
     for (long run = 2; run < 1_000_000; run++) {
       List<LeftOut> gaps = run % 20 == 0 ? List.of(new LeftOut(3, run, 2 * run)) : List.of();
-      edit.runs().add(new RunRecord(run, kinds.get((int) run % 2), 0, State.CLOSED, 2, gaps));
+      // The controller changes its owner every hundred runs.
+      Provenance own = Provenance.of(AdminCommands.drawIdentities(new Random(run / 100)) + run);
+      edit.runs()
+          .add(
+              new RunRecord(
+                  run, kinds.get((int) run % 2), 0, State.CLOSED, 2, gaps, Judges.NONE, own));
     }
     cluster.map = ClusterMap.CODEC.decode(ClusterMap.CODEC.encode(edit.applyTo(cluster.map)));
 

@@ -32,6 +32,8 @@ import org.evbuf.server.support.RoomForRuns;
 
 /** A controller whose nodes do at once what the map asks. Node n has id n and address "node-n". */
 final class ModelCluster {
+  static final long IDENTITY_DRAW = 0x5eed_0000_0000_0000L;
+
   final Set<Long> up = new TreeSet<>();
   final Set<Long> restarted = new HashSet<>();
   final Set<Long> full = new HashSet<>();
@@ -129,7 +131,8 @@ final class ModelCluster {
   }
 
   AdminCommands orders() {
-    return new AdminCommands(map, new MapMachine(null).summaries(), liveness, roomForRuns);
+    return new AdminCommands(
+        map, new MapMachine(null).summaries(), liveness, roomForRuns, IDENTITY_DRAW);
   }
 
   Reply order(Request.ToController request) {

@@ -20,6 +20,7 @@ import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
@@ -49,6 +50,7 @@ class ForgottenRunScenarioTest {
   @ValueSource(ints = {1, 2, 3})
   void itsEventsAreDeliveredOrInAGap(int survivorCount) {
     int[] groups = scenario.cluster.groupsOf(RUN);
+    Provenance provenance = record().orElseThrow().provenance();
     LongStream.range(0, EVENTS).forEach(scenario::save);
     List<SimNode> survivors = crashAndRestart(survivorCount);
     List<Long> owed =
@@ -58,6 +60,9 @@ class ForgottenRunScenarioTest {
 
     assertThat(scenario.cluster.map().groupListOf(record().orElseThrow())).isEqualTo(groups);
     assertThat(record().orElseThrow().revision()).isGreaterThan(RunRecord.RESTORED_REVISION);
+    assertThat(record().orElseThrow().provenance())
+        .isEqualTo(provenance)
+        .isNotEqualTo(Provenance.UNKNOWN);
     assertThat(owed).isNotEmpty();
     EvbufClient worker = scenario.worker.unchecked();
     for (long event = 0; event < EVENTS; event++) {
