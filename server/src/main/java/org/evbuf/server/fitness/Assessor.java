@@ -91,10 +91,11 @@ public final class Assessor {
       found = Reason.HUNG_DISK;
     } else if (narrowUplink.present) {
       found = Reason.SLOW_LINK;
+    } else if (starved.present) {
+      // Its syncs are timed by threads that are starved too.
+      found = Reason.STARVED;
     } else if (slowDisk.present || (syncsLate && seen.diskBusyMs() >= STALLED_MS)) {
       found = Reason.SLOW_DISK;
-    } else if (starved.present) {
-      found = Reason.STARVED;
     } else if (distant.present) {
       found = Reason.DISTANT;
     }
@@ -113,7 +114,8 @@ public final class Assessor {
 
   /** Its best case against the others' worst: on processors that they share, it is never behind. */
   private void observeProcessor(Observation seen) {
-    if (seen.justHeard().isEmpty() && !seen.neighbours().isEmpty()) {
+    if (seen.justHeard().isEmpty()) {
+      // A node that is seldom run often hears nobody, which must not pass for a recovery.
       return;
     }
     double share = coreShare(seen, Supply::leastCorePercent);

@@ -25,6 +25,20 @@ class AssessorTest {
         .isEqualTo(Reason.STARVED);
   }
 
+  @Test
+  void aStarvedNodeStaysSoThoughItsSyncsSeemSlowOrItHearsNobody() {
+    List<Supply> others = Collections.nCopies(8, new Supply(100, 100, 0, 0, 0, 0));
+    Supply own = new Supply(5, 5, 0, 600, 0, 0);
+    Assessor assessor = new Assessor();
+    for (List<Supply> heard : List.of(others, List.<Supply>of())) {
+      Observation seen = new Observation(own, heard, heard, 0, OptionalLong.empty(), Reason.NONE);
+      for (int ms = 0; ms < 5000; ms += Assessor.PERIOD_MS) {
+        assessor.assess(seen);
+      }
+      assertThat(assessor.assess(seen).reason()).isEqualTo(Reason.STARVED);
+    }
+  }
+
   private static Reason verdictOnAFifthOfACoreBeside(Supply neighbour) {
     List<Supply> others = Collections.nCopies(8, neighbour);
     Supply own = new Supply(20, 20, 0, 0, 0, 0);
