@@ -21,6 +21,7 @@ final class Election {
   private final HardState hardState;
   private final SyncState<?> syncState;
   private final RestartWait wait;
+  private final VoteSaving saving;
 
   /** It has stood in the present term, and has neither won nor followed anyone since. */
   private boolean standing;
@@ -29,12 +30,18 @@ final class Election {
   private @Nullable Position concededTail;
 
   Election(
-      long self, RaftLog<?> log, HardState hardState, SyncState<?> syncState, RestartWait wait) {
+      long self,
+      RaftLog<?> log,
+      HardState hardState,
+      SyncState<?> syncState,
+      RestartWait wait,
+      VoteSaving saving) {
     this.self = self;
     this.log = log;
     this.hardState = hardState;
     this.syncState = syncState;
     this.wait = wait;
+    this.saving = saving;
   }
 
   /**
@@ -70,6 +77,9 @@ final class Election {
   }
 
   void requestVotes(boolean pre) {
+    if (pre && saving.underWay()) {
+      return;
+    }
     Position last = log.lastPosition();
     for (long voter : log.members().voters()) {
       if (voter != self) {
@@ -125,7 +135,7 @@ final class Election {
   }
 
   /**
-   * Answers a pre-vote, which changes nothing here.
+   * Answers a pre-vote, which changes no term or vote here.
    *
    * @param sticksToLeader this replica leads, or has lately heard from its leader
    * @param justStood this replica has just asked for pre-votes itself
@@ -141,6 +151,9 @@ final class Election {
             && !sticksToLeader
             && !rival;
     hardState.send(from, new VoteReply(granted ? request.term() : hardState.term(), true, granted));
+    if (granted) {
+      saving.onPreVoteGiven(request.term());
+    }
   }
 
   /**

@@ -26,6 +26,9 @@ public interface FollowerPolicy {
   /** The slowest recent sync of the leader's own disk. */
   int ownSyncMs();
 
+  /** The same of any member's, or 0 if it is silent. */
+  int syncMs(long member);
+
   /** Whether this node has not heard the peer for as long as it takes to miss a leader. */
   boolean silent(long peer);
 

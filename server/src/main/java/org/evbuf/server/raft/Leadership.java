@@ -63,6 +63,7 @@ public final class Leadership<E extends LogEntry> {
 
   private long successor;
   private int transferTicksLeft;
+  private boolean successorAsked;
   private long rollCallIndex;
   private long recordedIndex;
   private long quietIndex;
@@ -245,13 +246,22 @@ public final class Leadership<E extends LogEntry> {
   public void transferTo(long node, int extraTicks) {
     waitingChange = null;
     successor = node;
-    // One round trip brings it the last entries, and another its request for votes.
-    Progress receiver = followers.get(node);
-    transferTicksLeft =
-        TRANSFER_TICKS + extraTicks + (receiver == null ? 0 : receiver.takeOverTicks());
+    successorAsked = false;
+    transferTicksLeft = extraTicks + transferStepTicks();
     releasedIndex = log.lastIndex();
     choose();
     transferIfReady();
+  }
+
+  /**
+   * The time for each of a transfer's two steps: the successor saves the last entries, and then its
+   * new term. Giving up too early costs an election, so its disk gets twice its time.
+   */
+  private int transferStepTicks() {
+    Progress receiver = followers.get(successor);
+    return TRANSFER_TICKS
+        + 2 * VoteSaving.ticksOf(List.of(successor), policy)
+        + (receiver == null ? 0 : receiver.takeOverTicks());
   }
 
   /** Asks the one of these members that has the most entries to stand without the rest. */
@@ -531,6 +541,12 @@ public final class Leadership<E extends LogEntry> {
     Progress follower = followers.get(successor);
     if (follower != null && follower.match == log.lastIndex()) {
       host.send(successor, new RaftMessage.TimeoutNow(term));
+      if (!successorAsked) {
+        // Its term will depose this leader, and any entry taken meanwhile would keep it from
+        // winning.
+        successorAsked = true;
+        transferTicksLeft = Math.max(transferTicksLeft, transferStepTicks());
+      }
     }
   }
 

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in Raft: its changes of phase. {@link Leadership} does the leading, {@link
- * LogFollower} the following, {@link Election} the voting and {@link ElectionTimeout} its timing.
- * {@link HardState} keeps the term and vote, {@link SyncState} replaces the state, and {@link
- * RollbackGuard} guards against rolled-back disks. Messages, ticks and finished syncs go in, and
- * effects come out through the {@link RaftHost}.
+ * LogFollower} the following, {@link Election} the voting, and {@link ElectionTimeout} and {@link
+ * VoteSaving} its timing. {@link HardState} keeps the term and vote, {@link SyncState} replaces the
+ * state, and {@link RollbackGuard} guards against rolled-back disks. Messages, ticks and finished
+ * syncs go in, and effects come out through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
 
@@ -40,6 +40,7 @@ public final class RaftGroup<E extends LogEntry> {
   private final LogFollower<E> follower;
   private final RestartWait wait;
   private final RollbackGuard guard;
+  private final VoteSaving saving;
   private final Election election;
   private final ElectionTimeout timeout;
   private Phase phase = Phase.FOLLOWER;
@@ -72,7 +73,8 @@ public final class RaftGroup<E extends LogEntry> {
     syncState = new SyncState<>(log, host);
     follower = new LogFollower<>(log, host, hardState);
     wait = new RestartWait(self, replayed.term, log.lastIndex(), restart, random);
-    election = new Election(self, log, hardState, syncState, wait);
+    saving = new VoteSaving(log, hardState, policy);
+    election = new Election(self, log, hardState, syncState, wait, saving);
     guard =
         new RollbackGuard(
             self, log, hardState, syncState, wait, follower::durableIndex, host, restart, random);
@@ -148,7 +150,10 @@ public final class RaftGroup<E extends LogEntry> {
     if (!takesPart() || blank()) {
       return;
     }
-    timeout.tick();
+    saving.tick();
+    if (leader != 0 || !saving.underWay()) {
+      timeout.tick();
+    }
 
     if (leadership != null) {
       if (leadership.serving() && follower.takeUnreportedRepair()) {
@@ -430,6 +435,7 @@ public final class RaftGroup<E extends LogEntry> {
       }
     }
     if (fromLeader) {
+      saving.end();
       // Even a leader gives way: a restored machine may have voted twice in this term.
       if (leader != from) {
         timeout.onNewLeader(from == lostLeader);
@@ -445,6 +451,7 @@ public final class RaftGroup<E extends LogEntry> {
   private void enterTerm(long newTerm, long vote) {
     follower.onNewTerm();
     hardState.save(newTerm, vote);
+    saving.begin();
   }
 
   private void follow(long newLeader) {
@@ -511,6 +518,10 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void onPreVote(long from, VoteRequest request) {
+    if (saving.underWay()) {
+      // The sender asks again.
+      return;
+    }
     boolean sticksToLeader =
         phase == Phase.LEADER || (leader() != 0 && timeout.recent(leaderActive()));
     boolean justStood = phase == Phase.PRE_CANDIDATE && timeout.recent(false);
@@ -536,6 +547,7 @@ public final class RaftGroup<E extends LogEntry> {
       phase = Phase.LEADER;
       leader = self;
       timeout.onWon();
+      saving.end();
       leadership =
           new Leadership<>(self, term(), log, host, policy, limits, election.votes().keySet());
       leadership.start(election.votes(), lostLeader);

@@ -15,7 +15,7 @@ import org.evbuf.server.store.Store;
  * followers should get payloads first. No safety rule depends on it.
  */
 final class RolePolicy implements RaftPolicy {
-  private static final long DEAD_SYNC_MS = 3000;
+  private static final long DEAD_SYNC_MS = 5000;
   private static final long SILENT_MS = 300;
 
   /** At 84 bytes each, these take 22 MB of a node's heap. */
@@ -33,7 +33,10 @@ final class RolePolicy implements RaftPolicy {
     this.peers = peers;
   }
 
-  /** Its owner steps down even with no successor, so that callers are told. */
+  /**
+   * Its owner steps down even with no successor, so that callers are told. Until then they are
+   * better off waiting, as an election would add three syncs to the stall.
+   */
   boolean diskIsDead() {
     return diskSilentMs() >= DEAD_SYNC_MS;
   }
@@ -111,6 +114,11 @@ final class RolePolicy implements RaftPolicy {
   @Override
   public int ownSyncMs() {
     return ownLoad().syncMs();
+  }
+
+  @Override
+  public int syncMs(long member) {
+    return peers.healthOf(member).load().syncMs();
   }
 
   private NodeLoad ownLoad() {

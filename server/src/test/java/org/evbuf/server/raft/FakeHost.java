@@ -48,6 +48,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   final Map<Long, List<Long>> sentBare = new HashMap<>();
   final Map<Long, Integer> expectedMs = new HashMap<>();
+  int membersSyncMs;
   final List<Long> takenOut = new ArrayList<>();
   final List<Long> unfit = new ArrayList<>();
   PayloadStatus payloads = PayloadStatus.COMPLETE;
@@ -199,6 +200,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   @Override
   public int expectedMs(long follower) {
     return expectedMs.getOrDefault(follower, 0);
+  }
+
+  @Override
+  public int syncMs(long member) {
+    return membersSyncMs;
   }
 
   @Override

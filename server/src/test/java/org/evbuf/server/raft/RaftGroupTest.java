@@ -84,6 +84,7 @@ class RaftGroupTest {
   @Test
   void aFollowerThatHearsItsLeaderRefusesPreVotesUntilTheirLinkBreaks() {
     host.follow(2, after(1, 1, 0));
+    host.sync();
     assertThat(grants(3, new VoteRequest(2, true, 5, 1))).isFalse();
     raft.onPeerLost(2);
     assertThat(grants(3, new VoteRequest(2, true, 5, 1))).isTrue();
@@ -234,7 +235,7 @@ class RaftGroupTest {
     raft.step(2, new Heartbeat(1, 1, 10, 0, false, CopyDemand.LATE, true));
     raft.step(3, new VoteRequest(2, false, 10, 1));
     host.sync();
-    assertThat(host.take(RaftMessage.class)).isEmpty();
+    assertThat(host.take(RaftMessage.class)).hasOnlyElementsOfType(Ack.class);
   }
 
   @Test
@@ -264,6 +265,59 @@ class RaftGroupTest {
     raft.step(2, new VoteReply(1, false, true));
     assertThat(raft.leadership()).isNotNull();
     assertThat(raft.term()).isEqualTo(1);
+  }
+
+  @Test
+  void aCandidatesTimeoutBeginsOnceItsRequestsHaveLeft() {
+    host.tick(100);
+    raft.step(2, new VoteReply(1, true, true));
+    host.take(VoteRequest.class);
+    host.tick(100);
+    host.sync();
+    host.tick(3);
+
+    assertThat(host.take(VoteRequest.class)).hasSize(2).noneMatch(VoteRequest::pre);
+  }
+
+  @Test
+  void noPreVoteIsAskedForOrGivenByWayOfTheDisk() {
+    host.follow(2, after(1, 1, 0));
+    raft.onPeerLost(2);
+    raft.step(3, new VoteRequest(2, true, 5, 1));
+    host.sync();
+
+    assertThat(host.take(RaftMessage.class)).hasOnlyElementsOfType(Ack.class);
+  }
+
+  @Test
+  void aReplicaGivesTheMemberThatItBackedTimeToSaveItsTermButOnlyOnce() {
+    host.membersSyncMs = 200;
+    assertThat(grants(2, new VoteRequest(1, true, 1, 0))).isTrue();
+    host.tick(15);
+    raft.step(3, new VoteRequest(1, true, 1, 0));
+    assertThat(host.take(RaftMessage.class)).isEmpty();
+
+    host.tick(1);
+    assertThat(grants(2, new VoteRequest(1, true, 9, 0))).isTrue();
+    assertThat(grants(3, new VoteRequest(1, true, 9, 0))).isTrue();
+  }
+
+  @Test
+  void aLeaderWaitsForItsSuccessorsSyncsFromWhenItHasAskedIt() {
+    host.membersSyncMs = 100;
+    Leadership<FakeHost.Entry> leadership = host.win(2);
+    host.sync();
+    host.ack(2, 0, 2);
+    leadership.propose(host.write(3, 1, null));
+    leadership.transferTo(2, 0);
+    host.tick(25);
+    host.ack(2, 0, 3);
+    host.tick(25);
+    assertThat(leadership.serving()).isFalse();
+
+    host.ack(2, 0, 3);
+    host.tick(35);
+    assertThat(leadership.serving()).as("a successor that declines").isTrue();
   }
 
   @Test
