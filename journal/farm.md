@@ -15,6 +15,8 @@ share waited 128 s. The coordinator now carries that word.
 the generator's processor time, compiling apart. The rest was the client library and the kernel, with 22% in writing to sockets.
 So its code was left as it is. Its heap is now touched beforehand on one machine too; that gain has not been timed.
 
+[A later entry](measuring-where-time-goes.md#ending-a-run-that-has-failed) changed what a failed share does to a run.
+
 ## The steps of a run, shares and modelled machines, as of 0.12.0
 
 For [`tools/farm`](../testing/benchmark.md#many-machines), `hosts.txt` lists `HOST` or `HOST:PORT`, between spaces, commas or lines, and `#` begins a comment. The port is 7400 by default.

@@ -48,7 +48,7 @@ class FarmIT {
     shell.close();
   }
 
-  private List<Shell.Job> start(int seconds, int nodes, int loads, String faults)
+  private List<Shell.Job> start(int seconds, int nodes, int loads, String faults, String... options)
       throws IOException, InterruptedException {
     Files.writeString(
         folder.resolve("w.json"), "\uFEFF" + WORKLOAD.formatted(seconds, nodes, faults));
@@ -64,6 +64,7 @@ class FarmIT {
       String line =
           "w.json --hosts hosts --credentials creds --no-warmup --wait-s 45 --index %d --data data/%1$d --out out/%1$d";
       command.addAll(List.of(line.formatted(i).split(" ")));
+      command.addAll(List.of(options));
       machines.add(shell.start(command, new byte[0]));
     }
     return machines;
@@ -91,6 +92,37 @@ class FarmIT {
     String evbuf = Shell.installation().resolve("bin/evbuf").toString();
     assertThat(shell.run(FARM, "report", "out", "--evbuf", evbuf).out())
         .contains("nodes (median/max a second)", "violations=0");
+  }
+
+  @Test
+  void aRunThatCannotDrainIsCutShortWithItsFiguresAndCheckedAfterwards() throws Exception {
+    String fault =
+        """
+        {"at_s": 2, "do": "pause", "count": 2}""";
+
+    Shell.Result coordinator =
+        start(4, 3, 2, fault, "--drain-s", "15", "--no-check").get(3).finish().ok();
+
+    String row = "| All puts | 2 of the load |";
+    assertThat(coordinator.out()).contains("told to end", row).doesNotContain("RESULT");
+    assertThat(shell.evbuf("bench table out/3/time.json").ok().out()).contains(row);
+    String evbuf = Shell.installation().resolve("bin/evbuf").toString();
+    assertThat(shell.run(FARM, "report", "out", "--evbuf", evbuf).out())
+        .contains("The drain was cut short", "ok=false", "violations=0");
+  }
+
+  @Test
+  void aLostShareLeavesTheFiguresOfTheOthers() throws Exception {
+    List<Shell.Job> machines = start(600, 3, 2, "");
+    Shell.Job coordinator = machines.get(3);
+    await().atMost(Shell.PATIENCE).until(() -> coordinator.outSoFar().contains(" s  whole "));
+
+    machines.get(4).process().destroy();
+
+    Shell.Result result = coordinator.finish();
+    result.exits(2, "the records can't be checked, as the load's machine 4");
+    assertThat(result.out())
+        .contains("of which 3 and 0 were measured", "| All puts | 1 of the load |");
   }
 
   @ParameterizedTest

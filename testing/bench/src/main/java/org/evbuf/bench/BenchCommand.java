@@ -37,7 +37,13 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
-    subcommands = {MergeCommand.class, SampleCommand.class, FarmCommand.class, SizeCommand.class},
+    subcommands = {
+      MergeCommand.class,
+      TableCommand.class,
+      SampleCommand.class,
+      FarmCommand.class,
+      SizeCommand.class
+    },
     description = {
       "Run a workload with its faults, and check every answer.",
       "Exits with 0 if it was ok, 1 if it was not, and 2 if it couldn't be run."

@@ -13,10 +13,15 @@ import org.evbuf.bench.farm.Agent;
 import org.evbuf.bench.farm.Coordinator;
 import org.evbuf.bench.farm.Farm;
 import org.evbuf.bench.farm.OutFolder;
+import org.evbuf.bench.load.Clients;
+import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.Measurements;
 import org.evbuf.bench.report.MachineLoads;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.report.Reporter;
 import org.evbuf.bench.share.BenchListener;
+import org.evbuf.bench.time.TimeReport;
+import org.evbuf.bench.time.TimeTable;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.WorkloadReader;
@@ -37,6 +42,8 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class FarmCommand implements Callable<Integer> {
+  private static final long LEAST_DRAIN_S = 2 * Clients.DEADLINE.toSeconds();
+
   @Spec private CommandSpec spec;
 
   @Parameters(paramLabel = "WORKLOAD.json")
@@ -119,6 +126,19 @@ final class FarmCommand implements Callable<Integer> {
   @Option(names = "--no-warmup", description = "Leave out the clients' warm-up.")
   private boolean noWarmUp;
 
+  @Option(
+      names = "--drain-s",
+      paramLabel = "S",
+      description =
+          "Cut the run short if it hasn't drained so long after the workload's end. It is then not ok.")
+  private @Nullable Integer drainS;
+
+  @Option(
+      names = "--no-check",
+      description =
+          "End once the figures and records are saved, and leave the verdict to `bench merge`.")
+  private boolean noCheck;
+
   @Override
   public Integer call() throws InterruptedException {
     return ReportOutput.explainingFailures(
@@ -140,6 +160,12 @@ final class FarmCommand implements Callable<Integer> {
     if (!(scale > 0) || count < 1 || waitS < 1) {
       throw new BenchException("--scale, --nodes and --wait-s must be above 0");
     }
+    if (drainS != null && drainS < LEAST_DRAIN_S) {
+      throw new BenchException(
+          "--drain-s must be at least "
+              + LEAST_DRAIN_S
+              + ", for the last puts to get their answers");
+    }
     long capacityMb = Math.round(read.cluster().capacityMb() * Math.max(1, scale));
     Workload workload =
         read.withSeed(Objects.requireNonNullElse(seed, read.seed()))
@@ -155,7 +181,8 @@ final class FarmCommand implements Callable<Integer> {
         data.resolve("evbuf-farm"),
         out,
         Duration.ofSeconds(waitS),
-        !noWarmUp);
+        !noWarmUp,
+        drainS);
   }
 
   /** What it prints also goes to a log, as whatever starts hundreds of machines may not keep it. */
@@ -171,20 +198,44 @@ final class FarmCommand implements Callable<Integer> {
       try {
         Coordinator coordinator = new Coordinator(farm, both);
         new DefaultThreadFactory("farm-agent", true).newThread(() -> runBeside(agent, log)).start();
-        Coordinator.Result result = coordinator.run();
-        MachineLoads.lines(result.history(), everyS).forEach(both::onNote);
-        Report report =
-            Reporter.of(result.history())
-                .with(
-                    new Report.Local(scale, null, List.of(), result.faults(), result.nodeDeaths()));
-        report.write(out.resolve(OutFolder.REPORT));
-        ReportOutput.lines(report).forEach(both::onNote);
-        return report.ok() ? 0 : 1;
+        return conclude(coordinator.run(), both);
       } catch (BenchException e) {
         log.println("FAILED " + e.getMessage());
         throw e;
       }
     }
+  }
+
+  /** The figures come first, since they take seconds, and the rest may take minutes. */
+  private int conclude(Coordinator.Result result, BenchListener listener) throws IOException {
+    Measurements run = result.run();
+    try {
+      TimeReport time = TimeReport.of(run);
+      time.write(out.resolve(OutFolder.TIME));
+      TimeTable.lines(time).forEach(listener::onNote);
+    } finally {
+      if (result.lostShares() == null) {
+        new History(run.shares(), run.nodeUsage()).write(out);
+      } else {
+        History.write(out, run.shares(), run.nodeUsage());
+      }
+    }
+    listener.onNote("");
+    if (result.lostShares() != null) {
+      throw new BenchException("the records can't be checked, as " + result.lostShares());
+    }
+    History history = new History(run.shares(), run.nodeUsage());
+    MachineLoads.lines(history, everyS).forEach(listener::onNote);
+    if (noCheck) {
+      listener.onNote("The records are in " + out + ", and have not been checked.");
+      return 0;
+    }
+    Report report =
+        Reporter.of(history)
+            .with(new Report.Local(scale, null, List.of(), result.faults(), result.nodeDeaths()));
+    report.write(out.resolve(OutFolder.REPORT));
+    ReportOutput.lines(report).forEach(listener::onNote);
+    return report.ok() ? 0 : 1;
   }
 
   /** The coordinator learns of its own agent's failure as of any other's. */

@@ -60,6 +60,7 @@ final class LocalRun implements AutoCloseable {
 
   /** Forms the cluster and runs the workload, with its clients spread over this many processes. */
   History play(int shares) throws IOException, InterruptedException {
+    var unused = sampler.scheduleAtFixedRate(cluster::sampleUsage, 0, 1, TimeUnit.SECONDS);
     Pass.insist(
         "form the cluster",
         () ->
@@ -70,7 +71,6 @@ final class LocalRun implements AutoCloseable {
     listener.onCluster(String.join(",", cluster.addresses()));
     faults.beginStanding();
     ShareRecord own = shares == 1 ? playAlone() : playFirstOf(shares);
-    cluster.sampleUsage();
     List<ShareRecord> records = new ArrayList<>();
     for (int share = 1; share < shares; share++) {
       others.get(share - 1).await();
@@ -81,6 +81,7 @@ final class LocalRun implements AutoCloseable {
         own.with(
             watch.settle(
                 RunClock.startingAt(own.startEpochMs()), workload.faults(), faults.hits())));
+    cluster.sampleUsage();
     return new History(records, cluster.usage());
   }
 
@@ -90,7 +91,8 @@ final class LocalRun implements AutoCloseable {
 
   private ShareRecord playAlone() throws InterruptedException {
     Pass.Setting setting =
-        new Pass.Setting(Share.WHOLE, clients, new SignalRuns(Instant.now().getEpochSecond()));
+        new Pass.Setting(
+            Share.WHOLE, clients, new SignalRuns(Instant.now().getEpochSecond()), () -> false);
     if (warmUp) {
       warmUp(setting);
     }
@@ -198,7 +200,6 @@ final class LocalRun implements AutoCloseable {
   }
 
   private void beforeStart(RunClock clock) {
-    var unused = sampler.scheduleAtFixedRate(cluster::sampleUsage, 0, 1, TimeUnit.SECONDS);
     watch.countFrom(clock);
     faults.start(clock);
   }

@@ -32,6 +32,7 @@ class MaxSearchTest {
         null,
         Report.Local.NONE,
         null,
+        null,
         List.of(),
         List.of());
   }

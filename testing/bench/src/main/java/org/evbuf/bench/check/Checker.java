@@ -9,7 +9,9 @@ import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.PlainClaim;
 import org.evbuf.bench.record.Resolution;
+import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Totals;
+import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.checker.HistoryClock;
@@ -31,16 +33,27 @@ public final class Checker {
    */
   public record Findings(Violations violations, long finishedEvents, List<JoinedRun> runs) {}
 
-  private Checker() {}
+  /** A drain that was cut short shows nothing by what it left. */
+  private final boolean drained;
+
+  private Checker(boolean drained) {
+    this.drained = drained;
+  }
 
   public static Findings check(Plan plan, History history) {
-    Checker checker = new Checker();
+    if (history.endedIn(ShareRecord.Ending.LOAD_CUT)) {
+      throw new BenchException(
+          "the run was cut short before every put had its answer, so its records can't be checked");
+    }
+    Checker checker = new Checker(!history.endedIn(ShareRecord.Ending.DRAIN_CUT));
     for (int place = 0; place < plan.runs().size(); place++) {
       RunPlan run = plan.runs().get(place);
       Resolution resolution = new Resolution(plan, run, history.shares().size());
       checker.checkRun(new JoinedRun(run, resolution, history.ofRun(place)), history);
     }
-    checker.checkEnd(history);
+    if (checker.drained) {
+      checker.checkEnd(history);
+    }
     return new Findings(checker.found, checker.finishedEvents, checker.runs);
   }
 
@@ -77,6 +90,8 @@ public final class Checker {
     }
     if (deleted || (kept && archived)) {
       finishedEvents++;
+    } else if (!drained) {
+      return;
     } else if (inDoubt) {
       found.add(
           Kind.DRAIN,

@@ -44,6 +44,7 @@ public final class ClusterWatch implements AutoCloseable {
   private final Admin admin;
   private final DelayWatch delays;
   private final ConditionWatch conditions = new ConditionWatch();
+  private final MilestoneWatch milestones = new MilestoneWatch();
   private final Thread thread = new Thread(this::surveyUntilInterrupted, "bench-watch");
   private final Deque<Survey> recent = new ArrayDeque<>();
   private final Map<String, NodeReport> lastReports = new HashMap<>();
@@ -108,6 +109,7 @@ public final class ClusterWatch implements AutoCloseable {
     if (survey.nanos() - countFromNanos > 0) {
       count(survey);
     }
+    milestones.add(survey);
     lastReports.putAll(survey.reports());
     while (recent.size() > 1
         && survey.nanos() - recent.getFirst().nanos() > BUSY_WINDOW_NANOS * 1.1) {
@@ -222,8 +224,15 @@ public final class ClusterWatch implements AutoCloseable {
   }
 
   /** Gives the drained nodes up to 30 s to empty and to finish repairs, and sums up. */
-  public synchronized ClusterFigures settle(
+  public ClusterFigures settle(
       RunClock clock, List<Workload.Fault> faults, @Nullable List<Hit> hits)
+      throws InterruptedException {
+    return sumUp(clock, faults, hits, SETTLING);
+  }
+
+  /** Likewise, for so long. */
+  public synchronized ClusterFigures sumUp(
+      RunClock clock, List<Workload.Fault> faults, @Nullable List<Hit> hits, Duration patience)
       throws InterruptedException {
     ClusterFigures.Delays delayed = delays.finish(clock, conditions.take());
     await(
@@ -231,7 +240,7 @@ public final class ClusterWatch implements AutoCloseable {
             survey.fullestPermille().orElse(Integer.MAX_VALUE) <= Checker.DRAINED_PERMILLE
                 && (shortSinceNanos == null
                     || survey.reports().size() < survey.map().shape().replicas()),
-        SETTLING);
+        patience);
     OptionalInt fillPermille = recent.getLast().fullestPermille();
     Double repairS =
         shortSinceNanos != null
@@ -248,6 +257,7 @@ public final class ClusterWatch implements AutoCloseable {
         shortSinceNanos != null,
         elections,
         delayed,
+        milestones.by(clock),
         hits);
   }
 

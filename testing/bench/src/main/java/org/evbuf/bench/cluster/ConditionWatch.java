@@ -1,7 +1,6 @@
 package org.evbuf.bench.cluster;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.Conditions.Change;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 
@@ -31,9 +31,8 @@ final class ConditionWatch {
         < survey.map().nodes().size() - survey.map().shape().replicas()) {
       return;
     }
-    Map<Long, String> addresses = new HashMap<>();
-    survey.map().nodes().forEach(node -> addresses.put(node.id(), node.address()));
-    for (String address : addresses.values()) {
+    for (ClusterMap.Node node : survey.map().nodes()) {
+      String address = node.address();
       NodeReport report = survey.reports().get(address);
       Fitness now = report == null ? SILENT : report.gauges().fitness();
       boolean back = report != null && silent.remove(address);
@@ -42,18 +41,16 @@ final class ConditionWatch {
       }
       note(fitness, address, new Change<>(back ? endMs : atMs, now), ConditionWatch::alike);
     }
-    for (NodeReport.Replica owner : survey.owners().values()) {
-      List<String> now =
-          owner.members().voters().stream().map(id -> addresses.getOrDefault(id, "")).toList();
-      note(voters, owner.group(), new Change<>(atMs, now), List::equals);
-    }
+    survey
+        .voters()
+        .forEach((group, now) -> note(voters, group, new Change<>(atMs, now), List::equals));
   }
 
   private static boolean alike(Fitness one, Fitness other) {
     return one.reason() == other.reason() && Math.abs(one.weight() - other.weight()) < WEIGHT_STEP;
   }
 
-  private static <K, T> void note(
+  static <K, T> void note(
       Map<K, List<Change<T>>> all, K key, Change<T> seen, BiPredicate<T, T> same) {
     List<Change<T>> changes = all.computeIfAbsent(key, unused -> new ArrayList<>());
     if (changes.isEmpty() || !same.test(changes.get(changes.size() - 1).value(), seen.value())) {

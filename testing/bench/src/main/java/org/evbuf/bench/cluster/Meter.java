@@ -90,6 +90,10 @@ public final class Meter {
 
   private void addThread(Path folder) throws IOException {
     Stat stat = Stat.of(folder);
+    // The JVM's own threads come and go, and would take their counts with them.
+    if (!stat.name.startsWith("evbuf-")) {
+      return;
+    }
     long queuedMs = Long.parseLong(read(folder.resolve("schedstat")).split(" ")[1]) / 1_000_000;
     add(Count.QUEUED_MS, queuedMs);
     if (DECIDING.matcher(stat.name).matches()) {

@@ -25,8 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
 
-  /** Whether some group has an owner and too few copies, or has no owner while a node is silent. */
   boolean lacksCopies() {
+    return !groupsLackingCopies().isEmpty();
+  }
+
+  /** Those that have an owner and too few copies, or no owner while a node is silent. */
+  Set<Integer> groupsLackingCopies() {
+    Set<Integer> lacking = new HashSet<>();
     Map<Integer, NodeReport.Replica> owners = owners();
     boolean nodeSilent =
         map.nodes().stream().anyMatch(node -> !reports.containsKey(node.address()));
@@ -52,10 +57,24 @@ record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
           : Math.min(
                   owner.copies(), owner.members().voters().stream().filter(whole::contains).count())
               < wanted) {
-        return true;
+        lacking.add(group.id());
       }
     }
-    return false;
+    return lacking;
+  }
+
+  /** The addresses of the voters of each group that has an owner. */
+  Map<Integer, List<String>> voters() {
+    Map<Long, String> addresses = new HashMap<>();
+    map.nodes().forEach(node -> addresses.put(node.id(), node.address()));
+    return owners().values().stream()
+        .collect(
+            Collectors.toMap(
+                NodeReport.Replica::group,
+                owner ->
+                    owner.members().voters().stream()
+                        .map(id -> addresses.getOrDefault(id, ""))
+                        .toList()));
   }
 
   /** Whether the groups have been laid out, and each has an owner and all its copies. */
@@ -89,8 +108,7 @@ record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
    * The groups that these nodes own, or that lose their majority with them and those lost before.
    */
   List<Integer> groupsStoppedBy(Set<String> lost, Set<String> lostBefore) {
-    Map<Long, String> addresses = new HashMap<>();
-    map.nodes().forEach(node -> addresses.put(node.id(), node.address()));
+    Map<Integer, List<String>> allVoters = voters();
     Set<NodeReport.Replica> owned = Collections.newSetFromMap(new IdentityHashMap<>());
     lost.stream()
         .filter(reports::containsKey)
@@ -98,10 +116,7 @@ record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
     return owners().values().stream()
         .filter(
             owner -> {
-              List<String> voters =
-                  owner.members().voters().stream()
-                      .map(id -> addresses.getOrDefault(id, ""))
-                      .toList();
+              List<String> voters = Objects.requireNonNull(allVoters.get(owner.group()));
               long left =
                   voters.stream()
                       .filter(voter -> !lost.contains(voter) && !lostBefore.contains(voter))

@@ -5,8 +5,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,12 +20,12 @@ import org.evbuf.bench.cluster.ClusterWatch;
 import org.evbuf.bench.cluster.FaultInjector;
 import org.evbuf.bench.load.ClockGauge;
 import org.evbuf.bench.load.RunClock;
-import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.ClusterFigures;
+import org.evbuf.bench.record.Measurements;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.share.Pass;
-import org.evbuf.bench.share.Progress;
 import org.evbuf.bench.share.ShareBench;
 import org.evbuf.bench.share.SignalRuns;
 import org.evbuf.bench.workload.BenchException;
@@ -42,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   private static final Duration FORMING = Duration.ofMinutes(3);
-  private static final int PROGRESS_EVERY_S = 5;
   private static final int SEEDS_FOR_SHARES = 5;
 
   private final Farm farm;
@@ -53,16 +50,26 @@ public final class Coordinator {
   private final long beganNanos = System.nanoTime();
   private final List<String> faultNotes = new CopyOnWriteArrayList<>();
   private final List<String> deaths = new CopyOnWriteArrayList<>();
-  private final Map<Machine, Progress> progress = new HashMap<>();
   private @Nullable String failure;
   private boolean over;
-  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private volatile @Nullable Playing playing;
+
+  /** Until the load begins, a share that fails ends the run. */
+  private volatile boolean begun;
 
   /** A cluster waits for all its nodes, so then none can be spared. */
   private volatile boolean forming;
 
-  /** The records, and what only the coordinator can tell. */
-  public record Result(History history, List<String> faults, List<String> nodeDeaths) {}
+  /**
+   * The records, and what only the coordinator can tell.
+   *
+   * @param lostShares why some shares' records are missing or end early; null if none does
+   */
+  public record Result(
+      Measurements run,
+      @Nullable String lostShares,
+      List<String> faults,
+      List<String> nodeDeaths) {}
 
   /** Listens for agents. The same thread must {@link #run} it. */
   public Coordinator(Farm farm, BenchListener listener) throws IOException {
@@ -81,7 +88,7 @@ public final class Coordinator {
     try (roster) {
       try {
         Result result = play();
-        finish("");
+        finish(Objects.requireNonNullElse(result.lostShares(), ""));
         return result;
       } catch (IOException | InterruptedException | RuntimeException e) {
         throw new BenchException(
@@ -147,26 +154,38 @@ public final class Coordinator {
       ClockGauge gauge = new ClockGauge(admin, Pass.insist("fetch the map", admin::map));
       connect(loads, speeds, living);
       Instant start = Instant.ofEpochSecond(ShareBench.soonestEpochS(farm.warmUp()));
-      List<CompletableFuture<Signal.Played>> played =
-          callAll(loads, load -> new Signal.Start(start.getEpochSecond()), Signal.Played.class);
-      List<Machine> others = loads.subList(1, loads.size());
-      var unused = drained.thenRun(() -> others.forEach(load -> load.tell(new Signal.Drained())));
+      Playing shares = new Playing(farm, loads, listener);
+      playing = shares;
+      shares.startAt(start.getEpochSecond());
       step("All readouts are connected. The run starts at " + start + ".");
       RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
       faults.start(clock);
       clock.sleepUntil(-Pass.LEAD_MS * 1000);
+      begun = true;
       watch.countFrom(clock);
-      List<ShareRecord> records = awaitRecords(played);
-      List<CompletableFuture<List<UsageLog>>> usage =
-          nodes.stream().map(RemoteNode::usage).toList();
-      faults.await();
-      records.set(
-          0, records.get(0).with(watch.settle(clock, farm.workload().faults(), faults.hits())));
+      List<ShareRecord> records = shares.awaitRecords(clock);
+      if (records.isEmpty()) {
+        throw new BenchException(String.valueOf(shares.failure()));
+      }
+      ClusterFigures cluster;
+      if (shares.failure() == null
+          && records.stream().allMatch(each -> each.ending() == ShareRecord.Ending.BY_ITSELF)) {
+        faults.await();
+        cluster = watch.settle(clock, farm.workload().faults(), faults.hits());
+      } else {
+        cluster = watch.sumUp(clock, farm.workload().faults(), faults.hits(), Duration.ZERO);
+      }
+      records.set(0, records.get(0).with(cluster));
+      List<UsageLog> usage =
+          awaitAll(nodes.stream().map(RemoteNode::usage).toList()).stream()
+              .flatMap(List::stream)
+              .toList();
       step("The run is over.");
-      History history =
-          new History(records, awaitAll(usage).stream().flatMap(List::stream).toList());
-      history.write(farm.out());
-      return new Result(history, List.copyOf(faultNotes), List.copyOf(deaths));
+      return new Result(
+          new Measurements(records, usage, cluster),
+          shares.failure(),
+          List.copyOf(faultNotes),
+          List.copyOf(deaths));
     }
   }
 
@@ -246,32 +265,6 @@ public final class Coordinator {
             Signal.Done.class));
   }
 
-  private List<ShareRecord> awaitRecords(List<CompletableFuture<Signal.Played>> played)
-      throws IOException, InterruptedException {
-    List<ShareRecord> records = new ArrayList<>();
-    while (records.size() < played.size()) {
-      CompletableFuture<Signal.Played> next = played.get(records.size());
-      Machine.await(
-          next.thenRun(() -> {}).completeOnTimeout(null, PROGRESS_EVERY_S, TimeUnit.SECONDS));
-      if (next.isDone()) {
-        records.add(History.readShare(Machine.await(next).record()));
-      } else {
-        tellProgress();
-      }
-    }
-    return records;
-  }
-
-  private void tellProgress() {
-    synchronized (progress) {
-      progress.values().stream()
-          .sorted(Comparator.comparingInt(each -> -each.second()))
-          .reduce(Progress::plus)
-          .ifPresent(listener::onProgress);
-      progress.replaceAll((machine, told) -> told.withLongestPutMs(0));
-    }
-  }
-
   /** A call that fails ends the run at once, whichever of them is being awaited. */
   private <T extends Signal> List<CompletableFuture<T>> callAll(
       List<Machine> loads, Function<Machine, Signal> signal, Class<T> answer) {
@@ -320,22 +313,18 @@ public final class Coordinator {
 
     @Override
     public void onSignal(Machine machine, Signal signal) {
-      if (signal instanceof Signal.Progressed told) {
-        synchronized (progress) {
-          progress.merge(
-              machine,
-              told.progress(),
-              (old, now) -> now.withLongestPutMs(Math.max(old.longestPutMs(), now.longestPutMs())));
-        }
-      } else if (signal instanceof Signal.Drained) {
-        drained.complete(null);
+      Playing shares = playing;
+      if (signal instanceof Signal.Progressed told && shares != null) {
+        shares.onProgress(machine, told.progress());
+      } else if (signal instanceof Signal.Drained && shares != null) {
+        shares.onDrained();
       } else if (signal instanceof Signal.Note note) {
         listener.onNote("From " + machine.name + ": " + note.sentence());
       } else if (signal instanceof Signal.Died died) {
         onDeath(machine, died.sentence());
       } else if (signal instanceof Signal.Failed failed && machine.node) {
         onDeath(machine, "The machine of " + machine.name + " is lost: " + failed.reason() + ".");
-      } else if (signal instanceof Signal.Failed failed) {
+      } else if (signal instanceof Signal.Failed failed && !begun) {
         abort(machine.name + " failed: " + failed.reason());
       }
     }

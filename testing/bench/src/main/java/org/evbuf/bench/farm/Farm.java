@@ -15,6 +15,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.Credentials;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run on separate machines. Every machine is given the same, but for its folders.
@@ -23,6 +24,7 @@ import org.evbuf.protocol.net.Credentials;
  * @param seeds those of the nodes
  * @param credentials the folder of all roles' files
  * @param patience how long the machines may take to be started
+ * @param drainS how long after the workload's end the run is cut short; null for never
  */
 public record Farm(
     Workload workload,
@@ -33,7 +35,8 @@ public record Farm(
     Path data,
     Path out,
     Duration patience,
-    boolean warmUp) {
+    boolean warmUp,
+    @Nullable Integer drainS) {
   public Farm {
     hosts.forEach(Addresses::parse);
     int nodes = workload.cluster().nodes();

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.share.Progress;
 import org.evbuf.bench.share.ShareProcess;
+import org.evbuf.bench.workload.BenchException;
 import org.evbuf.protocol.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -48,15 +49,31 @@ final class LoadDuty implements Agent.Duty, BenchListener {
     } else if (call instanceof Signal.Drained) {
       share().endDrain();
       return new Signal.Done(0);
+    } else if (call instanceof Signal.CutShort) {
+      share().cutShort();
+      return new Signal.Done(0);
     } else if (call instanceof Signal.Start start) {
       share().startAt(start.epochS());
-      share().await();
-      Path file = Objects.requireNonNull(job).file();
-      Signal played = new Signal.Played(Files.readAllBytes(file));
-      Files.delete(file);
-      return played;
+      return awaitRecord();
     }
     return new Signal.Failed("a machine of the load can't answer " + call);
+  }
+
+  /** A share that couldn't make its load fails, but leaves a record. */
+  private Signal awaitRecord() throws IOException, InterruptedException {
+    Path file = Objects.requireNonNull(job).file();
+    String failure = "";
+    try {
+      share().await();
+    } catch (BenchException e) {
+      if (!Files.exists(file)) {
+        throw e;
+      }
+      failure = String.valueOf(e.getMessage());
+    }
+    Signal played = new Signal.Played(Files.readAllBytes(file), failure);
+    Files.delete(file);
+    return played;
   }
 
   private synchronized void startJvm() throws IOException {

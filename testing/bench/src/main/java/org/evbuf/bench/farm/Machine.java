@@ -26,8 +26,8 @@ final class Machine {
   final String name;
   final boolean node;
 
-  /** Completes when the agent has gone. */
-  final CompletableFuture<Void> gone = new CompletableFuture<>();
+  /** Completes when the agent has gone, with how that showed. */
+  final CompletableFuture<String> gone = new CompletableFuture<>();
 
   private final SignalLink link;
   private final AtomicInteger lastCall = new AtomicInteger(SignalLink.NO_CALL);
@@ -48,9 +48,7 @@ final class Machine {
     calls.put(call, reply);
     link.send(call, signal);
     return reply
-        .applyToEither(
-            gone.<Signal>thenApply(unused -> new Signal.Failed("its agent is gone")),
-            Function.identity())
+        .applyToEither(gone.<Signal>thenApply(Signal.Failed::new), Function.identity())
         .thenApply(
             got -> {
               if (got instanceof Signal.Failed failed) {
@@ -64,6 +62,7 @@ final class Machine {
    * Returns when the agent has gone. Unless it was stopped, that counts as a failure that it told.
    */
   void listen(Consumer<Signal> unasked) {
+    String reason = "its agent is gone";
     try (link) {
       while (true) {
         SignalLink.Received next =
@@ -76,11 +75,12 @@ final class Machine {
         }
       }
     } catch (IOException e) {
+      reason = SignalLink.reasonFor(e);
       if (!stopped) {
-        unasked.accept(new Signal.Failed(SignalLink.reasonFor(e)));
+        unasked.accept(new Signal.Failed(reason));
       }
     } finally {
-      gone.complete(null);
+      gone.complete(reason);
     }
   }
 

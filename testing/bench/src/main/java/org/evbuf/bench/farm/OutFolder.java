@@ -15,10 +15,12 @@ public final class OutFolder {
   static final String SHARE_LOG = "share.log";
   public static final String COORDINATOR_LOG = "farm.log";
   public static final String REPORT = "report.json";
+  public static final String TIME = "time.json";
 
   private static final int MAX_PACKED_BYTES = 40_000;
   private static final Pattern OURS =
-      Pattern.compile("(node\\d+|share|farm)\\.log(\\.gz)?|report\\.json|.*\\.(share|usage)");
+      Pattern.compile(
+          "(node\\d+|share|farm)\\.log(\\.gz)?|(report|time)\\.json|.*\\.(share|usage)");
 
   private OutFolder() {}
 

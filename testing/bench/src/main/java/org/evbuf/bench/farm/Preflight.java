@@ -37,8 +37,12 @@ final class Preflight {
   }
 
   /** The load's machines are test equipment, so a few may be missing. */
+  static boolean canSpare(int missing, int machines) {
+    return missing <= machines / 10;
+  }
+
   static void checkEnough(List<String> absent, int machines) {
-    if (absent.size() > machines / 10) {
+    if (!canSpare(absent.size(), machines)) {
       throw new BenchException(
           "the run doesn't begin, as these didn't join: " + some(absent, ", "));
     }

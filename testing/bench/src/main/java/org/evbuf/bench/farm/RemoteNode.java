@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A node as the coordinator knows it. It may never have had an agent. */
 final class RemoteNode implements Victim {
   private static final int START_WAIT_MIN = 3;
-  private static final int ANSWER_WAIT_S = 5;
+  private static final int ANSWER_WAIT_S = 10;
 
   private final String address;
   private volatile @Nullable Machine machine;

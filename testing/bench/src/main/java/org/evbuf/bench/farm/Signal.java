@@ -55,11 +55,17 @@ sealed interface Signal {
 
   record Start(long epochS) implements Signal {}
 
-  /** The answer to {@link Start}, after the drain: the bytes of the share's record. */
-  record Played(byte[] record) implements Signal {}
+  /**
+   * The answer to {@link Start}, after the drain: the bytes of the share's record, and why it ended
+   * early, or nothing.
+   */
+  record Played(byte[] record, String failure) implements Signal {}
 
   /** From share 0, and then to all others: the drain is over. */
   record Drained() implements Signal {}
+
+  /** To a share: end now, and hand in the record. */
+  record CutShort() implements Signal {}
 
   record Progressed(Progress progress) implements Signal {}
 

@@ -40,6 +40,7 @@ final class ClaimWork {
   private boolean intact = true;
   private boolean lost;
   private Ending ending = Ending.NOTHING;
+  private long decidedUs;
   private long endSentUs;
   private long endInDoubtSinceUs = Long.MAX_VALUE;
   private long endAnsweredUs;
@@ -64,6 +65,9 @@ final class ClaimWork {
   }
 
   synchronized CompletableFuture<Verdict> start() {
+    if (worker.queue() == Queue.READY) {
+      context.tally.seconds().claimed(sentUs, arrivedUs);
+    }
     if (!claimPlan.renews()) {
       claim.stopRenewing();
     }
@@ -189,7 +193,8 @@ final class ClaimWork {
 
   private synchronized void end() {
     ending = claimPlan.ending();
-    endSentUs = context.nowUs();
+    decidedUs = context.nowUs();
+    endSentUs = decidedUs;
     verdict.complete(
         switch (ending) {
           case RELEASE -> Verdict.RELEASE;
@@ -219,6 +224,9 @@ final class ClaimWork {
     if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY || answer == Answer.FULL) {
       context.shortly(this::endAgain);
       return;
+    }
+    if (ending != Ending.NOTHING) {
+      context.tally.seconds().verdictAnswered(decidedUs, endAnsweredUs);
     }
     if (answer == Answer.OK) {
       accepted(Math.min(endInDoubtSinceUs, callUs));

@@ -125,6 +125,11 @@ public final class Load implements AutoCloseable {
         .allMatch(readout -> readout.sentAll() && readout.unanswered() == 0);
   }
 
+  /** Likewise for all runs. */
+  public boolean answeredAll() {
+    return context.runs.stream().allMatch(run -> answeredAll(run.plan().run()));
+  }
+
   /** Closes the run, trying again until that has worked, and then runs {@code onClosed}. */
   public void closeRun(long run, Runnable onClosed) {
     Objects.requireNonNull(context.logOf(run)).closeSent(context.nowUs());
@@ -140,9 +145,7 @@ public final class Load implements AutoCloseable {
 
   /** Whether no put, read or claim is left to finish. */
   public boolean idle() {
-    return context.runs.stream().allMatch(run -> answeredAll(run.plan().run()))
-        && context.idle()
-        && workers.stream().allMatch(Worker::idle);
+    return answeredAll() && context.idle() && workers.stream().allMatch(Worker::idle);
   }
 
   /** Ends the load, and returns what its clients sent and got back. */

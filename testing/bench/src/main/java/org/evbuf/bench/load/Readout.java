@@ -9,11 +9,12 @@ import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.workload.Payloads;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
 import org.evbuf.protocol.SlowPut;
 
 /** One readout computer. Only its {@link Pacer} sends; answers come on the client's thread. */
 final class Readout {
-  private static final int PUTS_PER_LAG_SAMPLE = 7;
+  private static final int PUTS_PER_SAMPLE = 7;
 
   private final LoadContext context;
   private final EvbufClient client;
@@ -84,7 +85,8 @@ final class Readout {
     log.sent(heldBytes, sentUs);
     whole.sent(index);
     context.heap.sent(bytes);
-    if (ordinal % PUTS_PER_LAG_SAMPLE == 0) {
+    boolean sampled = ordinal % PUTS_PER_SAMPLE == 0;
+    if (sampled) {
       context.tally.sentLate(sentUs - dueUs);
     }
     client.put(
@@ -97,17 +99,11 @@ final class Readout {
           context.heap.answered(bytes);
           context.tally.firstPutAnswered(
               dueUs, nowUs, bytes, result.answer(), result.fillPermille());
+          if (sampled) {
+            context.tally.seconds().splitWait(describe(dueUs, sentUs, nowUs, result));
+          }
           if (nowUs - dueUs >= 1000L * SlowPut.LEAST_MS || !result.saved()) {
-            SlowPut trace = result.trace();
-            context.tally.addLatePut(
-                new LatePut(
-                    context.share.index(),
-                    readout,
-                    dueUs,
-                    sentUs,
-                    nowUs,
-                    result.answer(),
-                    trace == null ? null : LatePut.Message.of(trace)));
+            context.tally.addLatePut(describe(dueUs, sentUs, nowUs, result));
           }
           if (result.saved()) {
             whole.saved(index);
@@ -117,6 +113,18 @@ final class Readout {
           // Last, because the load may end as soon as every put is answered.
           log.answered(index, heldBytes, result.answer(), nowUs);
         });
+  }
+
+  private LatePut describe(long dueUs, long sentUs, long nowUs, PutResult result) {
+    SlowPut trace = result.trace();
+    return new LatePut(
+        context.share.index(),
+        readout,
+        dueUs,
+        sentUs,
+        nowUs,
+        result.answer(),
+        trace == null ? null : LatePut.Message.of(trace));
   }
 
   private void repeatLater(int index, Send send, long nowUs, long afterUs) {

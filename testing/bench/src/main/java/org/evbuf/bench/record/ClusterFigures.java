@@ -21,6 +21,7 @@ public record ClusterFigures(
     boolean lackingCopies,
     long elections,
     Delays delays,
+    Milestones milestones,
     @Nullable List<Hit> hits) {
   /** What the nodes recalled of the run, with their {@code addresses} by id. */
   public record Delays(

@@ -31,7 +31,7 @@ import org.evbuf.bench.workload.Share;
 public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
   private static final String SHARE_SUFFIX = ".share";
   private static final String USAGE_SUFFIX = ".usage";
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   private static final ObjectMapper SMILE =
       new SmileMapper()
           .enable(SerializationFeature.WRITE_ENUMS_USING_INDEX)
@@ -92,6 +92,10 @@ public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
         .reduce(errorUs, Math::max);
   }
 
+  public boolean endedIn(ShareRecord.Ending ending) {
+    return shares.stream().anyMatch(share -> share.ending() == ending);
+  }
+
   public long count(Totals.Count count) {
     return shares.stream().mapToLong(share -> share.totals().count(count)).sum();
   }
@@ -128,10 +132,22 @@ public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
             .mapToObj(this::ofRun)
             .map(RunHistory::pooled)
             .toList();
+    write(
+        folder,
+        shares.stream()
+            .map(
+                share ->
+                    share.withRuns(
+                        runs.stream().map(run -> run.get(share.share().index())).toList()))
+            .toList(),
+        nodeUsage);
+  }
+
+  /** Writes records as they are, though some may be missing. */
+  public static void write(Path folder, List<ShareRecord> shares, List<UsageLog> nodeUsage)
+      throws IOException {
     for (ShareRecord share : shares) {
-      writeShare(
-          folder,
-          share.withRuns(runs.stream().map(run -> run.get(share.share().index())).toList()));
+      writeShare(folder, share);
     }
     for (int process = 0; process < nodeUsage.size(); process++) {
       writeUsage(folder, "process-" + process, nodeUsage.get(process));

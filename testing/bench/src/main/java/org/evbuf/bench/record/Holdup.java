@@ -32,6 +32,11 @@ public record Holdup(Stage stage, String owner, long follower) {
     ANSWER
   }
 
+  /** The address of the node that it waited for, or empty. */
+  public String awaited(Map<Long, String> addresses) {
+    return stage == Stage.FOLLOWER ? addresses.getOrDefault(follower, "") : owner;
+  }
+
   static Holdup of(LatePut put) {
     Parts parts = new Parts();
     LatePut.Message message = put.message();

@@ -1,6 +1,8 @@
 package org.evbuf.bench.record;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Those of a run's sampled events of which some shares have had all their fragments saved.
@@ -13,6 +15,13 @@ public record SavedSamples(int eventsPerSample, byte[] bits) {
     BitSet both = BitSet.valueOf(bits);
     both.and(BitSet.valueOf(other.bits));
     return new SavedSamples(eventsPerSample, both.toByteArray());
+  }
+
+  /** Likewise for each run. */
+  public static List<SavedSamples> andByRun(List<SavedSamples> some, List<SavedSamples> more) {
+    return IntStream.range(0, Math.min(some.size(), more.size()))
+        .mapToObj(run -> some.get(run).and(more.get(run)))
+        .toList();
   }
 
   /** How many events they stand for. */

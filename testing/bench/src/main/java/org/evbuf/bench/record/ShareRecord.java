@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workload as it was run, with its scale and seed applied
  * @param endUs when its drain ended
+ * @param connecting samples of its process from before and after its readouts first connected
  * @param usage of its own process, from the start on
  * @param cluster from share 0 only
  */
@@ -19,10 +20,21 @@ public record ShareRecord(
     long startEpochMs,
     Clock clock,
     long endUs,
+    Ending ending,
     List<RunHistory> runs,
     Totals totals,
+    UsageLog connecting,
     UsageLog usage,
     @Nullable ClusterFigures cluster) {
+  /** How far it got. */
+  public enum Ending {
+    BY_ITSELF,
+    /** It was told to end once its puts had their answers. */
+    DRAIN_CUT,
+    /** It was told to end earlier. A put that is not on its record may then be unsaved. */
+    LOAD_CUT
+  }
+
   /**
    * What is known of a share's clock.
    *
@@ -36,11 +48,31 @@ public record ShareRecord(
 
   ShareRecord withRuns(List<RunHistory> others) {
     return new ShareRecord(
-        workload, share, startEpochMs, clock, endUs, others, totals, usage, cluster);
+        workload,
+        share,
+        startEpochMs,
+        clock,
+        endUs,
+        ending,
+        others,
+        totals,
+        connecting,
+        usage,
+        cluster);
   }
 
   public ShareRecord with(ClusterFigures figures) {
     return new ShareRecord(
-        workload, share, startEpochMs, clock, endUs, runs, totals, usage, figures);
+        workload,
+        share,
+        startEpochMs,
+        clock,
+        endUs,
+        ending,
+        runs,
+        totals,
+        connecting,
+        usage,
+        figures);
   }
 }

@@ -2,6 +2,7 @@ package org.evbuf.bench.record;
 
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +23,8 @@ public final class Tally {
   private static final int FEW_SHARES = 16;
 
   private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
-  private final PutWaits putWaits;
+  private final WaitLog putWaits;
+  private final SecondsLog seconds;
   private final Histogram sendLags = new AtomicHistogram(Waits.LONGEST_US, 2);
   private final Map<Integer, LongAdder> finishedBySecond = new ConcurrentHashMap<>();
   private final LongAccumulator longestPutWaitUs = new LongAccumulator(Math::max, 0);
@@ -35,7 +37,13 @@ public final class Tally {
   public Tally(Plan plan, int shares) {
     Arrays.stream(Count.values()).forEach(count -> counts.put(count, new LongAdder()));
     long lastDueUs = plan.runs().stream().mapToLong(RunPlan::lastDueUs).max().orElseThrow();
-    putWaits = new PutWaits(secondOf(lastDueUs) + 1, shares <= FEW_SHARES ? 2 : 1);
+    int digits = shares <= FEW_SHARES ? 2 : 1;
+    putWaits = new WaitLog(secondOf(lastDueUs) + 1, digits);
+    seconds = new SecondsLog(secondOf(lastDueUs) + 1, digits);
+  }
+
+  public SecondsLog seconds() {
+    return seconds;
   }
 
   public void add(Count count, long amount) {
@@ -54,6 +62,7 @@ public final class Tally {
   public void firstPutAnswered(long dueUs, long nowUs, int bytes, Answer answer, int fillPermille) {
     long waitUs = nowUs - dueUs;
     putWaits.add(secondOf(dueUs), waitUs);
+    seconds.putAnswered(dueUs, nowUs, answer == Answer.SAVED);
     longestPutWaitUs.accumulate(waitUs);
     longestRecentWaitUs.accumulate(waitUs);
     if (answer == Answer.SAVED) {
@@ -84,7 +93,7 @@ public final class Tally {
     return longestRecentWaitUs.getThenReset();
   }
 
-  public synchronized Totals toTotals() {
+  public synchronized Totals toTotals(List<SavedSamples> saved) {
     Map<Count, Long> sums = new EnumMap<>(Count.class);
     counts.forEach((count, sum) -> sums.put(count, sum.sum()));
     long[] finished = new long[finishedBySecond.keySet().stream().reduce(-1, Math::max) + 1];
@@ -98,6 +107,8 @@ public final class Tally {
         latePuts.worst(),
         latePuts.held(),
         finished,
+        seconds.toSeconds(),
+        saved,
         firstFullUs.get(),
         firstRefusalUs.get());
   }

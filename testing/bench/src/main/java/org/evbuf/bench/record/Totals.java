@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param sendLags the load generator's own part of the waits, for a sample of the puts
  * @param putWaitsBySecond by the second in which the put was due
+ * @param saved by run, at the end
  * @param firstFullUs when the first put was due that found the buffer 85% full, or {@link
  *     Long#MAX_VALUE}
  * @param firstRefusalUs when the first refusal arrived, or {@link Long#MAX_VALUE}
@@ -21,6 +22,8 @@ public record Totals(
     List<LatePut> latePuts,
     List<HeldPuts> heldPuts,
     long[] finishedBySecond,
+    Seconds seconds,
+    List<SavedSamples> saved,
     long firstFullUs,
     long firstRefusalUs) {
 

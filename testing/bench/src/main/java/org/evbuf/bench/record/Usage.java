@@ -22,6 +22,7 @@ public record Usage(
     DECIDING_SYSTEM_MS,
     /** It could have run, and waited for a core. */
     DECIDING_QUEUED_MS,
+    /** Likewise, added up over all of evbuf's own threads. */
     QUEUED_MS,
     /** Of the threads that write and read a node's data file. */
     DISK_USER_MS,

@@ -115,7 +115,7 @@ public final class PutCauses {
     Map<String, Long> byNode = new TreeMap<>();
     for (HeldPuts puts : all) {
       bySecond.merge(puts.place().second(), puts.count(), Long::sum);
-      byNode.merge(awaitedNode(puts.place().holdup()), puts.count(), Long::sum);
+      byNode.merge(puts.place().holdup().awaited(seen.addresses()), puts.count(), Long::sum);
     }
     byNode.remove("");
     Map<String, Long> mostFirst = new LinkedHashMap<>();
@@ -133,12 +133,6 @@ public final class PutCauses {
             .sum(),
         bySecond,
         mostFirst);
-  }
-
-  private String awaitedNode(Holdup holdup) {
-    return holdup.stage() == Holdup.Stage.FOLLOWER
-        ? seen.addresses().getOrDefault(holdup.follower(), "")
-        : holdup.owner();
   }
 
   private Cause causeOf(HeldPuts puts) {

@@ -1,8 +1,8 @@
 package org.evbuf.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.evbuf.bench.time.TimeReport;
 import org.evbuf.monitor.TurnTimes;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +38,16 @@ public record Report(
     @JsonUnwrapped Delays delays,
     @JsonUnwrapped Local local,
     @Nullable Overload overload,
+    TimeReport time,
     List<Second> timeline,
     List<MachineTimeline> machines) {
 
-  private static final ObjectWriter JSON =
-      new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .writerWithDefaultPrettyPrinter();
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   /** Percentiles in milliseconds. */
   public record Spread(double p50, double p99, double max) {
-    static Spread of(Histogram micros) {
+    public static Spread of(Histogram micros) {
       return of(micros, micros.getMaxValue());
     }
 
@@ -159,12 +159,25 @@ public record Report(
         delays,
         newLocal,
         overload,
+        time,
         timeline,
         machines);
   }
 
   public void write(Path file) throws IOException {
-    Files.writeString(file, JSON.writeValueAsString(this) + "\n");
+    writeJson(file, this);
+  }
+
+  /** In the style of a report. */
+  public static void writeJson(Path file, Object value) throws IOException {
+    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+  }
+
+  /** Null if the report in this file lacks it. */
+  public static <T> @Nullable T readField(Path file, String name, Class<T> type)
+      throws IOException {
+    JsonNode field = JSON.readTree(file.toFile()).get(name);
+    return field == null ? null : JSON.treeToValue(field, type);
   }
 
   /** The main figures on one line, as {@code name=value}. */
@@ -217,11 +230,11 @@ public record Report(
   }
 
   /** To three decimals, which is finer than any of the figures is measured. */
-  static double round(double value) {
+  public static double round(double value) {
     return Math.round(value * 1000) / 1000.0;
   }
 
-  static @Nullable Double roundOrNull(@Nullable Double value) {
+  public static @Nullable Double roundOrNull(@Nullable Double value) {
     return value == null || !Double.isFinite(value) ? null : round(value);
   }
 }

@@ -16,11 +16,13 @@ import org.evbuf.bench.check.JoinedRun;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Hit;
+import org.evbuf.bench.record.Measurements;
 import org.evbuf.bench.record.ReadoutRecord;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Totals;
 import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.record.Waits;
+import org.evbuf.bench.time.TimeReport;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
@@ -69,6 +71,9 @@ public final class Reporter {
       shortfalls.add(
           "Only " + hits.size() + " of " + workload.faults().size() + " faults were carried out.");
     }
+    if (history.endedIn(ShareRecord.Ending.DRAIN_CUT)) {
+      shortfalls.add("The drain was cut short, so unfinished events don't count as violations.");
+    }
     List<String> violations = findings.violations().sentences();
     Report.Claims claims =
         new Report.Claims(
@@ -101,6 +106,7 @@ public final class Reporter {
         delays(timeline),
         Report.Local.NONE,
         Overload.of(findings.runs().get(0), timeline),
+        TimeReport.of(Measurements.of(history)),
         timeline,
         MachineTimeline.of(history, timeline.size()));
   }

@@ -23,7 +23,7 @@ public record Traffic(
     @Nullable Double unreadMbMax,
     @Nullable Double unreadSecondsMax,
     @Nullable Double receivedOverSaved) {
-  static Traffic of(List<ShareRecord> shares, List<UsageLog> nodes) {
+  public static Traffic of(List<ShareRecord> shares, List<UsageLog> nodes) {
     long startMs = shares.get(0).startEpochMs();
     long endMs = startMs + (long) (1000 * shares.get(0).workload().seconds());
     double sentBytes =

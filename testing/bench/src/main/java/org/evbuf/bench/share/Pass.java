@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.evbuf.bench.cluster.Meter;
 import org.evbuf.bench.cluster.SocketTable;
@@ -21,6 +22,7 @@ import org.evbuf.bench.load.Sockets;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Tally;
+import org.evbuf.bench.record.Totals;
 import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.record.Usage;
 import org.evbuf.bench.record.UsageLog;
@@ -49,6 +51,7 @@ public final class Pass implements AutoCloseable {
   private static final long STALL_US = 30_000_000;
 
   private final Plan plan;
+  private final Setting setting;
   private final Share share;
 
   private final Admin admin;
@@ -61,14 +64,29 @@ public final class Pass implements AutoCloseable {
   private final List<Usage> usage = new ArrayList<>();
   private RunClock clock = RunClock.startingAt(System.currentTimeMillis());
   private CompletableFuture<?> question = CompletableFuture.completedFuture(null);
+  private ShareRecord.Ending ending = ShareRecord.Ending.BY_ITSELF;
   private long nextQuestionUs;
   private int nextProgressS = 1;
 
-  /** What the warm-up and the workload of one share have in common. */
-  public record Setting(Share share, Clients clients, SignalRuns signals) {}
+  /**
+   * What the warm-up and the workload of one share have in common.
+   *
+   * @param connecting gets the samples from around the first time that the readouts connect
+   */
+  public record Setting(
+      Share share,
+      Clients clients,
+      SignalRuns signals,
+      BooleanSupplier cutShort,
+      List<Usage> connecting) {
+    public Setting(Share share, Clients clients, SignalRuns signals, BooleanSupplier cutShort) {
+      this(share, clients, signals, cutShort, new ArrayList<>());
+    }
+  }
 
   public Pass(Workload workload, Setting setting, BenchListener listener) {
     plan = new Plan(workload);
+    this.setting = setting;
     share = setting.share;
     admin = setting.clients.admin();
 
@@ -107,6 +125,8 @@ public final class Pass implements AutoCloseable {
    * An owner that stays out of reach costs its puts, as a dead one would, and not the whole run.
    */
   public void connect() throws InterruptedException {
+    List<Usage> samples = setting.connecting.isEmpty() ? setting.connecting : new ArrayList<>();
+    sampleInto(samples);
     try {
       insist(
           "connect the readouts",
@@ -121,6 +141,7 @@ public final class Pass implements AutoCloseable {
       }
       listener.onNote("Share " + share.index() + " goes on, though it " + e.getMessage());
     }
+    sampleInto(samples);
   }
 
   private static boolean refusedForGood(EvbufException failure) {
@@ -132,12 +153,12 @@ public final class Pass implements AutoCloseable {
     clock = started;
     load.start(clock);
     clock.sleepUntil(0);
-    sampleUsage();
+    sampleInto(usage);
   }
 
   /** Lets the load go on until this time, drained or not. */
   void runUntil(long timeUs) throws InterruptedException {
-    while (clock.nowUs() < timeUs) {
+    while (clock.nowUs() < timeUs && goesOn()) {
       step();
     }
   }
@@ -154,7 +175,7 @@ public final class Pass implements AutoCloseable {
     long patienceUs = (share.leads() ? 1 : 4) * (STALL_US + longestHoldUs());
     long giveUpUs = lastScheduledUs() + patienceUs;
     long lastMark = 0;
-    while (heldEvents.get() > 0 && clock.nowUs() < giveUpUs) {
+    while (heldEvents.get() > 0 && clock.nowUs() < giveUpUs && goesOn()) {
       step();
       ask(drained);
       long mark = load.tally().get(Count.FINISHED) - heldEvents.get();
@@ -163,7 +184,7 @@ public final class Pass implements AutoCloseable {
         giveUpUs = Math.max(giveUpUs, clock.nowUs() + patienceUs);
       }
     }
-    if (heldEvents.get() > 0) {
+    if (heldEvents.get() > 0 && ending == ShareRecord.Ending.BY_ITSELF) {
       listener.onNote(
           "The drain has made no progress for " + patienceUs / 1_000_000 + " s, and is given up.");
     }
@@ -179,7 +200,7 @@ public final class Pass implements AutoCloseable {
             .orElseThrow();
     long giveUpUs =
         clock.nowUs() + longestHoldUs() + (retryDelayMs + 3 * Clients.DEADLINE.toMillis()) * 1000;
-    while (!load.idle() && clock.nowUs() < giveUpUs) {
+    while (ending == ShareRecord.Ending.BY_ITSELF && !load.idle() && clock.nowUs() < giveUpUs) {
       step();
     }
   }
@@ -187,18 +208,32 @@ public final class Pass implements AutoCloseable {
   /** Ends the load. The record lacks the figures of the cluster. */
   public ShareRecord finish(Supplier<ShareRecord.Clock> checkClock) {
     long endUs = clock.nowUs();
-    sampleUsage();
+    sampleInto(usage);
     List<RunHistory> runs = load.finish();
+    Totals totals = load.tally().toTotals(load.saved());
     return new ShareRecord(
         plan.workload(),
         share,
         clock.startEpochMs(),
         checkClock.get(),
         endUs,
+        ending,
         runs,
-        load.tally().toTotals(),
+        totals,
+        new UsageLog("", setting.connecting),
         new UsageLog("", usage),
         null);
+  }
+
+  void cutShort() {
+    ending = load.answeredAll() ? ShareRecord.Ending.DRAIN_CUT : ShareRecord.Ending.LOAD_CUT;
+  }
+
+  private boolean goesOn() {
+    if (ending == ShareRecord.Ending.BY_ITSELF && setting.cutShort.getAsBoolean()) {
+      cutShort();
+    }
+    return ending == ShareRecord.Ending.BY_ITSELF;
   }
 
   private void step() throws InterruptedException {
@@ -215,7 +250,7 @@ public final class Pass implements AutoCloseable {
     }
     if (clock.nowUs() >= Trigger.micros(nextProgressS)) {
       Sockets.check();
-      sampleUsage();
+      sampleInto(usage);
       Tally tally = load.tally();
       listener.onProgress(
           new Progress(
@@ -275,8 +310,8 @@ public final class Pass implements AutoCloseable {
     return (long) (1000 * (thinkMs + workers.leaseMs() + workers.fates().pauseMs()));
   }
 
-  private void sampleUsage() {
-    Meter.sample(ProcessHandle.current(), SocketTable.NONE).ifPresent(usage::add);
+  private static void sampleInto(List<Usage> samples) {
+    Meter.sample(ProcessHandle.current(), SocketTable.NONE).ifPresent(samples::add);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.evbuf.bench.share;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.bench.workload.LoadLimitException;
 
 /** How a share agrees with the others on the start, and on the end of the drain. */
 public interface Peers {
@@ -13,4 +14,14 @@ public interface Peers {
 
   /** Whether share 0 has said so. The others ask about once a second. */
   CompletableFuture<Boolean> drained();
+
+  /** Whether the share is to end at once, wherever it is. */
+  default boolean cutShort() {
+    return false;
+  }
+
+  /** The share can't make its load. If this returns, it ends with what it has recorded. */
+  default void onLimit(LoadLimitException limit) {
+    throw limit;
+  }
 }

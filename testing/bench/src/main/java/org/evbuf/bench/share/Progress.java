@@ -2,7 +2,6 @@ package org.evbuf.bench.share;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
 import org.evbuf.bench.record.SavedSamples;
 
 /**
@@ -31,9 +30,7 @@ public record Progress(
     return new Progress(
         second,
         draining,
-        IntStream.range(0, Math.min(saved.size(), other.saved.size()))
-            .mapToObj(run -> saved.get(run).and(other.saved.get(run)))
-            .toList(),
+        SavedSamples.andByRun(saved, other.saved),
         triggered,
         finished + other.finished,
         refusedPuts + other.refusedPuts,

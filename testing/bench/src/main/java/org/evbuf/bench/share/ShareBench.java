@@ -14,6 +14,7 @@ import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.ClockCheck;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.LoadLimitException;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
@@ -143,7 +144,7 @@ public record ShareBench(
       throws IOException, InterruptedException {
     ClockGauge gauge =
         new ClockGauge(clients.admin(), Pass.insist("fetch the map", clients.admin()::map));
-    Pass.Setting setting = new Pass.Setting(share, clients, signals);
+    Pass.Setting setting = new Pass.Setting(share, clients, signals, peers::cutShort);
     try (Pass pass = new Pass(workload, setting, listener);
         Pass warming =
             new Pass(
@@ -166,11 +167,16 @@ public record ShareBench(
       clock.sleepUntil(-Pass.LEAD_MS * 1000);
       beforeStart.accept(clock);
       pass.start(clock);
-      pass.drain(peers::drained);
-      if (share.leads()) {
-        peers.onDrained();
+      try {
+        pass.drain(peers::drained);
+        if (share.leads() && !peers.cutShort()) {
+          peers.onDrained();
+        }
+        pass.awaitIdle();
+      } catch (LoadLimitException limit) {
+        peers.onLimit(limit);
+        pass.cutShort();
       }
-      pass.awaitIdle();
       return pass.finish(
           () ->
               share.count() == 1

@@ -20,6 +20,7 @@ import org.evbuf.bench.load.Clients;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.LoadLimitException;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.ClientOptions;
@@ -34,6 +35,7 @@ import org.evbuf.protocol.net.Credentials;
 public final class ShareProcess implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String DRAINED = "drained";
+  private static final String CUT_SHORT = "cut short";
 
   private final Process process;
   private final BenchListener listener;
@@ -128,11 +130,25 @@ public final class ShareProcess implements AutoCloseable {
           public CompletableFuture<Boolean> drained() {
             return CompletableFuture.completedFuture(input.contains(DRAINED));
           }
+
+          @Override
+          public boolean cutShort() {
+            return input.contains(CUT_SHORT);
+          }
+
+          @Override
+          public void onLimit(LoadLimitException limit) {
+            System.out.println(limit);
+          }
         };
     ShareBench bench = job.bench();
     try (Clients clients = new Clients(bench.cluster())) {
       ShareRecord record = bench.play(clients, job.signals, peers, output, clock -> {});
       History.writeShare(Path.of(job.folder), record);
+      if (record.ending() != ShareRecord.Ending.BY_ITSELF) {
+        // Closing would wait for the calls of each client in turn.
+        Runtime.getRuntime().halt(peers.cutShort() ? 0 : 1);
+      }
     }
   }
 
@@ -182,12 +198,21 @@ public final class ShareProcess implements AutoCloseable {
 
   /** Tells a share other than 0 that the drain is over, unless it has given up by itself. */
   public void endDrain() throws IOException {
+    tellIfAlive(DRAINED);
+  }
+
+  /** Tells it to end at once, and to write what it has recorded. */
+  public void cutShort() throws IOException {
+    tellIfAlive(CUT_SHORT);
+  }
+
+  private void tellIfAlive(String line) throws IOException {
     if (process.isAlive()) {
-      tell(DRAINED);
+      tell(line);
     }
   }
 
-  private void tell(String line) throws IOException {
+  private synchronized void tell(String line) throws IOException {
     process.outputWriter(StandardCharsets.UTF_8).append(line + "\n").flush();
   }
 

@@ -11,6 +11,7 @@ import org.evbuf.bench.record.ClockCheck;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.Milestones;
 import org.evbuf.bench.record.Reading;
 import org.evbuf.bench.record.Reading.Seen;
 import org.evbuf.bench.record.ReadoutLog;
@@ -43,6 +44,7 @@ final class Script {
   private final int[] answeredMs = {10, 10};
   private final int index;
   private int fillPermille;
+  private ShareRecord.Ending ending = ShareRecord.Ending.BY_ITSELF;
   private IntFunction<ShareRecord.Clock> clocks = share -> ShareRecord.Clock.ALONE;
 
   /** One share, with every time recorded. */
@@ -102,6 +104,10 @@ final class Script {
 
   void close(int atMs) {
     logs.get(0).closeSent(us(atMs));
+  }
+
+  void endIn(ShareRecord.Ending how) {
+    ending = how;
   }
 
   void endAtFill(int permille) {
@@ -246,6 +252,7 @@ final class Script {
             0,
             new ClusterFigures.Delays(
                 List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN),
+            Milestones.UNKNOWN,
             List.of());
     return new History(
         IntStream.range(0, logs.size())
@@ -257,8 +264,10 @@ final class Script {
                         0,
                         clocks.apply(share),
                         30_000_000,
+                        ending,
                         List.of(logs.get(share).toHistory()),
-                        tallies.get(share).toTotals(),
+                        tallies.get(share).toTotals(List.of()),
+                        new UsageLog("", List.of()),
                         new UsageLog("", List.of()),
                         share == 0 ? cluster : null))
             .toList(),

@@ -127,6 +127,29 @@ class VerdictTest {
   }
 
   @Test
+  void aDrainThatWasCutShortIsNotOkAndProvesNoLoss() {
+    Script script = Script.exact("");
+    script.endIn(ShareRecord.Ending.DRAIN_CUT);
+    script.endAtFill(500);
+
+    Report report = Reporter.of(script.history());
+
+    assertThat(report.eventsFinished()).isEqualTo(99);
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.shortfalls()).singleElement().asString().contains("cut short");
+    assertThat(report.ok()).isFalse();
+  }
+
+  @Test
+  void aLoadThatWasCutShortGetsNoVerdict() {
+    Script script = Script.exact("");
+    script.endIn(ShareRecord.Ending.LOAD_CUT);
+
+    assertThatThrownBy(() -> Reporter.of(script.history()))
+        .hasMessageContaining("can't be checked");
+  }
+
+  @Test
   void aMergeNeedsEveryShareOnce() {
     List<ShareRecord> shares = Script.coarse().history().shares();
 

@@ -9,6 +9,7 @@ import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.Election;
 import org.evbuf.bench.record.Hit;
+import org.evbuf.bench.record.Milestones;
 import org.evbuf.bench.workload.Workload.Fault.Kind;
 import org.evbuf.bench.workload.WorkloadReader;
 import org.evbuf.monitor.TurnTimes;
@@ -35,7 +36,7 @@ class FailoversTest {
         new ClusterFigures.Delays(
             List.of(elections), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
     return Failovers.of(
-        new ClusterFigures(0, null, null, null, false, 0, delays, hits),
+        new ClusterFigures(0, null, null, null, false, 0, delays, Milestones.UNKNOWN, hits),
         WorkloadReader.parse(WORKLOAD),
         30,
         normal);

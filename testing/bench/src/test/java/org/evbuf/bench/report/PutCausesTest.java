@@ -69,7 +69,7 @@ class PutCausesTest {
     return new PutCauses(
             new ClusterFigures.Delays(
                 elections, new TurnTimes(0, 0, 0), Map.of(2L, "b"), conditions))
-        .count(tally.toTotals().heldPuts());
+        .count(tally.toTotals(List.of()).heldPuts());
   }
 
   @Test
@@ -143,7 +143,7 @@ class PutCausesTest {
       put(new Message(1500, group, 1, List.of(), null), Answer.SAVED);
     }
 
-    assertThat(tally.toTotals().heldPuts()).hasSize(2501);
+    assertThat(tally.toTotals(List.of()).heldPuts()).hasSize(2501);
     assertThat(counts())
         .extracting(Count::slow, Count::withoutGroup)
         .containsExactly(tuple(10_000L, 7500L));

@@ -8,10 +8,10 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waits of first puts, in all and by the second in which they were due. Each thread has its own
- * histograms, since millions of answers a second would fight over a shared one's counters.
+ * The waits of one kind of call, in all and by second. Each thread has its own histograms, since
+ * millions of answers a second would fight over a shared one's counters.
  */
-final class PutWaits {
+final class WaitLog {
   private static final int DIGITS = 3;
 
   private final int seconds;
@@ -30,7 +30,7 @@ final class PutWaits {
     }
   }
 
-  PutWaits(int seconds, int digitsBySecond) {
+  WaitLog(int seconds, int digitsBySecond) {
     this.seconds = seconds;
     this.digitsBySecond = digitsBySecond;
   }
