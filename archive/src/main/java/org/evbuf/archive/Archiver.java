@@ -97,7 +97,7 @@ public final class Archiver {
   private volatile boolean stopping;
 
   /**
-   * Makes an archiver on a client of the worker's role, which the caller closes.
+   * Makes an archiver on a client of the archiver's role, which the caller closes.
    *
    * @throws IOException if the folder can't be made
    */

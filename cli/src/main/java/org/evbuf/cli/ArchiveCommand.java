@@ -10,8 +10,13 @@ import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
 import org.evbuf.archive.Mover;
 import org.evbuf.archive.Shipper;
+import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.MetricsEndpoint;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.net.BackgroundStream;
 import org.evbuf.protocol.net.Credentials;
@@ -169,7 +174,15 @@ final class ArchiveCommand extends ClientCommand {
 
   @Override
   EvbufClient connect() throws IOException {
-    return Watchdog.PROCESS.clientThread().connect(connection.options());
+    ClientOptions options = connection.options();
+    Role role = options.credentials().role();
+    if (!role.queues().has(Queue.KEPT)) {
+      throw new EvbufException(
+          Answer.DENIED,
+          "an archiver needs archiver.credentials, not the %s's file. If the set has none, add it: evbuf credentials --upgrade OLD_DIR --out NEW_DIR"
+              .formatted(Values.word(role)));
+    }
+    return Watchdog.PROCESS.clientThread().connect(options);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -61,7 +62,8 @@ final class CredentialsCommand implements Callable<Integer> {
     @Option(
         names = "--upgrade",
         paramLabel = "OLD_DIR",
-        description = "Keep the passwords, hosts and choice of TLS of a set from 0.4.0 or earlier.")
+        description =
+            "Add the archiver's role to a set from 0.16.0 or earlier. Passwords and hosts stay.")
     @Nullable Path upgrade;
   }
 
@@ -102,6 +104,16 @@ final class CredentialsCommand implements Callable<Integer> {
     require(out == null && !plain, "hosts are added in place: leave --out and --no-tls out");
     CredentialsFolder.addHosts(folder, named).forEach(System.out::println);
     System.out.println("Copy each file to its host. What is running there takes it up unaided.");
+    describeTrust(folder);
+  }
+
+  private static void describeTrust(Path folder) {
+    Path trust = folder.resolve(Credentials.TRUST_FOLDER);
+    if (Files.isDirectory(trust)) {
+      System.out.printf(
+          "redis-cli checks no name, so give its --cacert the gateway's host's file from %s.%n",
+          trust);
+    }
   }
 
   private static void describeSteps(List<Path> steps) {
@@ -132,6 +144,7 @@ final class CredentialsCommand implements Callable<Integer> {
         "A machine that serves a gateway, the web page or metrics also needs its own file from %s,%n"
             + "in a folder of that name beside its role's file.%n",
         folder.resolve(Credentials.HOSTS_FOLDER));
+    describeTrust(folder);
     System.out.printf(
         "Give %s to no machine: it is only for adding and renewing hosts.%n",
         folder.resolve(CredentialsFolder.CA_KEY_FILE));

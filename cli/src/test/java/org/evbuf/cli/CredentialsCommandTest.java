@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
@@ -22,6 +23,8 @@ class CredentialsCommandTest {
 
     for (Role role : Role.values()) {
       assertThat(Credentials.load(Credentials.fileOf(folder, role)).role()).isEqualTo(role);
+    }
+    for (Role role : EnumSet.complementOf(EnumSet.of(Role.ARCHIVER))) {
       assertThat(Credentials.passwordFileOf(folder, role))
           .hasSameTextualContentAs(Credentials.passwordFileOf(OLD, role));
     }

@@ -55,6 +55,9 @@ class SetupIT {
     shell.evbuf("put 1 1 0 -" + readout).ok();
     shell.evbuf("claim" + readout).exits(Exit.FAILED, "DENIED");
     shell.evbuf("run close 1 --credentials keys/worker.credentials").exits(Exit.FAILED, "DENIED");
+    shell
+        .evbuf("archive --out kept --credentials keys/worker.credentials")
+        .exits(Exit.FAILED, "credentials --upgrade");
     shell.evbuf("cluster salvage --yes" + readout).exits(Exit.FAILED, "DENIED");
     shell.evbuf("get 1 1 0 --credentials keys/node.credentials").exits(Exit.USAGE, "not a node's");
     shell.environment.remove("EVBUF_CREDENTIALS");

@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -38,6 +39,10 @@ final class ClaimCommands {
         case "EVENT" -> event = arguments.event(keyword);
         default -> options = withOption(options, keyword, arguments);
       }
+    }
+    Optional<Result> denial = session.denialOfClaims(options.queue());
+    if (denial.isPresent()) {
+      return CompletableFuture.completedFuture(denial.get());
     }
     EvbufClient client = session.client;
     Runs runs = options.runs().orElse(null);
@@ -157,7 +162,7 @@ final class ClaimCommands {
     ActionWithResult asked = actionOf(kind, arguments);
     return session
         .client
-        .act(asked.action, asked.result, gathered)
+        .act(session.withinRole(asked.action), asked.result, gathered)
         .thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
   }
 }

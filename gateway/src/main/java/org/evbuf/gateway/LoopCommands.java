@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufException;
@@ -37,6 +38,10 @@ final class LoopCommands {
         case "PATIENCE" -> patience = duration(keyword, arguments);
         default -> claim = ClaimCommands.withOption(claim, keyword, arguments);
       }
+    }
+    Optional<Result> denial = session.denialOfClaims(claim.queue());
+    if (denial.isPresent()) {
+      return completedFuture(denial.get());
     }
     WorkOptions options =
         new WorkOptions(

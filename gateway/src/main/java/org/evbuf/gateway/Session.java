@@ -17,9 +17,12 @@ import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Requester;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.OrderOrigin;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Queues;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -211,6 +214,18 @@ final class Session {
       return Optional.of(denial("this gateway's role", credentials.role(), command.get()));
     }
     return Optional.empty();
+  }
+
+  /** The gateway's client may have a wider role than the connection, so no node would deny this. */
+  Optional<Result> denialOfClaims(Queue queue) {
+    return denialOf(
+        () -> queue == Queue.KEPT ? "KEPT, which is for archivers" : "claims without KEPT",
+        each -> each.queues().has(queue));
+  }
+
+  /** The action, for no claim that the connection's role couldn't have made. */
+  Action withinRole(Action action) {
+    return action.within(role == null ? Queues.NONE : role.queues());
   }
 
   private static Result denial(String whose, Role role, String command) {

@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import org.evbuf.client.Admin;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Fragments;
-import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
@@ -62,10 +61,10 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
     }
   }
 
-  // A command is allowed to the roles that a node allows the request behind it.
+  // A command is allowed to the roles that a node allows the request behind it. A claim
+  // checks its queue itself.
   private static final Request PUT = new Request.Put(0, 0, Fragments.NONE);
   private static final Request READ = new Request.Read(0, 0, 0, 0, 0, 0, Selection.ALL, 0, 0);
-  private static final Request CLAIM = new Request.Claim(Queue.READY, 0, 0, 0, Selection.ALL);
   private static final Request LIST = new Request.FindClaim(0, 0, 0);
   private static final Request ACT = new Request.Act(0, List.of());
   private static final Request ORDER = new Request.CloseRun(0);
@@ -101,7 +100,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           of(
               "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT] [WORKER id]"
                   + " [STAGE stage] [RUN run[-last-run] [EVENT event]]",
-              CLAIM,
+              ACT,
               Overlap.NONE,
               ClaimCommands::claim),
           of(
@@ -123,7 +122,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           of(
               "EV.WORK slots [AHEAD] [LEASE ms] [HOLD ms] [PATIENCE ms] [WITH subdetectors] [KEPT]"
                   + " [STAGE stage] [WORKER id] [RUN run[-last-run]]",
-              CLAIM,
+              ACT,
               Overlap.NONE,
               LoopCommands::work),
           of(
@@ -131,7 +130,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               ACT,
               Overlap.RENEWALS,
               LoopCommands::holds),
-          of("EV.NEXT", CLAIM, Overlap.NONE, LoopCommands::next),
+          of("EV.NEXT", ACT, Overlap.NONE, LoopCommands::next),
           of(
               "EV.TELL loop ALIVE|STOP|STALLED ms|DONE token|command run event token"
                   + " [streams [result]]",

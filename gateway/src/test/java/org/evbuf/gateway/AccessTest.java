@@ -9,13 +9,19 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.net.Credentials;
@@ -54,6 +60,8 @@ class AccessTest {
     "READOUT, PUT MPUT OFFER WRITER PREPARE",
     "WORKER, GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP PASS GATHER"
         + " WORK HOLDS NEXT TELL BLOCK ENDED LEDGER GAPS",
+    "ARCHIVER, GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP PASS GATHER"
+        + " WORK HOLDS NEXT TELL BLOCK ENDED LEDGER GAPS",
     "OBSERVER, GET SCAN READ SAMPLE OLDEST LEDGER GAPS BLOCK ENDED",
     "OPERATOR, PUT MPUT OFFER WRITER PREPARE GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP PASS"
         + " GATHER WORK HOLDS NEXT TELL OPEN CHANGE CLOSE DISCARD INCOMPLETE EXPECT SAMPLE OLDEST TAKEBACK LEDGER"
@@ -67,7 +75,8 @@ class AccessTest {
     try (Wire wire = connect(gateway)) {
       assertThat(wire.call("AUTH", role, password(role))).isEqualTo("+OK");
       for (String command : COMMANDS) {
-        assertThat(wire.ask(command).startsWith("-DENIED "))
+        boolean archives = role == Role.ARCHIVER && command.equals("EV.CLAIM");
+        assertThat(wire.ask(archives ? command + " KEPT" : command).startsWith("-DENIED "))
             .as(command)
             .isEqualTo(!allowed.contains(command));
       }
@@ -140,6 +149,74 @@ class AccessTest {
     }
   }
 
+  /** Tokens count up, so a filter can guess an archiver's. */
+  @ParameterizedTest
+  @CsvSource({
+    "11, WORKER, OPERATOR, KEPT",
+    "12, WORKER, WORKER, KEPT",
+    "13, OPERATOR, WORKER, KEPT",
+    "14, ARCHIVER, OPERATOR, READY",
+    "15, OPERATOR, ARCHIVER, READY"
+  })
+  void neitherFiltersNorArchiversReachTheOthersEventsThroughAGateway(
+      long run, Role role, Role gateways, Queue queue) throws Exception {
+    Claim held = claimOne(site.operator, run, queue);
+    String options = " RUN " + run + (queue == Queue.KEPT ? " KEPT" : "");
+    String claim = " %d 1 %d".formatted(run, held.token());
+    try (Wire wire = connect(site.gateway(gateways))) {
+      assertThat(wire.call("AUTH", password(role))).isEqualTo("+OK");
+      for (String command :
+          List.of(
+              "EV.CLAIM" + options,
+              "EV.CLAIM EVENT 1" + options,
+              "EV.WORK 1" + options,
+              "EV.DELETE" + claim,
+              "EV.RELEASE" + claim,
+              "EV.GATHER EV.DELETE" + claim)) {
+        assertThat(wire.ask(command)).as(command).startsWith("-DENIED ");
+      }
+      String own = "EV.WORK 1 RUN " + run + (queue == Queue.KEPT ? "" : " KEPT");
+      Object loop = ((List<?>) wire.call((Object[]) own.split(" ", -1))).get(0);
+      assertThat(wire.ask("EV.HOLDS" + claim)).isEqualTo("+OK");
+      assertThat(wire.ask("EV.TELL " + loop + " EV.DELETE" + claim)).isEqualTo("+OK");
+      String news = wire.ask("EV.NEXT");
+      while (!news.contains(Long.toString(held.token()))) {
+        news = wire.ask("EV.NEXT");
+      }
+      assertThat(news).contains("DENIED");
+    }
+    assertThat(held.renew().join().answer()).isEqualTo(Answer.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21, WORKER, ARCHIVER, KEPT", "22, ARCHIVER, WORKER, READY"})
+  void norAtTheNodes(long run, Role role, Role entitled, Queue queue) {
+    try (EvbufClient holder = EvbufClient.connect(site.options(entitled).cluster());
+        EvbufClient other = EvbufClient.connect(site.options(role).cluster())) {
+      Claim held = claimOne(holder, run, queue);
+      ClaimOptions options = ClaimOptions.of(queue).withRuns(run, run);
+      assertThatThrownBy(other.claim(options)::join).hasMessageContaining("DENIED");
+      assertThatThrownBy(other.claim(run, 1, options)::join).hasMessageContaining("DENIED");
+      for (Action.Kind kind : Action.Kind.values()) {
+        Action action = new Action(kind, run, 1, held.token(), "");
+        assertThat(other.act(action).join().answer()).isEqualTo(Answer.DENIED);
+      }
+      assertThat(held.renew().join().answer()).isEqualTo(Answer.OK);
+      assertThat(held.delete().join().answer()).isEqualTo(Answer.OK);
+    }
+  }
+
+  /** Of a new run's only event. */
+  private static Claim claimOne(EvbufClient client, long run, Queue queue) {
+    site.operator.admin().openRun(run, RunSettings.of(1)).join();
+    assertThat(site.operator.put(run, 1, 0, new byte[1]).join().answer()).isEqualTo(Answer.SAVED);
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withRuns(run, run);
+    if (queue == Queue.KEPT) {
+      site.operator.claim(options).join().get(0).keep("muons").join();
+    }
+    return client.claim(options.withQueue(queue)).join().get(0);
+  }
+
   @Test
   void anObserverMayNotTakeBackEvenAnUnclaimedEvent() {
     site.operator.admin().openRun(8, RunSettings.of(1)).join();
@@ -178,6 +255,52 @@ class AccessTest {
             Program.run(
                 secret, "redis-cli", "-p", port, "--tls", "--cacert", site.caFile(), "EV.CLOSE", 1))
         .startsWith("DENIED the role worker may not use EV.CLOSE");
+  }
+
+  @Test
+  void redisCliTakesOnlyTheKeyOfTheHostWhoseFileItTrusts(@TempDir Path folder) throws Exception {
+    Program.require("redis-cli", "redis-cli", "--version");
+    Path set = folder.resolve("set");
+    Credentials.generate(set, true, List.of("farm1", "farm17+farm1"));
+    List<Path> steps = CredentialsFolder.replace(set, folder.resolve("next"), List.of());
+    Path renewed = folder.resolve("renewed");
+    Program.run(Map.of(), "cp", "-r", set, renewed);
+    CredentialsFolder.addHosts(renewed, List.of("farm1"));
+    List<String> hosts = List.of("farm1", "farm17", "localhost");
+    for (String served : hosts) {
+      try (Gateway server = serveAs(served, renewed, folder.resolve(served))) {
+        for (String trusted : hosts) {
+          assertThat(redisCliTakes(server, set, trusted))
+              .as("%s for %s", served, trusted)
+              .isEqualTo(served.equals(trusted));
+        }
+        assertThat(redisCliTakes(server, steps.get(1), served)).isTrue();
+        assertThat(redisCliTakes(server, steps.get(2), served)).isFalse();
+      }
+    }
+    try (Gateway server = serveAs("farm1", steps.get(1), folder.resolve("replaced"))) {
+      assertThat(redisCliTakes(server, steps.get(0), "farm1")).isTrue();
+      assertThat(redisCliTakes(server, steps.get(0), "farm17")).isFalse();
+    }
+  }
+
+  /** The cluster has another set, so this gateway reaches no node. */
+  private static Gateway serveAs(String host, Path set, Path machine) throws IOException {
+    Path key = Path.of(Credentials.HOSTS_FOLDER, host + ".pem");
+    Files.createDirectories(machine.resolve(Credentials.HOSTS_FOLDER));
+    Files.copy(set.resolve(key), machine.resolve(key));
+    Path file =
+        Files.copy(Credentials.fileOf(set, Role.WORKER), Credentials.fileOf(machine, Role.WORKER));
+    ClientOptions cluster = ClientOptions.of(site.cluster.addresses());
+    return Gateway.start(GatewayOptions.of(cluster.withCredentials(Credentials.load(file)), 0));
+  }
+
+  private static boolean redisCliTakes(Gateway server, Path set, String host) throws Exception {
+    Path trust = set.resolve(Credentials.TRUST_FOLDER).resolve(host + ".pem");
+    String ping = "redis-cli -p $0 --tls --cacert \"$1\" PING || true";
+    String said = Program.run(Map.of(), "sh", "-c", ping, server.address().getPort(), trust);
+    assertThat(said).containsAnyOf("NOAUTH", "certificate verify failed");
+    return said.contains("NOAUTH");
   }
 
   private static String password(Role role) {

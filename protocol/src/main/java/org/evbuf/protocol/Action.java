@@ -1,14 +1,17 @@
 package org.evbuf.protocol;
 
 import java.util.regex.Pattern;
+import org.evbuf.protocol.wire.FormerComponents;
 
 /**
  * What a claim's holder does with it.
  *
  * @param stream for {@code KEEP}: empty, or names that match {@link Limits#STREAM_PATTERN}, with
  *     commas between them. For {@code PASS}: a later stage, or empty for the next
+ * @param queues it gets {@code DENIED} unless the claim came from one of these. A token is no
+ *     secret, so it can't show that
  */
-public record Action(Kind kind, long run, long event, long token, String stream) {
+public record Action(Kind kind, long run, long event, long token, String stream, Queues queues) {
   private static final Pattern STREAM =
       Pattern.compile(
           "%1$s(?:,%1$s){0,%2$s}".formatted(Limits.STREAM_PATTERN, Limits.MAX_STREAMS - 1));
@@ -18,6 +21,18 @@ public record Action(Kind kind, long run, long event, long token, String stream)
       "a keep names up to "
           + Limits.MAX_STREAMS
           + " streams, each of 1 to 64 letters, digits, dots, - and _, starting with a letter or digit, and not ending in a dot or .h5";
+
+  @FormerComponents(before = 14)
+  public Action(Kind kind, long run, long event, long token, String stream) {
+    this(kind, run, event, token, stream, Queues.ALL);
+  }
+
+  /** The same, for a claim that also came from one of these. */
+  public Action within(Queues allowed) {
+    return allowed.hasAll(queues)
+        ? this
+        : new Action(kind, run, event, token, stream, queues.alsoIn(allowed));
+  }
 
   /** Why the action is invalid with this result, which is empty for none. Empty if it is valid. */
   public String problem(byte[] result) {

@@ -20,18 +20,22 @@ public sealed interface Request {
         || this instanceof ReportRefusals
         || this instanceof NoteRefusals) {
       return role == Role.READOUT || role == Role.OPERATOR;
-    } else if (this instanceof Watch
-        || this instanceof Claim
-        || this instanceof ClaimEvent
-        || this instanceof Act) {
-      return role == Role.WORKER || role == Role.OPERATOR;
+    } else if (this instanceof Watch watch) {
+      return role.queues().has(watch.queue);
+    } else if (this instanceof Claim claim) {
+      return role.queues().has(claim.queue);
+    } else if (this instanceof ClaimEvent claim) {
+      return role.queues().has(claim.queue);
+    } else if (this instanceof Act act) {
+      return role.queues() != Queues.NONE
+          && act.actions.stream().allMatch(action -> role.queues().hasAll(action.queues()));
     } else if (this instanceof Read
         || this instanceof FindHolder
         || this instanceof FindUngiven
         || this instanceof CountBlock
         || this instanceof FindGaps
         || this instanceof CountEvents) {
-      return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
+      return role != Role.READOUT && role != Role.NODE;
     } else if (this instanceof CountTotals) {
       return role != Role.NODE;
     } else if (this instanceof Status

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ public final class Credentials {
 
   /** The folder, beside the roles' files, of the hosts' keys. */
   public static final String HOSTS_FOLDER = "hosts";
+
+  /**
+   * The folder with a file for each host, like {@link #CA_FILE} but for that host alone. It serves
+   * clients that check no name.
+   */
+  public static final String TRUST_FOLDER = "trust";
 
   /** Finds the key under which this host serves TLS. */
   private interface HostKey {
@@ -81,7 +88,8 @@ public final class Credentials {
       throw new IOException("it is now the file of the role " + keyrings.get(0).role());
     } else if (Collections.disjoint(before, now)) {
       throw new IOException("it now holds an unrelated set, which only a restart takes up");
-    } else if (now.equals(before)) {
+    } else if (now.equals(before)
+        && held.get(0).keyring().roles().containsAll(keyrings.get(0).roles())) {
       return held;
     }
     List<LinkKeys> sets = keysOf(file, keyrings);
@@ -111,7 +119,7 @@ public final class Credentials {
    */
   public static Map<Role, Credentials> inMemory(boolean tls) throws IOException {
     Issuer.Issued set = Issuer.issue(tls, List.of(), role -> Issuer.newPassword());
-    String pem = Objects.requireNonNull(set.hostPems().get(HostKeys.LOCALHOST));
+    String pem = Objects.requireNonNull(set.hosts().get(HostKeys.LOCALHOST)).pem();
     Map<Role, Credentials> roles = new EnumMap<>(Role.class);
     try {
       for (Keyring keyring : set.keyrings()) {
@@ -130,10 +138,10 @@ public final class Credentials {
   }
 
   /**
-   * Writes a new set: {@link #CA_FILE} and, readable by their owner alone, the authority's key,
-   * {@code ROLE.credentials} and {@code ROLE.password} for each role and {@code hosts/HOST.pem} for
-   * each host and localhost. It overwrites nothing. Needs Bouncy Castle's bcpkix, which the server
-   * module brings.
+   * Writes a new set: {@link #CA_FILE}, {@code trust/HOST.pem} and, readable by their owner alone,
+   * the authority's key, {@code ROLE.credentials} and {@code ROLE.password} for each role and
+   * {@code hosts/HOST.pem} for each host and localhost. It overwrites nothing. Needs Bouncy
+   * Castle's bcpkix, which the server module brings.
    *
    * @param tls whether links to nodes are encrypted
    * @param hosts the machines that serve a gateway, the web page or metrics, each as the name or
@@ -144,15 +152,27 @@ public final class Credentials {
   }
 
   /**
-   * Like {@link #generate}, but keeps the passwords and the choice of TLS of a set of format 1. No
-   * key is kept, as that set's authority vouches for every role as a server.
+   * Writes an older set to a new folder, with its passwords and its choice of TLS, and with the
+   * roles that it lacks. Its keys and hosts' files stay too, unless it is of format 1, whose
+   * authority vouches for every role as a server.
    *
-   * @param hosts if empty, those of the old set
+   * @param hosts for format 1; if empty, those of the old set
    */
   public static void upgrade(Path oldFolder, Path folder, List<String> hosts) throws IOException {
+    if (KeyringFile.read(fileOf(oldFolder, Role.NODE)).format() == KeyringFormat1.FORMAT) {
+      upgradeFormat1(oldFolder, folder, hosts);
+    } else if (hosts.isEmpty()) {
+      CredentialsFolder.addRoles(oldFolder, folder);
+    } else {
+      throw new IllegalArgumentException("this set keeps its hosts: add others with --add-to");
+    }
+  }
+
+  private static void upgradeFormat1(Path oldFolder, Path folder, List<String> hosts)
+      throws IOException {
     Map<Role, String> passwords = new EnumMap<>(Role.class);
     KeyringFormat1 node = KeyringFormat1.read(fileOf(oldFolder, Role.NODE));
-    for (Role role : Role.values()) {
+    for (Role role : Stream.of(Role.values()).limit(node.passwordHashes().size()).toList()) {
       KeyringFormat1 old = KeyringFormat1.read(fileOf(oldFolder, role));
       if (old.setId() != node.setId() || old.role() != role) {
         throw new IOException(
@@ -161,7 +181,11 @@ public final class Credentials {
       passwords.put(role, old.password());
     }
     CredentialsFolder.create(
-        folder, Issuer.issue(node.tls(), hosts.isEmpty() ? node.hosts() : hosts, passwords::get));
+        folder,
+        Issuer.issue(
+            node.tls(),
+            hosts.isEmpty() ? node.hosts() : hosts,
+            role -> passwords.getOrDefault(role, Issuer.newPassword())));
   }
 
   /** Where {@link #generate} puts a role's credentials. */

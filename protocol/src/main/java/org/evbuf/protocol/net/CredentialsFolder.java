@@ -40,14 +40,60 @@ public final class CredentialsFolder {
               .formatted(keyFile, folder));
     }
     List<Path> files = new ArrayList<>();
-    for (Map.Entry<String, String> host : Issuer.forHosts(keyring, keyFile, hosts).entrySet()) {
+    for (Map.Entry<String, Issuer.Host> host :
+        Issuer.forHosts(keyring, keyFile, hosts).entrySet()) {
       Path file = HostKeys.fileOf(folder, host.getKey());
-      Instant replaced = lastChangeOf(file);
-      write(file, host.getValue());
-      dateAfter(replaced, file);
+      overwrite(file, host.getValue().pem());
+      overwrite(HostKeys.trustFileOf(folder, host.getKey()), host.getValue().trustPem());
       files.add(file);
     }
     return files;
+  }
+
+  private static void overwrite(Path file, String text) throws IOException {
+    Instant replaced = lastChangeOf(file);
+    write(file, text);
+    dateAfter(replaced, file);
+  }
+
+  /** Writes the same set with the roles that it lacks. Its old files work beside the new ones. */
+  static void addRoles(Path oldFolder, Path folder) throws IOException {
+    List<Keyring> old = keyringsIn(oldFolder);
+    if (old.size() == Role.values().length) {
+      throw new IOException(oldFolder + " needs no upgrade: its set has every role");
+    }
+    Map<Path, String> files =
+        filesOf(folder, List.of(Issuer.withAllRoles(old)), hostFilesIn(oldFolder));
+    if (Files.exists(oldFolder.resolve(CA_KEY_FILE))) {
+      files.put(folder.resolve(CA_KEY_FILE), Files.readString(oldFolder.resolve(CA_KEY_FILE)));
+    }
+    writeNew(files);
+  }
+
+  /** A host that was last signed for by 0.16.0 or earlier has no file of trust. */
+  private static Map<String, Issuer.Host> hostFilesIn(Path folder) throws IOException {
+    Map<String, Issuer.Host> hosts = new LinkedHashMap<>();
+    for (Path file : HostKeys.filesIn(folder)) {
+      String name = HostKeys.namesIn(file).get(0);
+      Path trust = HostKeys.trustFileOf(folder, name);
+      hosts.put(
+          name,
+          new Issuer.Host(
+              Files.readString(file), Files.exists(trust) ? Files.readString(trust) : ""));
+    }
+    return hosts;
+  }
+
+  /** The hosts of one set, whose files of trust also take their keys of another. */
+  private static Map<String, Issuer.Host> alsoTrusting(
+      Map<String, Issuer.Host> used, Map<String, Issuer.Host> accepted) {
+    Map<String, Issuer.Host> hosts = new LinkedHashMap<>(used);
+    accepted.forEach(
+        (name, other) ->
+            hosts.computeIfPresent(
+                name,
+                (same, own) -> new Issuer.Host(own.pem(), own.trustPem() + other.trustPem())));
+    return hosts;
   }
 
   /** Each host that has a file in the folder, with its names joined by {@code +}. */
@@ -74,18 +120,17 @@ public final class CredentialsFolder {
   public static List<Path> replace(Path oldFolder, Path folder, List<String> hosts)
       throws IOException {
     List<Keyring> old = keyringsIn(oldFolder);
-    Map<String, String> oldHostPems = new LinkedHashMap<>();
-    for (Path file : HostKeys.filesIn(oldFolder)) {
-      oldHostPems.put(HostKeys.namesIn(file).get(0), Files.readString(file));
-    }
+    Map<String, Issuer.Host> oldHosts = hostFilesIn(oldFolder);
     Issuer.Issued set =
         Issuer.issue(
             old.get(0).tls(),
             hosts.isEmpty() ? hostsIn(oldFolder) : hosts,
             role -> Issuer.newPassword());
     List<Path> steps = List.of(folder.resolve("1"), folder.resolve("2"), folder.resolve("3"));
-    Map<Path, String> files = filesOf(steps.get(0), List.of(old, set.keyrings()), oldHostPems);
-    files.putAll(filesOf(steps.get(1), List.of(set.keyrings(), old), set.hostPems()));
+    Map<Path, String> files =
+        filesOf(steps.get(0), List.of(old, set.keyrings()), alsoTrusting(oldHosts, set.hosts()));
+    files.putAll(
+        filesOf(steps.get(1), List.of(set.keyrings(), old), alsoTrusting(set.hosts(), oldHosts)));
     files.putAll(filesOf(steps.get(2), set));
     writeNew(files);
     Path previous = oldFolder;
@@ -120,10 +165,10 @@ public final class CredentialsFolder {
     writeNew(filesOf(folder, set));
   }
 
-  /** Every role's, by ordinal. */
+  /** Those of all the set's roles, by ordinal. */
   private static List<Keyring> keyringsIn(Path folder) throws IOException {
     List<Keyring> keyrings = new ArrayList<>();
-    for (Role role : Role.values()) {
+    for (Role role : Keyring.read(Credentials.fileOf(folder, Role.NODE)).roles()) {
       Path file = Credentials.fileOf(folder, role);
       List<Keyring> held = Keyring.readAll(file);
       if (held.size() > 1) {
@@ -138,22 +183,31 @@ public final class CredentialsFolder {
   }
 
   private static Map<Path, String> filesOf(Path folder, Issuer.Issued set) {
-    Map<Path, String> files = filesOf(folder, List.of(set.keyrings()), set.hostPems());
+    Map<Path, String> files = filesOf(folder, List.of(set.keyrings()), set.hosts());
     files.put(folder.resolve(CA_KEY_FILE), set.caKeyPem());
     return files;
   }
 
-  /** The first of the sets is the one that is used. */
+  /** A role uses the first of the sets that has it. */
   private static Map<Path, String> filesOf(
-      Path folder, List<List<Keyring>> sets, Map<String, String> hostPems) {
+      Path folder, List<List<Keyring>> sets, Map<String, Issuer.Host> hosts) {
     Map<Path, String> files = new LinkedHashMap<>();
     for (Role role : Role.values()) {
-      List<Keyring> own = sets.stream().map(set -> set.get(role.ordinal())).toList();
+      List<Keyring> own =
+          sets.stream().flatMap(List::stream).filter(keyring -> keyring.role() == role).toList();
       files.put(Credentials.fileOf(folder, role), Keyring.textOf(own));
       files.put(Credentials.passwordFileOf(folder, role), own.get(0).password() + "\n");
-      files.put(folder.resolve(Credentials.CA_FILE), Keyring.caPemOf(own));
     }
-    hostPems.forEach((host, pem) -> files.put(HostKeys.fileOf(folder, host), pem));
+    files.put(
+        folder.resolve(Credentials.CA_FILE),
+        Keyring.caPemOf(sets.stream().map(set -> set.get(0)).toList()));
+    hosts.forEach(
+        (name, host) -> {
+          files.put(HostKeys.fileOf(folder, name), host.pem());
+          if (!host.trustPem().isEmpty()) {
+            files.put(HostKeys.trustFileOf(folder, name), host.trustPem());
+          }
+        });
     return files;
   }
 
@@ -170,8 +224,7 @@ public final class CredentialsFolder {
   }
 
   private static void write(Path file, String text) throws IOException {
-    Path folder = file.toAbsolutePath().resolveSibling("");
-    if (file.endsWith(Credentials.CA_FILE) && !folder.endsWith(Credentials.HOSTS_FOLDER)) {
+    if (HostKeys.isPublic(file)) {
       DurableFiles.writePublic(file, text.getBytes(UTF_8));
     } else {
       DurableFiles.writeSecret(file, text.getBytes(UTF_8));

@@ -292,6 +292,8 @@ final class Handshake {
       refuse("the other end has the credentials of a client, not of a node");
     } else if (keys == null) {
       refuse("the credentials were not generated together with the node's, or have been replaced");
+    } else if (!keys.keyring().roles().contains(role)) {
+      refuse("the node's credentials lack the role " + role + ": see evbuf credentials --upgrade");
     } else {
       expected = null;
       effects.send(new StartTls());

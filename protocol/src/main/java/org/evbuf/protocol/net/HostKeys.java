@@ -44,7 +44,21 @@ final class HostKeys {
   private HostKeys() {}
 
   static Path fileOf(Path set, String host) {
-    return set.resolve(Credentials.HOSTS_FOLDER).resolve(host.toLowerCase(Locale.ROOT) + SUFFIX);
+    return set.resolve(Credentials.HOSTS_FOLDER).resolve(nameOf(host));
+  }
+
+  static Path trustFileOf(Path set, String host) {
+    return set.resolve(Credentials.TRUST_FOLDER).resolve(nameOf(host));
+  }
+
+  private static String nameOf(String host) {
+    return host.toLowerCase(Locale.ROOT) + SUFFIX;
+  }
+
+  /** Whether a set's file holds certificates and no key. */
+  static boolean isPublic(Path file) {
+    return file.toString().endsWith(SUFFIX)
+        && !file.toAbsolutePath().resolveSibling("").endsWith(Credentials.HOSTS_FOLDER);
   }
 
   /** Loads the key for serving on an address, and checks that clients will trust it. */

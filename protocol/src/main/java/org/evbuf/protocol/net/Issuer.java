@@ -26,13 +26,17 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -52,8 +56,14 @@ final class Issuer {
   /** Apple's systems refuse a server's certificate that spans more than 825 days. */
   private static final Duration HOST_VALIDITY = Duration.ofDays(820);
 
-  /** A set: each role's keyring, and each host's certificate and key under its first name. */
-  record Issued(List<Keyring> keyrings, Map<String, String> hostPems, String caKeyPem) {}
+  /** A set: each role's keyring, and each host's files under its first name. */
+  record Issued(List<Keyring> keyrings, Map<String, Host> hosts, String caKeyPem) {}
+
+  /**
+   * @param pem its certificate and key
+   * @param trustPem the authority's certificate, narrowed so that it vouches for this host alone
+   */
+  record Host(String pem, String trustPem) {}
 
   private record Subject(X500Name name, KeyPair keys) {}
 
@@ -70,25 +80,27 @@ final class Issuer {
       throws IOException {
     try {
       Issuer issuer = new Issuer(ByteBuffer.wrap(Digests.random()).getLong(), newKeys());
-      Map<String, String> hostPems =
-          issuer.hostPems(Stream.concat(Stream.of(HostKeys.LOCALHOST), hosts.stream()).toList());
-      return new Issued(issuer.keyrings(tls, passwords), hostPems, keyPem(issuer.authority));
+      Map<String, Host> issued =
+          issuer.hosts(Stream.concat(Stream.of(HostKeys.LOCALHOST), hosts.stream()).toList());
+      byte[] ca = sign(issuer.authorityDraft(), issuer.authority);
+      return new Issued(
+          issuer.keyrings(List.of(), tls, ca, passwords), issued, keyPem(issuer.authority));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot make certificates: " + e.getMessage(), e);
     }
   }
 
   /** Makes more hosts' files for a set, by their first names. */
-  static Map<String, String> forHosts(Keyring set, Path caKeyFile, List<String> hosts)
+  static Map<String, Host> forHosts(Keyring set, Path caKeyFile, List<String> hosts)
       throws IOException {
     try {
       PublicKey known = Certificates.parse(set.caCertificate()).getPublicKey();
       PrivateKey key = Certificates.privateKey(derIn(caKeyFile));
-      Map<String, String> pems = new Issuer(set.setId(), new KeyPair(known, key)).hostPems(hosts);
-      for (String pem : pems.values()) {
-        Certificates.parse(pem.getBytes(UTF_8)).verify(known);
+      Map<String, Host> issued = new Issuer(set.setId(), new KeyPair(known, key)).hosts(hosts);
+      for (Host host : issued.values()) {
+        Certificates.parse(host.pem.getBytes(UTF_8)).verify(known);
       }
-      return pems;
+      return issued;
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException(caKeyFile + " is damaged, or is the key of another set", e);
     }
@@ -107,19 +119,37 @@ final class Issuer {
     return HexFormat.of().formatHex(Digests.random());
   }
 
-  private List<Keyring> keyrings(boolean tls, Function<Role, String> passwordOf)
+  /** A set's keyrings, with those of the roles that it lacks. All else stays as it is. */
+  static List<Keyring> withAllRoles(List<Keyring> set) throws IOException {
+    Keyring any = set.get(0);
+    try {
+      // A role signs for itself, so the authority's key isn't needed.
+      return new Issuer(any.setId(), newKeys())
+          .keyrings(set, any.tls(), any.caCertificate(), role -> newPassword());
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot make certificates: " + e.getMessage(), e);
+    }
+  }
+
+  private List<Keyring> keyrings(
+      List<Keyring> kept, boolean tls, byte[] ca, Function<Role, String> passwordOf)
       throws GeneralSecurityException, OperatorCreationException, IOException {
-    List<String> passwords = Stream.of(Role.values()).map(passwordOf).toList();
-    List<byte[]> hashes =
-        passwords.stream().map(each -> Digests.hash(each.getBytes(UTF_8))).toList();
+    List<String> passwords = new ArrayList<>();
     List<byte[]> keys = new ArrayList<>();
     List<byte[]> certificates = new ArrayList<>();
-    for (Role role : Role.values()) {
-      Subject subject = subject(role.name());
+    for (Keyring keyring : kept) {
+      passwords.add(keyring.password());
+      keys.add(keyring.privateKey());
+      certificates.add(keyring.certificateOf(keyring.role()));
+    }
+    for (Role role : Stream.of(Role.values()).skip(kept.size()).toList()) {
+      Subject subject = new Subject(nameFor(role.name(), setId), newKeys());
+      passwords.add(passwordOf.apply(role));
       keys.add(subject.keys.getPrivate().getEncoded());
       certificates.add(roleCertificate(role, subject));
     }
-    byte[] ca = caCertificate();
+    List<byte[]> hashes =
+        passwords.stream().map(each -> Digests.hash(each.getBytes(UTF_8))).toList();
     List<Keyring> keyrings = new ArrayList<>();
     for (Role role : Role.values()) {
       int own = role.ordinal();
@@ -144,15 +174,13 @@ final class Issuer {
     return sign(draft, subject);
   }
 
-  private byte[] caCertificate() throws IOException, OperatorCreationException {
-    return sign(
-        draft(authority, authority, VALIDITY)
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
-        authority);
+  private X509v3CertificateBuilder authorityDraft() throws IOException {
+    return draft(authority, authority, VALIDITY)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
   }
 
-  private Map<String, String> hostPems(List<String> hosts)
+  private Map<String, Host> hosts(List<String> hosts)
       throws GeneralSecurityException, OperatorCreationException, IOException {
     Map<String, List<String>> namesByHost = new LinkedHashMap<>();
     for (String host : hosts) {
@@ -162,22 +190,35 @@ final class Issuer {
           .computeIfAbsent(names.get(0), first -> new ArrayList<>(Certificates.LOOPBACK))
           .addAll(names);
     }
-    Map<String, String> pems = new LinkedHashMap<>();
+    Map<String, Host> issued = new LinkedHashMap<>();
     for (Map.Entry<String, List<String>> host : namesByHost.entrySet()) {
-      pems.put(host.getKey(), hostPem(host.getValue()));
+      issued.put(host.getKey(), host(host.getKey(), host.getValue()));
     }
-    return pems;
+    return issued;
   }
 
-  private String hostPem(List<String> names)
+  private Host host(String firstName, List<String> names)
       throws GeneralSecurityException, OperatorCreationException, IOException {
     GeneralNames alternatives =
         new GeneralNames(names.stream().distinct().map(Issuer::nameOf).toArray(GeneralName[]::new));
-    Subject host = subject("host");
+    // A common name has at most 64 characters, and a domain component has no bound.
+    X500Name name =
+        new X500NameBuilder()
+            .addRDN(BCStyle.DC, firstName)
+            .addRDN(nameFor("host", setId).getRDNs()[0].getFirst())
+            .build();
+    Subject host = new Subject(name, newKeys());
     X509v3CertificateBuilder draft =
         leaf(host, authority, HOST_VALIDITY, KeyPurposeId.id_kp_serverAuth)
             .addExtension(Extension.subjectAlternativeName, false, alternatives);
-    return Certificates.pem(sign(draft, authority)) + keyPem(host);
+    // Every host has the loopback names, so only its subject tells it from the others.
+    GeneralSubtree[] permitted = {new GeneralSubtree(new GeneralName(name))};
+    X509v3CertificateBuilder narrowed =
+        authorityDraft()
+            .addExtension(Extension.nameConstraints, true, new NameConstraints(permitted, null));
+    return new Host(
+        Certificates.pem(sign(draft, authority)) + keyPem(host),
+        Certificates.pem(sign(narrowed, authority)));
   }
 
   private static String keyPem(Subject subject) {
@@ -191,10 +232,6 @@ final class Issuer {
       return new GeneralName(GeneralName.dNSName, host);
     }
     throw new IllegalArgumentException("'" + host + "' is neither a host name nor an IP address");
-  }
-
-  private Subject subject(String what) throws GeneralSecurityException {
-    return new Subject(nameFor(what, setId), newKeys());
   }
 
   private static X500Name nameFor(String what, long setId) {

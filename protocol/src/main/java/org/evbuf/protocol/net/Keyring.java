@@ -36,12 +36,17 @@ record Keyring(
 
   record TwoSets(Keyring used, Keyring accepted) {}
 
+  /** Those that there were when the set was made or upgraded. */
+  List<Role> roles() {
+    return Stream.of(Role.values()).limit(certificates.size()).toList();
+  }
+
   byte[] certificateOf(Role wanted) {
     return certificates.get(wanted.ordinal());
   }
 
   Optional<Role> roleOfHash(byte[] passwordHash) {
-    return Stream.of(Role.values())
+    return roles().stream()
         .filter(each -> MessageDigest.isEqual(passwordHash, passwordHashes.get(each.ordinal())))
         .findFirst();
   }

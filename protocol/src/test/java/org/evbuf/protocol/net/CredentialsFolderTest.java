@@ -50,6 +50,7 @@ class CredentialsFolderTest {
 
   private static Path copy(Path from, Path to) throws IOException {
     Files.createDirectories(to.resolve(Credentials.HOSTS_FOLDER));
+    Files.createDirectories(to.resolve(Credentials.TRUST_FOLDER));
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
@@ -215,6 +216,42 @@ class CredentialsFolderTest {
       worker.run(() -> Endpoint.sendNow(renewed, new byte[] {7}));
       assertThat(worker.nextFrame().bytes()).containsExactly(7);
       assertThat(worker.closes).isEmpty();
+    }
+  }
+
+  @Test
+  void anUpgradeAddsTheArchiverWhileTheOtherRolesKeepTheirFiles() throws Exception {
+    Path machine = copy(SET_0_5_0, folder.resolve("machine"));
+    Path upgraded = folder.resolve("upgraded");
+    Credentials.upgrade(SET_0_5_0, upgraded, List.of());
+    String password = load(upgraded, Role.ARCHIVER).password();
+    Credentials nodes = load(machine, Role.NODE);
+    try (Endpoint node = new Endpoint(nodes);
+        Endpoint archiver = new Endpoint(load(upgraded, Role.ARCHIVER));
+        Endpoint worker = new Endpoint(load(SET_0_5_0, Role.WORKER))) {
+      String address = node.listen();
+      archiver.dialAndSend(address, new byte[1]);
+      assertThat(archiver.nextClose().reason()).contains("credentials --upgrade");
+      assertThat(nodes.roleOfPassword(password)).isEmpty();
+
+      copy(upgraded, machine);
+      await(() -> nodes.roleOfPassword(password).isPresent());
+      archiver.dialAndSend(address, new byte[1]);
+      assertThat(node.nextFrame().link().role()).isEqualTo(Role.ARCHIVER);
+      worker.dialAndSend(address, new byte[1]);
+      assertThat(node.nextFrame().link().role()).isEqualTo(Role.WORKER);
+    }
+    assertThat(nodes.roleOfPassword(load(SET_0_5_0, Role.WORKER).password())).contains(Role.WORKER);
+    assertThat(trusts(SET_0_5_0, served(upgraded, FARM17))).isTrue();
+  }
+
+  @Test
+  void aReplacementOfAnOlderSetHasTheArchiverFromItsFirstStep() throws Exception {
+    Path step = CredentialsFolder.replace(SET_0_5_0, folder.resolve("new"), List.of()).get(0);
+    try (Endpoint node = new Endpoint(load(step, Role.NODE));
+        Endpoint archiver = new Endpoint(load(step, Role.ARCHIVER))) {
+      archiver.dialAndSend(node.listen(), new byte[1]);
+      assertThat(node.nextFrame().link().role()).isEqualTo(Role.ARCHIVER);
     }
   }
 

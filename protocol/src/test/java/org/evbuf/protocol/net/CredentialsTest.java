@@ -132,7 +132,8 @@ class CredentialsTest {
     Credentials.upgrade(old, other, List.of());
     for (Role role : Role.values()) {
       Credentials upgraded = Credentials.load(Credentials.fileOf(other, role));
-      String password = Files.readString(Credentials.passwordFileOf(old, role)).strip();
+      Path source = role == Role.ARCHIVER ? other : old;
+      String password = Files.readString(Credentials.passwordFileOf(source, role)).strip();
       assertThat(upgraded.roleOfPassword(password)).contains(role);
       assertThat(Credentials.passwordFileOf(other, role)).hasContent(password);
       assertThat(upgraded.tls()).isFalse();

@@ -23,7 +23,6 @@ import org.evbuf.protocol.Role;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a stock TLS client that trusts the authority's file takes for a server. */
 class HostKeysTest {
@@ -37,17 +36,6 @@ class HostKeysTest {
   @BeforeAll
   static void generate() throws IOException {
     Credentials.generate(set, true, List.of("farm17+192.0.2.17", " Shift"));
-  }
-
-  /** A client that checks no name, like redis-cli, can tell hosts apart only by their issuers. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/redis-cli-takes-any-hosts-key.md",
-      withExceptions = AssertionError.class)
-  void eachHostHasAnIssuerThatVouchesForNoOther() throws Exception {
-    var farm = Certificates.parse(Files.readAllBytes(HostKeys.fileOf(set, "farm17")));
-    var shift = Certificates.parse(Files.readAllBytes(HostKeys.fileOf(set, "shift")));
-    assertThat(farm.getIssuerX500Principal()).isNotEqualTo(shift.getIssuerX500Principal());
   }
 
   /** Like redis-cli, this client checks no name. */

@@ -120,6 +120,9 @@ final class Claims {
       event.outlastedLease |= !repeated && action.kind().finishes();
       return repeated ? Answer.OK : Answer.STALE_TOKEN;
     }
+    if (!action.queues().has(event.queue())) {
+      return Answer.DENIED;
+    }
     if (action.kind().handsOn() && stageAfter(event, action) == Stages.NONE) {
       return Answer.INVALID;
     }
@@ -145,6 +148,11 @@ final class Claims {
       case KEEP, PASS -> handOn(event, action, result, borrowed);
     }
     return Answer.OK;
+  }
+
+  /** Whether the action names the event's claim, and may act on it. */
+  static boolean reaches(Action action, Event event) {
+    return event.token != 0 && event.token == action.token() && action.queues().has(event.queue());
   }
 
   /**

@@ -90,8 +90,7 @@ public final class ResultRoom {
   private @Nullable Event handedOnBy(Action action) {
     Event event = index.find(action.run(), action.event());
     return event == null
-            || action.token() == 0
-            || event.token != action.token()
+            || !Claims.reaches(action, event)
             || Claims.stageAfter(event, action) == Stages.NONE
         ? null
         : event;

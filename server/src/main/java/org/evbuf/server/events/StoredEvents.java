@@ -90,8 +90,7 @@ public final class StoredEvents {
     Held found = held.get(new Command.Key(action.run(), action.event()));
     if (found != null
         && action.kind() == Action.Kind.DELETE
-        && found.event.token != 0
-        && action.token() == found.event.token
+        && Claims.reaches(action, found.event)
         && !found.event.isSpared()) {
       found.unappliedDelete = true;
     }

@@ -114,7 +114,13 @@ public final class ActionHandler {
       actions.add(
           adds || bytes == 0 || action.kind() == Action.Kind.PASS
               ? action
-              : new Action(action.kind(), action.run(), action.event(), action.token(), ""));
+              : new Action(
+                  action.kind(),
+                  action.run(),
+                  action.event(),
+                  action.token(),
+                  "",
+                  action.queues()));
     }
     if (taken.isEmpty()) {
       caller.accept(

@@ -94,7 +94,7 @@ public final class Scheduler {
       // Until its first message has been read, every link has this node's role.
       case NODE -> link.exchangingKeys() ? Priority.PEER_HANDSHAKES : Priority.CLIENT_CONTROL;
       case READOUT, OPERATOR -> Priority.READOUT_HANDSHAKES;
-      case WORKER, OBSERVER -> Priority.WORKER_HANDSHAKES;
+      case WORKER, ARCHIVER, OBSERVER -> Priority.WORKER_HANDSHAKES;
     };
   }
 

@@ -18,6 +18,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queues;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Tokens;
 
@@ -231,7 +232,9 @@ public final class ActionBatcher {
     public Request request() {
       Optional<List<byte[]>> results =
           hasResults ? Optional.of(items.stream().map(Item::result).toList()) : Optional.empty();
-      return new Request.Act(group, items.stream().map(Item::action).toList(), awaited, results);
+      Queues own = context.options.credentials().role().queues();
+      List<Action> actions = items.stream().map(item -> item.action.within(own)).toList();
+      return new Request.Act(group, actions, awaited, results);
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Queues;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ final class Lease implements Claim {
   long number;
 
   boolean ended;
+
+  /** Narrower for a claim that only its adopter's word places in a queue. */
+  Queues queues = Queues.ALL;
 
   private final LeaseManager leases;
   private final Grant grant;
@@ -140,7 +144,7 @@ final class Lease implements Claim {
   }
 
   Action action(Action.Kind kind, String stream) {
-    return new Action(kind, run(), event(), token(), stream);
+    return new Action(kind, run(), event(), token(), stream, queues);
   }
 
   @Override

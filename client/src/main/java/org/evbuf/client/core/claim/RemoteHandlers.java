@@ -20,6 +20,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queues;
 import org.jspecify.annotations.Nullable;
 
 /** A worker loop whose handlers are in another process, which names its claims by their tokens. */
@@ -50,6 +51,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   private final ClientContext context;
   private final SlotScheduler slots;
   private final Relay relay;
+  private final Queues queues;
   private final Map<Long, Hold> holds = new LinkedHashMap<>();
   private final List<Runnable> dueRenewals = new ArrayList<>();
   private final CoalescingTimer silence;
@@ -67,6 +69,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
     this.context = shared.context;
     this.slots = new SlotScheduler(shared, options, worker, name, patienceMs, this);
     this.relay = relay;
+    this.queues = Queues.of(options.queue());
     this.silence = new CoalescingTimer(context.loop, this::checkSilence);
   }
 
@@ -103,6 +106,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
     } else if (!abandoned && !holds.containsKey(grant.token())) {
       int leaseMs = (int) slots.leaseLength.at(context.nowMs()).toMillis();
       Lease lease = shared.leases.adopt(group, grant, leaseMs);
+      lease.queues = queues;
       slots.adopt(lease, sinceMs);
       holdOf(lease).decidedMs = decided ? sinceMs : Long.MAX_VALUE;
       holdOf(lease).adopted = true;

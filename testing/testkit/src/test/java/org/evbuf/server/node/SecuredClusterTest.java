@@ -13,12 +13,17 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Queues;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.Transport;
@@ -45,36 +50,41 @@ class SecuredClusterTest {
           "TellLag",
           "Hears",
           "Forward");
+  private static final Set<String> CLAIMANTS =
+      Set.of(
+          "Watch",
+          "Claim",
+          "ClaimEvent",
+          "Act",
+          "Read",
+          "FindHolder",
+          "FindUngiven",
+          "CountBlock",
+          "CountEvents",
+          "FindGaps");
   private static final Map<Role, Set<String>> OWN =
       Map.of(
-          Role.READOUT, Set.of("Put", "Compare", "ReportRefusals", "NoteRefusals"),
+          Role.READOUT,
+          Set.of("Put", "Compare", "ReportRefusals", "NoteRefusals"),
           Role.WORKER,
-              Set.of(
-                  "Watch",
-                  "Claim",
-                  "ClaimEvent",
-                  "Act",
-                  "Read",
-                  "FindHolder",
-                  "FindUngiven",
-                  "CountBlock",
-                  "CountEvents",
-                  "FindGaps"),
+          CLAIMANTS,
+          Role.ARCHIVER,
+          CLAIMANTS,
           Role.OBSERVER,
-              Set.of(
-                  "Status",
-                  "Describe",
-                  "DescribeDelays",
-                  "ListReadouts",
-                  "CountEvents",
-                  "CountSpan",
-                  "CountBlock",
-                  "FindGaps",
-                  "ListEvents",
-                  "FindClaim",
-                  "FindHolder",
-                  "FindUngiven",
-                  "Read"));
+          Set.of(
+              "Status",
+              "Describe",
+              "DescribeDelays",
+              "ListReadouts",
+              "CountEvents",
+              "CountSpan",
+              "CountBlock",
+              "FindGaps",
+              "ListEvents",
+              "FindClaim",
+              "FindHolder",
+              "FindUngiven",
+              "Read"));
 
   @TempDir static Path folder;
   private static LocalCluster cluster;
@@ -96,14 +106,12 @@ class SecuredClusterTest {
   void eachRoleIsRefusedEverythingThatIsNotItsOwn() throws IOException {
     for (Role role : OWN.keySet()) {
       try (Caller caller = new Caller(cluster.credentials(role))) {
+        Map<Class<?>, Request> claims =
+            claimsFrom(role == Role.ARCHIVER ? Queue.KEPT : Queue.READY);
         for (Class<?> type : Nonsense.casesOf(Request.class).toList()) {
           Request request =
-              type == Request.Watch.class
-                  ? new Request.Watch(Queue.READY, 1, 1)
-                  : (Request) nonsense.of(type);
-          boolean denied =
-              caller.call(cluster.address(0), request) instanceof Reply.Refused refused
-                  && refused.answer() == Answer.DENIED;
+              claims.containsKey(type) ? claims.get(type) : (Request) nonsense.of(type);
+          boolean denied = isDenied(caller, request);
           String name = type.getSimpleName();
           assertThat(denied)
               .as("%s denied %s", role, name)
@@ -111,6 +119,36 @@ class SecuredClusterTest {
         }
       }
     }
+  }
+
+  @Test
+  void filtersAndArchiversAreRefusedEachOthersQueue() throws IOException {
+    Action anywhere = new Action(Action.Kind.DELETE, 1, 1, 1, "");
+    for (Role role : List.of(Role.WORKER, Role.ARCHIVER)) {
+      try (Caller caller = new Caller(cluster.credentials(role))) {
+        for (Request request :
+            claimsFrom(role == Role.WORKER ? Queue.KEPT : Queue.READY).values()) {
+          assertThat(isDenied(caller, request)).as("%s denied %s", role, request).isTrue();
+        }
+        Action own = anywhere.within(role.queues());
+        assertThat(isDenied(caller, new Request.Act(1, List.of(own, anywhere)))).isTrue();
+      }
+    }
+  }
+
+  private static Map<Class<?>, Request> claimsFrom(Queue queue) {
+    Action delete = new Action(Action.Kind.DELETE, 1, 1, 1, "", Queues.of(queue));
+    return Stream.<Request>of(
+            new Request.Watch(queue, 1, 1),
+            new Request.Claim(queue, 1, 1_000, 1, Selection.ALL),
+            new Request.ClaimEvent(1, 1, 1, queue, 1_000, 1, Selection.ALL, "", ""),
+            new Request.Act(1, List.of(delete)))
+        .collect(Collectors.toMap(Request::getClass, request -> request));
+  }
+
+  private static boolean isDenied(Caller caller, Request request) throws IOException {
+    return caller.call(cluster.address(0), request) instanceof Reply.Refused refused
+        && refused.answer() == Answer.DENIED;
   }
 
   @Test
