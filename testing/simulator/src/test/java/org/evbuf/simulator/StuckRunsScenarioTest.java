@@ -172,6 +172,32 @@ class StuckRunsScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/refused-verdicts-hold-the-farm.md",
+      withExceptions = AssertionError.class)
+  void aStuckRunsBacklogDoesNotDecideHowLongAnotherRunWaits() {
+    int backlog = 400;
+    start(RunSettings.of(1).withStages(STAGES).withHold("b", true).withMaxFillPercent(20));
+    buffer.open(OTHER, RunSettings.of(1));
+    putSmall(RUN, backlog, 1);
+    scenario.pass(10_000);
+    putSmall(OTHER, 1, 1);
+
+    int refusals = 0;
+    for (Claim claim = claimAny(); claim.run() == RUN; claim = claimAny()) {
+      if (pass(claim, 900) == Answer.FULL) {
+        assertThat(++refusals).as("the events filtered in vain").isLessThan(backlog / 4);
+        scenario.await(claim.giveBack());
+      }
+      scenario.pass(20);
+    }
+  }
+
+  private Claim claimAny() {
+    return scenario.await(client.claim(FILTER)).get(0);
+  }
+
+  @Test
   void eventsThatWereSetAsideGoOnOnceThereIsRoom() {
     int events = setAside().size();
     scenario.await(client.admin().changeRun(RUN, RunChange.NONE.withMaxFillPercent(100)));
