@@ -2,6 +2,7 @@ package org.evbuf.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.evbuf.protocol.ValueDigest;
 import org.evbuf.protocol.WriterNews;
 
 /**
@@ -25,8 +26,7 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
-      int length,
-      long hash,
+      ValueDigest digest,
       Consumer<PutResult> onResult);
 
   /**
@@ -47,8 +47,7 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
-      int length,
-      long hash,
+      ValueDigest digest,
       Consumer<PutResult> onResult);
 
   /** Adds to the run's summary the offered fragments that their writer has given up. */

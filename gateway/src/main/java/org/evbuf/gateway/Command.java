@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import java.util.List;
 import java.util.Map;
+import org.evbuf.protocol.ValueDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,9 @@ import org.jspecify.annotations.Nullable;
 record Command(
     @Nullable Verb verb,
     List<byte[]> words,
-    Map<Integer, Digest> digests,
+    Map<Integer, ValueDigest> digests,
     long bytes,
     @Nullable Result refusal) {
-  /** Enough of a value to tell whether it is saved already. */
-  record Digest(int length, long hash) {}
-
   Verb.Overlap overlap() {
     return verb == null ? Verb.Overlap.NONE : verb.overlap();
   }

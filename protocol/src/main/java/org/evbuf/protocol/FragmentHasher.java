@@ -7,8 +7,9 @@ import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hash that guards a value from readout to worker, and tells a retry from a conflict. It is no
- * CRC, because fragments that end in their own CRC all share one. An instance serves one thread.
+ * The hash that guards a value from readout to worker against damage, though not against forgery.
+ * It is no CRC, because fragments that end in their own CRC all share one. An instance serves one
+ * thread.
  */
 public final class FragmentHasher {
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
@@ -66,14 +67,19 @@ public final class FragmentHasher {
     if (quick != null && values.isDirect() && values.isContiguous()) {
       return quick.hash(values, index, length);
     }
+    return hash(XXH3, values, index, length);
+  }
+
+  /** With any function, which reads an array quicker than a buffer. */
+  public long hash(Hasher64 function, ByteBuf values, int index, int length) {
     if (scratch.length == 0) {
       scratch = new byte[SCRATCH_BYTES];
     }
     if (length <= SCRATCH_BYTES) {
       values.getBytes(index, scratch, 0, length);
-      return hash(scratch, 0, length);
+      return function.hashBytesToLong(scratch, 0, length);
     }
-    HashStream64 stream = stream();
+    HashStream64 stream = function.hashStream();
     for (int done = 0; done < length; done += SCRATCH_BYTES) {
       int piece = Math.min(SCRATCH_BYTES, length - done);
       values.getBytes(index + done, scratch, 0, piece);

@@ -6,9 +6,17 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import org.evbuf.protocol.wire.MalformedException;
 
-/** A view of the rows of {@link Fragments}. */
+/**
+ * A view of the rows of {@link Fragments}. What only some tables have lies beside them in a column
+ * of its own, so that the others pay nothing for it.
+ */
 public final class FragmentTable {
   public static final int ROW_BYTES = 22;
+
+  /** No value has this fingerprint. */
+  public static final long NO_FINGERPRINT = 0;
+
+  private static final long[] NO_COLUMN = {};
 
   private static final int SUBDETECTOR_AT = 8;
   private static final int LENGTH_AT = 10;
@@ -21,6 +29,7 @@ public final class FragmentTable {
   private final byte[] rows;
   private final int offset;
   private final int count;
+  private final long[] fingerprints;
 
   public FragmentTable(byte[] table) {
     this(table, 0, table.length);
@@ -28,12 +37,25 @@ public final class FragmentTable {
 
   /** A table that lies within a larger array. */
   public FragmentTable(byte[] bytes, int offset, int length) {
+    this(bytes, offset, length, NO_COLUMN);
+  }
+
+  private FragmentTable(byte[] bytes, int offset, int length, long[] fingerprints) {
     if (length % ROW_BYTES != 0) {
       throw new MalformedException("a fragment table ends inside a row");
     }
     rows = bytes;
     this.offset = offset;
     count = length / ROW_BYTES;
+    this.fingerprints = fingerprints;
+  }
+
+  /** The column is empty, or has one for each row. Only nodes have fingerprints. */
+  public FragmentTable withFingerprints(long[] column) {
+    if (column.length != 0 && column.length != count) {
+      throw new MalformedException(column.length + " fingerprints for " + count + " rows");
+    }
+    return new FragmentTable(rows, offset, count * ROW_BYTES, column);
   }
 
   private static VarHandle bigEndian(Class<?> arrayType) {
@@ -74,6 +96,10 @@ public final class FragmentTable {
 
   public long hash(int row) {
     return (long) LONG.get(rows, offset + row * ROW_BYTES + HASH_AT);
+  }
+
+  public long fingerprint(int row) {
+    return fingerprints.length == 0 ? NO_FINGERPRINT : fingerprints[row];
   }
 
   public long valueBytes() {

@@ -126,10 +126,16 @@ public sealed interface Reply {
     public static final byte TOO_LATE_HERE = -5;
 
     /**
-     * It seems to repeat a saved fragment, and was not stored. The owner has yet to compare it with
-     * an intact copy. Ask again, and keep the bytes, which may be the last good ones.
+     * It seems to repeat a saved fragment, and was not stored. The owner has yet to see an intact
+     * copy. Ask again, and keep the bytes, which may be the last good ones.
      */
     public static final byte UNVERIFIED = -6;
+
+    /**
+     * To a {@link Request.Compare}: a fragment of this key is saved, and only the bytes can show
+     * whether it has this value. They need no room.
+     */
+    public static final byte ALIKE = -7;
 
     public Answers(byte[] codes, int fillPermille, String message) {
       this(codes, fillPermille, message, 0);

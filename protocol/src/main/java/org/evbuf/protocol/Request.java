@@ -437,19 +437,26 @@ public sealed interface Request {
   record ListReadouts(List<Long> runs) implements Request {}
 
   /**
-   * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
-   * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
-   * fragment that the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds
-   * the events that have not begun, if it is asked when over half of their time has passed. A group
-   * that doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
+   * Asks what a put of these fragments would be answered, going by their keys and digests. It needs
+   * no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each fragment that
+   * the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds the events
+   * that have not begun, if it is asked when over half of their time has passed. A group that
+   * doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
    *
    * @param table the rows of {@link Fragments}
+   * @param sha256s each row's {@link ValueDigest#sha256}, end to end, or none at all. Without its
+   *     own, a repeat of any bytes gets {@code ALIKE}.
    * @param idleMs how long ago the client took its newest put, for any group. That shows whether it
    *     obeys the busy signal.
    */
   @Tag(20)
-  record Compare(int group, long run, byte[] table, Age age, long idleMs, List<Sender> senders)
+  record Compare(
+      int group, long run, byte[] table, byte[] sha256s, Age age, long idleMs, List<Sender> senders)
       implements ToOwner {
+    public Compare(int group, long run, byte[] table, Age age, long idleMs, List<Sender> senders) {
+      this(group, run, table, new byte[0], age, idleMs, senders);
+    }
+
     public Compare {
       Sender.check(senders, table);
       if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {

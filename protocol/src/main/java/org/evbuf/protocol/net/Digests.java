@@ -5,8 +5,8 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 
 /** SHA-256, and random values of the same size. */
-final class Digests {
-  static final int BYTES = 32;
+public final class Digests {
+  public static final int BYTES = 32;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -19,8 +19,12 @@ final class Digests {
   }
 
   static byte[] hash(byte[] bytes) {
+    return newSha256().digest(bytes);
+  }
+
+  public static MessageDigest newSha256() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(bytes);
+      return MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every Java runtime has SHA-256", e);
     }

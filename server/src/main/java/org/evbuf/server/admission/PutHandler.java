@@ -3,6 +3,7 @@ package org.evbuf.server.admission;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -32,6 +33,7 @@ import org.evbuf.server.store.Gatherer;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Fingerprinter;
 import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
 
@@ -111,9 +113,13 @@ public final class PutHandler {
       caller.accept(unheardOf(put.run()));
       return NO_ENTRY;
     }
+    boolean keyLogged = owner.logFingerprintKey();
+    long[] fingerprints = fingerprintsOf(put.fragments(), owner.fingerprinter);
+    rows = rows.withFingerprints(fingerprints);
     byte[] codes = new byte[rows.count()];
     PutRoom room = roomFor(queue, health, config, put);
-    String problem = decide(queue, config, health, room, put.fragments(), ifNew, codes);
+    String problem =
+        decide(queue, config, health, room, rows, put.fragments().values(), ifNew, codes);
     NodeHealth writers = room.writers();
     if (writers.shortage().isPresent()) {
       // A client sends a batch again as it was, so one that is too large must go in parts.
@@ -124,27 +130,34 @@ public final class PutHandler {
     int fillPermille = room.lacksAny() && ifNew == IfNew.STORE ? 1000 : health.fillPermille();
     Reply.Answers answers = new Reply.Answers(codes, fillPermille, problem);
     int admittedBytes = admitted.values().readableBytes();
-    int entryBytes = admitted.table().length + admittedBytes;
+    int entryBytes = Command.Put.bytesOf(admitted);
     boolean appends =
         entryBytes > 0
+            && keyLogged
             && entryBytes <= space.entryRoomBytes()
             && owner.replicasHaveRoom(writers, entryBytes);
     if (!appends) {
       putOffBeyond(0, owner.queries(), put, codes);
     }
     owner.queries().verifyRepeats(put.run(), rows, codes);
-    repeats.check(owner.queries(), arrived, codes);
+    repeats.check(owner.queries(), arrived, rows, codes);
     if (!appends) {
       answerUnstored(owner, codes, answers, caller);
       return NO_ENTRY;
     }
     groupCommit.onPut(session, clockMs.getAsLong());
-    append(owner, put.run(), admitted, answers, caller);
+    append(owner, put.run(), admitted, admitted(fingerprints, codes), answers, caller);
     room.onAppended(admitted.rows());
     double events = (double) admitted.rows().count() / config.settings().subdetectors();
     Room index = Offers.roomToBegin(config.settings()).times(events);
     lateReadouts.onPut(session, put, index.plus(new Room(admittedBytes, 0)), clockMs.getAsLong());
     return admittedBytes;
+  }
+
+  private long[] fingerprintsOf(Fragments fragments, Fingerprinter fingerprinter) {
+    return fragments.values() instanceof CheckedBytes.Values checked
+        ? checked.fingerprints.by(fingerprinter, fragments, hasher)
+        : fingerprinter.ofValues(fragments, hasher);
   }
 
   private static Reply unheardOf(long run) {
@@ -167,7 +180,7 @@ public final class PutHandler {
     long leftBytes = roomBytes;
     for (int row = 0; row < codes.length; row++) {
       if (codes[row] == STORE) {
-        leftBytes -= FragmentTable.ROW_BYTES + rows.length(row);
+        leftBytes -= Command.Put.ROW_BYTES + rows.length(row);
         if (leftBytes < 0) {
           boolean saved = state.mends(put.run(), rows, row);
           codes[row] = saved ? Answer.SAVED.code() : Reply.Answers.AGAIN;
@@ -181,13 +194,14 @@ public final class PutHandler {
       OwnerState owner,
       long run,
       Fragments admitted,
+      long[] fingerprints,
       Reply.Answers answers,
       Consumer<Reply> caller) {
     int admittedBytes = admitted.values().readableBytes();
     long lastEvent = admitted.rows().event(admitted.rows().count() - 1);
     owner.replica.propose(
         Stamped.CODEC,
-        owner.timers.stamp(new Command.Put(run, admitted.table())),
+        owner.timers.stamp(new Command.Put(run, admitted.table(), fingerprints)),
         admitted.values(),
         outcome -> {
           if (outcome instanceof Reply.Answers applied) {
@@ -231,6 +245,7 @@ public final class PutHandler {
     }
     Queries state = owner.queries();
     FragmentTable rows = new FragmentTable(request.table());
+    rows = rows.withFingerprints(owner.fingerprinter.ofDigests(rows, request.sha256s()));
     byte[] codes = new byte[rows.count()];
     RowHolders holders = RowHolders.of(owner, request.run(), rows);
     for (int row = 0; row < codes.length; row++) {
@@ -239,10 +254,13 @@ public final class PutHandler {
         continue;
       }
       Answer settled = settledAnswer(state, request.run(), rows, row);
-      codes[row] =
-          settled != null
-              ? settled.code()
-              : queue.isShed(request.run(), rows.event(row)) ? refuse() : Reply.Answers.AGAIN;
+      if (settled == null) {
+        codes[row] = queue.isShed(request.run(), rows.event(row)) ? refuse() : Reply.Answers.AGAIN;
+      } else if (settled == Answer.SAVED && !state.isProvenRepeat(request.run(), rows, row)) {
+        codes[row] = Reply.Answers.ALIKE;
+      } else {
+        codes[row] = settled.code();
+      }
     }
     state.verifyRepeats(request.run(), rows, codes);
     answerUnstored(
@@ -290,21 +308,19 @@ public final class PutHandler {
       RunConfig config,
       NodeHealth health,
       PutRoom room,
-      Fragments fragments,
+      FragmentTable rows,
+      ByteBuf values,
       IfNew ifNew,
       byte[] codes) {
     Queries state = queue.owner.queries();
-    FragmentTable rows = fragments.rows();
     RowHolders holders = RowHolders.of(queue.owner, config.run(), rows);
     SlotFinder slots = new SlotFinder(config.placement());
     String firstProblem = "";
-    for (int row = 0, at = fragments.values().readerIndex();
-        row < codes.length;
-        at += rows.length(row++)) {
+    for (int row = 0, at = values.readerIndex(); row < codes.length; at += rows.length(row++)) {
       String problem = keyProblem(config, rows.subdetector(row), slots.slotOf(rows.event(row)));
       if (problem.isEmpty()
-          && !(fragments.values() instanceof CheckedBytes.Values)
-          && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
+          && !(values instanceof CheckedBytes.Values)
+          && hasher.hash(values, at, rows.length(row)) != rows.hash(row)) {
         problem = "the value doesn't match its checksum";
       }
       if (problem.isEmpty() && !holders.isHere(row)) {
@@ -405,6 +421,17 @@ public final class PutHandler {
       }
     }
     return new Fragments(ByteBufUtil.getBytes(table), values);
+  }
+
+  private static long[] admitted(long[] all, byte[] codes) {
+    long[] some = new long[all.length];
+    int count = 0;
+    for (int row = 0; row < codes.length; row++) {
+      if (codes[row] == STORE) {
+        some[count++] = all[row];
+      }
+    }
+    return count == all.length ? some : Arrays.copyOf(some, count);
   }
 
   private static void merge(byte[] applied, byte[] codes) {

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
+import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Offers;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.peer.NodeHealth;
@@ -59,7 +60,7 @@ final class PutRoom {
     run = config.run();
     rows = fragments.rows();
     Room index = Offers.roomToBegin(config.settings());
-    Room whole = roomFor(fragments.table().length + fragments.values().readableBytes(), index);
+    Room whole = roomFor(Command.Put.bytesOf(fragments), index);
     shareUsedUp = owner.hasUsedItsShare(run);
     ample =
         health.intake() == Intake.ALL
@@ -85,7 +86,7 @@ final class PutRoom {
   }
 
   private int bytesOf(BitSet someRows) {
-    return someRows.stream().map(row -> FragmentTable.ROW_BYTES + rows.length(row)).sum();
+    return someRows.stream().map(row -> Command.Put.ROW_BYTES + rows.length(row)).sum();
   }
 
   private Long2ObjectMap<IntList> rowsByEvent(IntPredicate toStore) {

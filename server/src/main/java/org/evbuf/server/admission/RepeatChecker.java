@@ -16,8 +16,8 @@ import org.evbuf.server.store.Gatherer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the repeats in a put with the saved copies, byte by byte, since a value can be made to
- * have another's hash.
+ * Compares repeats of events from before format 14 with the saved copies, byte by byte. Those have
+ * no fingerprints, and a value can be made to have another's hash.
  */
 final class RepeatChecker {
   /** While this much waits for the disk, further repeats are left with their clients. */
@@ -36,19 +36,19 @@ final class RepeatChecker {
   }
 
   /**
-   * Corrects each {@code SAVED} among the codes, as far as its fragment is still held, and holds
+   * Corrects each unproven {@code SAVED} among the codes, if its fragment is still held, and holds
    * the put's reply back until then. A repeat whose copy can't be read just now becomes {@link
    * Reply.Answers#UNVERIFIED}, and the copy is fetched from a peer.
    */
-  void check(Queries state, ArrivedPut put, byte[] codes) {
+  void check(Queries state, ArrivedPut put, FragmentTable rows, byte[] codes) {
     Fragments sent = put.request.fragments();
-    FragmentTable rows = sent.rows();
     FragmentSet copies = null;
     List<Repeat> repeats = new ArrayList<>(0);
     for (int row = 0, at = sent.values().readerIndex();
         row < codes.length;
         at += rows.length(row++)) {
-      if (codes[row] == Answer.SAVED.code()) {
+      if (codes[row] == Answer.SAVED.code()
+          && !state.isProvenRepeat(put.request.run(), rows, row)) {
         copies = copies == null ? state.selectNothing() : copies;
         if (state.addIfHeld(copies, put.request.run(), rows, row)) {
           byte[] value = ByteBufUtil.getBytes(sent.values(), at, rows.length(row));

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.WrappedByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
@@ -15,6 +17,8 @@ import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.store.CheckedBytes;
 import org.evbuf.server.store.Frame;
+import org.evbuf.server.support.EarlyFingerprints;
+import org.evbuf.server.support.Fingerprinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,7 @@ public final class FrameChecker implements IoThreads.Checker {
   }
 
   private final FragmentHasher hasher = new FragmentHasher();
+  private final ConcurrentMap<Integer, Fingerprinter> lastByGroup = new ConcurrentHashMap<>();
 
   /** Other messages wait as bytes, since their objects may be many times as large. */
   @Override
@@ -52,7 +57,9 @@ public final class FrameChecker implements IoThreads.Checker {
     if (!(call.request() instanceof Request.Put put) || !matchHashes(put.fragments())) {
       return call;
     }
-    ByteBuf values = new CheckedBytes.Values(put.fragments().values());
+    ByteBuf values =
+        new CheckedBytes.Values(
+            put.fragments().values(), new EarlyFingerprints(put, lastByGroup, hasher));
     return new Call(
         call.id(), call.clusterId(), call.lineage(), call.dialled(), put.withValues(values));
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
@@ -35,17 +36,39 @@ public sealed interface Command {
   @Tag(80)
   record RequireMap(long version) implements Command {}
 
-  /** The values follow the command in the log. */
+  /** It comes before the first put that has fingerprints. A second one changes nothing. */
+  @Tag(90)
+  record SetFingerprintKey(long key) implements Command {}
+
+  /**
+   * The values follow the command in the log.
+   *
+   * @param fingerprints one for each row, or none in an entry from before format 14
+   */
   @Tag(2)
-  record Put(long run, ByteBuf table) implements Command {
-    public Put(long run, byte[] table) {
-      this(run, Unpooled.wrappedBuffer(table));
+  record Put(long run, ByteBuf table, long[] fingerprints) implements Command {
+    /** What a fragment takes in an entry, besides its value. */
+    public static final int ROW_BYTES = FragmentTable.ROW_BYTES + Long.BYTES;
+
+    public Put(long run, byte[] table, long[] fingerprints) {
+      this(run, Unpooled.wrappedBuffer(table), fingerprints);
+    }
+
+    @FormerComponents(before = 14)
+    public Put(long run, ByteBuf table) {
+      this(run, table, new long[0]);
+    }
+
+    /** What the fragments take in an entry. */
+    public static int bytesOf(Fragments fragments) {
+      return fragments.rows().count() * ROW_BYTES + fragments.values().readableBytes();
     }
 
     /** They are read in place, in the array that the command was decoded from. */
     public FragmentTable rows() {
       return new FragmentTable(
-          table.array(), table.arrayOffset() + table.readerIndex(), table.readableBytes());
+              table.array(), table.arrayOffset() + table.readerIndex(), table.readableBytes())
+          .withFingerprints(fingerprints);
     }
   }
 

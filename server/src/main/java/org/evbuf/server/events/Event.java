@@ -1,5 +1,7 @@
 package org.evbuf.server.events;
 
+import static org.evbuf.protocol.FragmentTable.NO_FINGERPRINT;
+
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Stages;
@@ -24,11 +27,16 @@ import org.jspecify.annotations.Nullable;
  * it.
  *
  * <p>The fragments are one array, laid out as a checkpoint stores them, so that saving and loading
- * are a copy. A deleted event has no positions.
+ * are a copy. A deleted event keeps only the rows, by which a retry is judged.
  *
  * <pre>
- * by subdetector: length i32 | hash u64;  then by subdetector: position i64
+ * rows, by subdetector:  length i32 | fingerprint u64
+ * then by subdetector:   position i64
+ * then by subdetector:   hash u64
  * </pre>
+ *
+ * <p>An event that began before format 14 is not {@link #fingerprinted}. Its rows have the hashes,
+ * and it lacks the last column.
  *
  * <p>A negative position says that the payload is lacking. Bits 0 and 62 of its complement are its
  * {@link LossMark}. The rest is one more than the position of a {@link DamagedCopies damaged copy},
@@ -47,7 +55,7 @@ final class Event extends Item {
   /**
    * The most that a checkpoint takes for a held event without its cells and its decision. That is
    * with a long name of a stream and many failed claims, for neither of which there may be room
-   * later. The cells add 20 bytes a fragment, or 12 once it has gone.
+   * later. The cells add 28 bytes a fragment, or 12 once it has gone.
    */
   static final int SNAPSHOT_BYTES = 248;
 
@@ -57,6 +65,10 @@ final class Event extends Item {
   static final int HEAP_BYTES = 320;
 
   private static final int ROW_BYTES = Integer.BYTES + Long.BYTES;
+
+  /** In a stored event's flags, above {@link #lender} and {@link #quarantined}. */
+  private static final int FINGERPRINTED = 0x80;
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG =
@@ -70,6 +82,7 @@ final class Event extends Item {
   final Run run;
   final long number;
   final int subdetectors;
+  final boolean fingerprinted;
   private byte[] cells;
   int fragments;
   EventState state;
@@ -168,20 +181,25 @@ final class Event extends Item {
   @Nullable Event previous;
   @Nullable Event next;
 
-  Event(Run run, long number) {
-    this(run, number, run.subdetectors(), EventState.FILLING);
+  Event(Run run, long number, boolean fingerprinted) {
+    this(run, number, run.subdetectors(), fingerprinted, EventState.FILLING);
     for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
       setLength(subdetector, ABSENT);
     }
   }
 
-  private Event(Run run, long number, int subdetectors, EventState state) {
+  private Event(Run run, long number, int subdetectors, boolean fingerprinted, EventState state) {
     this.run = run;
     this.number = number;
     this.subdetectors = subdetectors;
     this.state = state;
-    cells =
-        new byte[subdetectors * (state == EventState.GONE ? ROW_BYTES : ROW_BYTES + Long.BYTES)];
+    this.fingerprinted = fingerprinted;
+    cells = new byte[subdetectors * cellBytes(state == EventState.GONE, fingerprinted)];
+  }
+
+  /** What one subdetector takes. */
+  static int cellBytes(boolean gone, boolean fingerprinted) {
+    return ROW_BYTES + (gone ? 0 : fingerprinted ? 2 * Long.BYTES : Long.BYTES);
   }
 
   /** Whether an archiver has yet to delete it. */
@@ -248,8 +266,43 @@ final class Event extends Item {
     return (int) INT.get(cells, subdetector * ROW_BYTES);
   }
 
+  boolean hasHashes() {
+    return !fingerprinted || state != EventState.GONE;
+  }
+
+  /** Only if it {@link #hasHashes}. */
   long hash(int subdetector) {
-    return (long) LONG.get(cells, subdetector * ROW_BYTES + Integer.BYTES);
+    return (long) LONG.get(cells, hashAt(subdetector));
+  }
+
+  private int hashAt(int subdetector) {
+    return fingerprinted
+        ? subdetectors * (ROW_BYTES + Long.BYTES) + subdetector * Long.BYTES
+        : afterLength(subdetector);
+  }
+
+  private static int afterLength(int subdetector) {
+    return subdetector * ROW_BYTES + Integer.BYTES;
+  }
+
+  long fingerprint(int subdetector) {
+    return fingerprinted ? (long) LONG.get(cells, afterLength(subdetector)) : NO_FINGERPRINT;
+  }
+
+  /** Compares a value with the one that was saved, even if that has been freed or deleted since. */
+  Likeness compare(int subdetector, int length, long hash, long fingerprint) {
+    if (length != savedLength(subdetector)) {
+      return Likeness.OTHER;
+    } else if (fingerprinted && fingerprint != NO_FINGERPRINT) {
+      return fingerprint == fingerprint(subdetector) ? Likeness.SAME : Likeness.OTHER;
+    } else if (!hasHashes()) {
+      return Likeness.SAME_LENGTH;
+    }
+    return hash == hash(subdetector) ? Likeness.SAME_HASH : Likeness.OTHER;
+  }
+
+  Likeness compare(FragmentTable rows, int row) {
+    return compare(rows.subdetector(row), rows.length(row), rows.hash(row), rows.fingerprint(row));
   }
 
   long position(int subdetector) {
@@ -260,9 +313,14 @@ final class Event extends Item {
     LONG.set(cells, subdetectors * ROW_BYTES + subdetector * Long.BYTES, position);
   }
 
-  void add(int subdetector, int length, long hash, long position) {
+  void add(FragmentTable rows, int row, long position) {
+    int subdetector = rows.subdetector(row);
+    int length = rows.length(row);
     setLength(subdetector, length);
-    LONG.set(cells, subdetector * ROW_BYTES + Integer.BYTES, hash);
+    LONG.set(cells, hashAt(subdetector), rows.hash(row));
+    if (fingerprinted) {
+      LONG.set(cells, afterLength(subdetector), rows.fingerprint(row));
+    }
     setPosition(subdetector, position);
     fragments++;
     run.payloadBytes += length;
@@ -284,7 +342,7 @@ final class Event extends Item {
     return length(subdetector) >= 0;
   }
 
-  /** Its length and hash stay, so that a retry is still compared. Release its payload first. */
+  /** Its row stays, so that a retry is still compared. Release its payload first. */
   void free(int subdetector) {
     int length = length(subdetector);
     drop(subdetector);
@@ -433,7 +491,7 @@ final class Event extends Item {
                 Arrays.hashCode(result));
   }
 
-  void dropPositions() {
+  void dropHeldColumns() {
     cells = Arrays.copyOf(cells, subdetectors * ROW_BYTES);
   }
 
@@ -453,7 +511,7 @@ final class Event extends Item {
     ItemKind kind = result.length == 0 ? ItemKind.EVENT : ItemKind.EVENT_WITH_RESULT;
     out.writeByte(kind.ordinal()).writeLong(run.number).writeLong(number).writeShort(subdetectors);
     out.writeByte(StateByte.of(this)).writeByte(incomplete.ordinal());
-    out.writeByte((lender + 1) << 1 | (quarantined ? 1 : 0));
+    out.writeByte((fingerprinted ? FINGERPRINTED : 0) | (lender + 1) << 1 | (quarantined ? 1 : 0));
     out.writeLong(order).writeLong(keepToken).writeLong(deleteToken).writeLong(sinceMs);
     if (state != EventState.GONE) {
       out.writeLong(token).writeLong(worker).writeInt(leaseMs).writeInt(renewals);
@@ -475,12 +533,14 @@ final class Event extends Item {
     long number = in.readLong();
     int subdetectors = in.readUnsignedShort();
     int stored = in.readByte();
-    Event event = new Event(run, number, subdetectors, StateByte.state(stored));
-    event.stage = StateByte.stage(stored);
-    event.incomplete = REASONS[in.readByte()];
+    Incomplete incomplete = REASONS[in.readByte()];
     int flags = in.readUnsignedByte();
+    Event event =
+        new Event(run, number, subdetectors, (flags & FINGERPRINTED) != 0, StateByte.state(stored));
+    event.stage = StateByte.stage(stored);
+    event.incomplete = incomplete;
     event.quarantined = (flags & 1) != 0;
-    event.lender = (byte) ((flags >> 1) - 1);
+    event.lender = (byte) (((flags & ~FINGERPRINTED) >> 1) - 1);
     event.order = in.readLong();
     event.keepToken = in.readLong();
     event.deleteToken = in.readLong();
@@ -512,7 +572,8 @@ final class Event extends Item {
     int stored = in.readByte();
     boolean gone = StateByte.state(stored) == EventState.GONE;
     boolean timed = kind != ItemKind.UNTIMED_EVENT;
-    in.skipBytes(2 + (timed || !gone ? 4 : 3) * Long.BYTES);
+    boolean fingerprinted = (in.skipBytes(1).readByte() & FINGERPRINTED) != 0;
+    in.skipBytes((timed || !gone ? 4 : 3) * Long.BYTES);
     if (!gone) {
       in.skipBytes(2 * Long.BYTES + 4 * Integer.BYTES);
       if (timed) {
@@ -522,7 +583,7 @@ final class Event extends Item {
       }
       TEXT.read(in);
     }
-    in.skipBytes(subdetectors * (gone ? ROW_BYTES : ROW_BYTES + Long.BYTES));
+    in.skipBytes(subdetectors * cellBytes(gone, fingerprinted));
     if (kind == ItemKind.EVENT_WITH_RESULT) {
       BYTES.read(in);
     }

@@ -26,6 +26,7 @@ final class EventIndex {
   final Payloads payloads;
   final LogClock clockMs;
   final Counters counters = new Counters();
+  final FingerprintKey fingerprintKey = new FingerprintKey();
   final Receipts receipts = new Receipts();
   final Salvage salvage = new Salvage(this);
   final BlockTallies blocks = new BlockTallies(this);
@@ -104,11 +105,11 @@ final class EventIndex {
     };
   }
 
-  Event begin(Run run, long number) {
+  Event begin(Run run, long number, boolean fingerprinted) {
     if (run.events.isEmpty()) {
       active.onChange();
     }
-    Event event = new Event(run, number);
+    Event event = new Event(run, number, fingerprinted);
     run.events.add(event);
     Share share = run.shareOf(number);
     share.onBegun(number);
@@ -208,7 +209,7 @@ final class EventIndex {
     event.stream = "";
     event.result = Decision.NO_RESULT;
     event.lender = Stages.NONE;
-    event.dropPositions();
+    event.dropHeldColumns();
     event.run.events.onGone(event);
   }
 
@@ -238,6 +239,7 @@ final class EventIndex {
     return Stream.concat(
         Stream.of(
                 Stream.of(counters),
+                Stream.of(fingerprintKey).filter(key -> key.value != FingerprintKey.NONE),
                 receipts.items(),
                 salvage.items(),
                 rulings.items(),
@@ -259,6 +261,9 @@ final class EventIndex {
     if (kind.isCounters()) {
       counters.read(kind, in);
       return counters;
+    } else if (kind == ItemKind.FINGERPRINT_KEY) {
+      fingerprintKey.value = in.readLong();
+      return fingerprintKey;
     } else if (kind == ItemKind.RECEIPTS) {
       receipts.read(in);
       return receipts;

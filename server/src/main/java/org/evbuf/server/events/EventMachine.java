@@ -213,6 +213,11 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.TagTokens tag) {
       index.snapshot.touch(index.counters);
       index.counters.issueTokensOf(tag.clusterId());
+    } else if (command instanceof Command.SetFingerprintKey set) {
+      if (index.fingerprintKey.value == FingerprintKey.NONE) {
+        index.fingerprintKey.value = set.key();
+        index.snapshot.touch(index.fingerprintKey);
+      }
     } else if (command instanceof Command.Configure config) {
       setConfig(config.config());
     } else if (command instanceof Command.RequireMap required) {
@@ -339,11 +344,13 @@ public final class EventMachine implements StateMachine {
       Event event = run.events.get(rows.event(row));
       Answer settled = Queries.settledAnswer(run, event, rows, row);
       if (settled == null) {
-        event = event == null ? index.begin(run, rows.event(row)) : event;
+        boolean fingerprinted = rows.fingerprint(row) != FragmentTable.NO_FINGERPRINT;
+        event = event == null ? index.begin(run, rows.event(row), fingerprinted) : event;
         save(event, rows, row, bare ? Event.LACKING : position);
       } else if (settled == Answer.SAVED && !bare && event != null) {
         int subdetector = rows.subdetector(row);
-        if (event.stores(subdetector)
+        if (event.compare(rows, row) != Likeness.SAME
+            && event.stores(subdetector)
             && !index.payloads.equalsInMemory(event, subdetector, position)) {
           // It came while the first was in the log. No read fits here, so its next send is judged.
           codes[row] = Reply.Answers.UNVERIFIED;
@@ -360,7 +367,7 @@ public final class EventMachine implements StateMachine {
     int subdetector = rows.subdetector(row);
     int length = rows.length(row);
     index.snapshot.touch(event);
-    event.add(subdetector, length, rows.hash(row), position);
+    event.add(rows, row, position);
     if (position == Event.LACKING) {
       index.payloads.lack(event, subdetector, length);
     } else {
@@ -449,7 +456,7 @@ public final class EventMachine implements StateMachine {
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
     digest += index.counters.leastMapVersion + index.receipts.digest() + index.salvage.digest();
-    digest += index.rulings.digest() + index.blocks.digest();
+    digest += index.rulings.digest() + index.blocks.digest() + index.fingerprintKey.value;
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);
@@ -510,8 +517,8 @@ public final class EventMachine implements StateMachine {
             boolean atHand =
                 old != null
                     && old.hasCopy(subdetector)
-                    && old.length(subdetector) == event.length(subdetector)
-                    && old.hash(subdetector) == event.hash(subdetector);
+                    && event.has(subdetector)
+                    && PayloadKey.of(old, subdetector).isOf(event);
             long position = old != null && atHand ? old.position(subdetector) : Event.LACKING;
             event.setPosition(subdetector, Event.marked(position, event.lossMark(subdetector)));
           }

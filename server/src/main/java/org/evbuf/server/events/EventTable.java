@@ -83,6 +83,7 @@ final class EventTable {
   private long lastKey;
   private @Nullable Page lastPage;
   private int held;
+  private int heldWithoutFingerprints;
 
   private static long keyOf(long number) {
     return number >>> PAGE_BITS;
@@ -120,6 +121,11 @@ final class EventTable {
     return held;
   }
 
+  /** Of those, how many are not {@link Event#fingerprinted}. */
+  int heldWithoutFingerprints() {
+    return heldWithoutFingerprints;
+  }
+
   /** The heap of the pages that have a held event, but for the first. */
   long heldPageBytes() {
     return (long) (PAGE_HEAP_BYTES + HOLDING_HEAP_BYTES) * Math.max(0, holding.size() - 1);
@@ -141,6 +147,7 @@ final class EventTable {
     page.add(event);
     if (event.state != EventState.GONE) {
       held++;
+      heldWithoutFingerprints += event.fingerprinted ? 0 : 1;
       if (page.held++ == 0) {
         holding.put(lastKey, page);
       }
@@ -150,6 +157,7 @@ final class EventTable {
   /** A held event has just gone. */
   void onGone(Event event) {
     held--;
+    heldWithoutFingerprints -= event.fingerprinted ? 0 : 1;
     if (--Objects.requireNonNull(pageOf(event.number)).held == 0) {
       holding.remove(lastKey);
     }

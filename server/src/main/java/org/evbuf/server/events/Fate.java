@@ -53,9 +53,12 @@ public enum Fate {
     if (run == null || rows.subdetector(row) >= run.subdetectors()) {
       return ABSENT;
     }
-    Answer answer = Queries.settledAnswer(run, run.events.get(rows.event(row)), rows, row);
+    Event event = run.events.get(rows.event(row));
+    Answer answer = Queries.settledAnswer(run, event, rows, row);
     if (answer == null) {
       return ABSENT;
+    } else if (event != null && event.compare(rows, row) == Likeness.SAME_LENGTH) {
+      return SUPERSEDED;
     }
     return switch (answer) {
       case SAVED -> SAME;

@@ -18,14 +18,20 @@ public record Footprint(
   /** So many runs that aren't retired are part of what a node takes when it is empty. */
   private static final int USUAL_RUNS = 16;
 
+  private static final long HELD_CELL_BYTES = Event.cellBytes(false, true);
+  private static final long GONE_CELL_BYTES = Event.cellBytes(true, true);
+
+  /** What an event from before format 14 takes less. A node that was full must still fit. */
+  private static final long FINGERPRINT_BYTES = HELD_CELL_BYTES - Event.cellBytes(false, false);
+
   /** The heap of one held event. */
   public static long ofEvent(int subdetectors) {
-    return 20L * subdetectors + Event.HEAP_BYTES;
+    return HELD_CELL_BYTES * subdetectors + Event.HEAP_BYTES;
   }
 
   /** The most that a checkpoint takes for one held event, without its decision. */
   public static long ofSavedEvent(int subdetectors) {
-    return 20L * subdetectors + Event.SNAPSHOT_BYTES;
+    return HELD_CELL_BYTES * subdetectors + Event.SNAPSHOT_BYTES;
   }
 
   /** Likewise, with room for all the passes that its run allows. */
@@ -44,7 +50,7 @@ public record Footprint(
 
   /** The heap of one deleted event. */
   static long ofGoneEvent(int subdetectors) {
-    return 12L * subdetectors + Event.HEAP_BYTES;
+    return GONE_CELL_BYTES * subdetectors + Event.HEAP_BYTES;
   }
 
   /** The runs themselves, without their events. */
@@ -56,12 +62,14 @@ public record Footprint(
 
   static Footprint of(Run run) {
     long goneSaved =
-        (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size + run.gonePassBytes;
+        (GONE_CELL_BYTES * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size
+            + run.gonePassBytes;
     long otherBytes =
         run.finishedBytes()
             + run.results.bytes()
             + run.configBytes()
-            + ofPasses(run.stages()) * run.events.heldCount();
+            + ofPasses(run.stages()) * run.events.heldCount()
+            - FINGERPRINT_BYTES * run.subdetectors() * run.events.heldWithoutFingerprints();
     return new Footprint(
         ofEvent(run.subdetectors()) * run.events.heldCount()
             + run.events.heldPageBytes()

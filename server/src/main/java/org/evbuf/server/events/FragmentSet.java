@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
@@ -24,6 +25,10 @@ public final class FragmentSet {
   private final IntArrayList subdetectors;
   private final LongArrayList positions;
   private final IntArrayList lengths;
+
+  /** An event that is deleted during the read has them no more. */
+  private final LongArrayList hashes;
+
   private long bytes;
   private boolean lacking;
   private boolean more;
@@ -38,6 +43,7 @@ public final class FragmentSet {
     subdetectors = new IntArrayList(expectedCount);
     positions = new LongArrayList(expectedCount);
     lengths = new IntArrayList(expectedCount);
+    hashes = new LongArrayList(expectedCount);
   }
 
   public int count() {
@@ -64,6 +70,7 @@ public final class FragmentSet {
     subdetectors.add(subdetector);
     positions.add(event.position(subdetector));
     lengths.add(length);
+    hashes.add(event.hash(subdetector));
     bytes += length;
     lacking |= event.lacks(subdetector);
     return true;
@@ -148,11 +155,12 @@ public final class FragmentSet {
   }
 
   private boolean intact(ByteBuf values) {
+    FragmentHasher hasher = new FragmentHasher();
     boolean intact = true;
     for (int i = 0, at = 0; i < count(); at += lengths.getInt(i++)) {
       Event event = events.get(i);
       int subdetector = subdetectors.getInt(i);
-      if (!payloads.matches(event, subdetector, values, at)) {
+      if (hasher.hash(values, at, lengths.getInt(i)) != hashes.getLong(i)) {
         intact = false;
         if (payloads.isAt(event, subdetector, positions.getLong(i))) {
           payloads.damaged(event, subdetector);
@@ -166,10 +174,13 @@ public final class FragmentSet {
     byte[] table = new byte[count() * FragmentTable.ROW_BYTES];
 
     for (int i = 0; i < count(); i++) {
-      Event event = events.get(i);
-      int subdetector = subdetectors.getInt(i);
       FragmentTable.setRow(
-          table, i, event.number, subdetector, lengths.getInt(i), event.hash(subdetector));
+          table,
+          i,
+          events.get(i).number,
+          subdetectors.getInt(i),
+          lengths.getInt(i),
+          hashes.getLong(i));
     }
     return table;
   }

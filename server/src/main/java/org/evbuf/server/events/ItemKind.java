@@ -27,7 +27,8 @@ enum ItemKind {
   TALLIED_RUNS,
   PACKED_TALLY,
   FORGOTTEN_BLOCKS,
-  DOUBTS;
+  DOUBTS,
+  FINGERPRINT_KEY;
 
   static final ItemKind[] ALL = values();
 

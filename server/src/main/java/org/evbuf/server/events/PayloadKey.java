@@ -7,20 +7,36 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.FragmentTable;
 
-/** Names a payload by its fragment and its content, since two logs may differ on a value. */
-public record PayloadKey(long run, long event, int subdetector, int length, long hash) {
+/**
+ * Names a payload by its fragment and its content, since two logs may differ on a value.
+ *
+ * @param fingerprint none if it comes from a bare table, or from before format 14
+ */
+public record PayloadKey(
+    long run, long event, int subdetector, int length, long hash, long fingerprint) {
+  /** The event is held. */
   static PayloadKey of(Event event, int subdetector) {
     return new PayloadKey(
         event.run.number,
         event.number,
         subdetector,
         event.savedLength(subdetector),
-        event.hash(subdetector));
+        event.hash(subdetector),
+        event.fingerprint(subdetector));
   }
 
-  /** Whether the event has this very fragment. */
+  /** Whether the event has this very fragment, or had it as it was deleted. */
   boolean isOf(Event held) {
-    return subdetector < held.subdetectors && equals(of(held, subdetector));
+    return subdetector < held.subdetectors
+        && switch (held.compare(subdetector, length, hash, fingerprint)) {
+          case SAME, SAME_HASH -> true;
+          case SAME_LENGTH, OTHER -> false;
+        };
+  }
+
+  /** Equal to the same payload's key from any other source. */
+  public PayloadKey withoutFingerprint() {
+    return new PayloadKey(run, event, subdetector, length, hash, FragmentTable.NO_FINGERPRINT);
   }
 
   public static List<PayloadKey> ofRows(long run, FragmentTable rows) {
@@ -28,7 +44,12 @@ public record PayloadKey(long run, long event, int subdetector, int length, long
         .mapToObj(
             row ->
                 new PayloadKey(
-                    run, rows.event(row), rows.subdetector(row), rows.length(row), rows.hash(row)))
+                    run,
+                    rows.event(row),
+                    rows.subdetector(row),
+                    rows.length(row),
+                    rows.hash(row),
+                    rows.fingerprint(row)))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
@@ -43,13 +44,26 @@ public final class Queries {
 
   /**
    * The answer to a put that would store nothing, or null if it would be stored. Such an answer
-   * holds for good, so it needs no log entry and no proof of ownership.
+   * holds for good, so it needs no log entry and no proof of ownership. {@code SAVED} says only
+   * that nothing shows a conflict, unless the row {@link #isProvenRepeat}.
    */
   public @Nullable Answer settledAnswer(long run, FragmentTable rows, int row) {
     Run found = index.runs.get(run);
     return found == null
         ? null
         : settledAnswer(found, found.events.get(rows.event(row)), rows, row);
+  }
+
+  /** Whether fingerprints show that the row has the value that was saved. */
+  public boolean isProvenRepeat(long run, FragmentTable rows, int row) {
+    Event event = index.find(run, rows.event(row));
+    return event != null && event.compare(rows, row) == Likeness.SAME;
+  }
+
+  /** Empty until an owner has logged one. */
+  public OptionalLong fingerprintKey() {
+    long key = index.fingerprintKey.value;
+    return key == FingerprintKey.NONE ? OptionalLong.empty() : OptionalLong.of(key);
   }
 
   /**
@@ -107,16 +121,13 @@ public final class Queries {
         case NONE -> untracedAnswer(run, rows.event(row));
       };
     }
-    int subdetector = rows.subdetector(row);
-    int length = event.savedLength(subdetector);
-    if (length < 0) {
+    if (event.savedLength(rows.subdetector(row)) < 0) {
       return event.state == EventState.FILLING ? null : Answer.EVENT_CLOSED;
     }
     if (event.state == EventState.GONE) {
       CoverageMark.RETRY_AFTER_DELETE.reached();
     }
-    boolean same = length == rows.length(row) && event.hash(subdetector) == rows.hash(row);
-    return same ? Answer.SAVED : Answer.CONFLICT;
+    return event.compare(rows, row) == Likeness.OTHER ? Answer.CONFLICT : Answer.SAVED;
   }
 
   private static @Nullable Answer untracedAnswer(Run run, long event) {

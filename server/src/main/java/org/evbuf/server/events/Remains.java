@@ -57,7 +57,9 @@ public final class Remains {
       if (valuesPosition != EventMachine.NO_VALUES) {
         machine.keepPayloadsOf(entry, valuesPosition);
       }
-    } else if (command instanceof Command.Configure || isPutOrMark(command)) {
+    } else if (command instanceof Command.Configure
+        || command instanceof Command.SetFingerprintKey
+        || isPutOrMark(command)) {
       machine.apply(entry, valuesPosition);
     } else if (command instanceof Command.Act act) {
       takeInKeeps(act.actions(), action -> Decision.NO_RESULT);

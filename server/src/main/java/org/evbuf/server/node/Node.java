@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -172,7 +171,8 @@ public final class Node implements AutoCloseable {
                   dumped,
                   options.nextOnServer(),
                   bootClock(options.advertise()));
-          SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+          // Clients see ids that it draws, and those must not give a fingerprint's key away.
+          SecureRandom random = new SecureRandom();
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
         };

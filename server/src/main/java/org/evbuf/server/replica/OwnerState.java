@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -45,6 +46,7 @@ import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Fingerprinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,9 @@ public final class OwnerState {
   public final IndexCredit indexCredit = new IndexCredit();
   public final ShareCredit shareCredit;
 
+  /** With the group's key, or else one that this owner will log before any put. */
+  public final Fingerprinter fingerprinter;
+
   private final Store store;
   private final Space space;
   private final MapMachine cachedMap;
@@ -96,6 +101,7 @@ public final class OwnerState {
   private boolean stepping;
   private boolean closedARun;
   private boolean awaitsOrders;
+  private boolean keyLogged;
 
   OwnerState(
       ReplicaEnvironment node,
@@ -135,6 +141,18 @@ public final class OwnerState {
             new OwnersRulingHost(node, router, this), router.paces, replica.group, peers.selfId());
     replica.events().followMap(cachedMap.map());
     awaitsOrders = replica.log().history().lastSkip(term).isPresent();
+    OptionalLong key = replica.queries().fingerprintKey();
+    keyLogged = key.isPresent();
+    fingerprinter = new Fingerprinter(key.orElseGet(() -> node.random().nextLong() | 1));
+  }
+
+  /** Proposes the {@link #fingerprinter}'s key if the log lacks it. False if there is no room. */
+  public boolean logFingerprintKey() {
+    if (!keyLogged && space.fitsControl()) {
+      keyLogged = true;
+      propose(new Command.SetFingerprintKey(fingerprinter.key()), reply -> {});
+    }
+    return keyLogged;
   }
 
   /**
@@ -593,6 +611,7 @@ public final class OwnerState {
     if (!takesCalls || awaitsOrders() || timersUnderWay > 0 || !takesCommand()) {
       return;
     }
+    logFingerprintKey();
     markLostPayloads();
     timers.onServing(unreadMs, health.intake() != NodeHealth.Intake.ALL);
     // In a full buffer, the missing copies may need the room that the timeouts make.

@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.WrappedByteBuf;
+import org.evbuf.server.support.EarlyFingerprints;
 
 /**
  * Bytes that passed their check as they arrived, which so need not be repeated. Their slices and
@@ -12,14 +13,16 @@ public final class CheckedBytes {
 
   /** A put's values, each of which matches the hash in its row. */
   public static final class Values extends WrappedByteBuf {
+    public final EarlyFingerprints fingerprints;
     private final int crc;
 
-    public Values(ByteBuf values) {
-      this(values, crcOf(values));
+    public Values(ByteBuf values, EarlyFingerprints fingerprints) {
+      this(values, fingerprints, crcOf(values));
     }
 
-    private Values(ByteBuf values, int crc) {
+    private Values(ByteBuf values, EarlyFingerprints fingerprints, int crc) {
       super(values);
+      this.fingerprints = fingerprints;
       this.crc = crc;
     }
   }
@@ -34,7 +37,9 @@ public final class CheckedBytes {
   /** Copies values into an empty buffer, and keeps what is known of them. */
   public static ByteBuf copy(ByteBuf values, ByteBuf into) {
     into.writeBytes(values, values.readerIndex(), values.readableBytes());
-    return values instanceof Values checked ? new Values(into, checked.crc) : into;
+    return values instanceof Values checked
+        ? new Values(into, checked.fingerprints, checked.crc)
+        : into;
   }
 
   static int crcOf(ByteBuf values) {

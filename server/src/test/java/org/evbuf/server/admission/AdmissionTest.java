@@ -162,7 +162,7 @@ class AdmissionTest {
 
     node.call(node.put(1, 1, 1));
     overload(1500);
-    assertThat(compare(0, 2)).containsExactly(FULL, SAVED);
+    assertThat(compare(0, 2)).containsExactly(FULL, Reply.Answers.ALIKE);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(FULL);
     assertThat(codes(node.put(64, 1, 1))).as("the next range").containsExactly(SAVED);
 

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -20,24 +25,21 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.ValueDigest;
 import org.evbuf.server.fuzz.LoneNode;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts of a value that was made to have the saved one's length and hash. */
 class ForgedValueTest {
-  private static final String OPEN_BUG = "journal/bugs/forged-values-pass-as-identical.md";
-
   private static final byte SAVED = Answer.SAVED.code();
   private static final byte CONFLICT = Answer.CONFLICT.code();
-  private static final byte UNVERIFIED = Reply.Answers.UNVERIFIED;
+  private static final byte ALIKE = Reply.Answers.ALIKE;
 
   private static final byte[] FIRST = colliding(0);
   private static final byte[] FORGED = colliding(1);
 
-  private final LoneNode node =
-      LoneNode.formed(64 << 10, RunSettings.of(1).withRangeWidth(1 << 20));
+  private LoneNode node = LoneNode.formed(64 << 10, RunSettings.of(1).withRangeWidth(1 << 20));
   private final int group = node.put(0, 1, 0).group();
 
   /** The first eight bytes are those of the hash's public secret, and cancel the next eight. */
@@ -57,10 +59,8 @@ class ForgedValueTest {
   }
 
   @Test
-  void aForgedValueInTheFirstsBatchIsJudgedWhenItIsSentAgain() {
-    assertThat(call(put(FIRST, FORGED, FIRST))).containsExactly(SAVED, UNVERIFIED, SAVED);
-
-    assertThat(call(put(FORGED))).containsExactly(CONFLICT);
+  void soIsOneInTheFirstsBatch() {
+    assertThat(call(put(FIRST, FORGED, FIRST))).containsExactly(SAVED, CONFLICT, SAVED);
   }
 
   @Test
@@ -73,12 +73,77 @@ class ForgedValueTest {
     pass(1_000);
 
     assertThat(codes(first.get())).containsExactly(SAVED);
-    assertThat(codes(second.get())).containsExactly(UNVERIFIED);
+    assertThat(codes(second.get())).containsExactly(CONFLICT);
   }
 
   @Test
-  void theReplyWaitsForACopyOnDiskAndNoOtherDoes() {
+  void noRepeatWaitsForTheDisk() {
     saveOnDiskOnly();
+    node.stallDisk(true);
+
+    assertThat(codes(node.ask(node.connect(), put(FORGED, FIRST)).get()))
+        .containsExactly(CONFLICT, SAVED);
+  }
+
+  @Test
+  void onlyTheFirstValueMendsADamagedCopy() {
+    saveOnDiskOnly();
+    node.rot(FIRST);
+    Request read = new Request.Read(group, 1, 0, 0, 0, 0, Selection.ALL, 0, 1 << 20);
+    assertThat(node.call(read)).isNotInstanceOf(Reply.Page.class);
+
+    assertThat(call(put(FORGED))).containsExactly(CONFLICT);
+    assertThat(node.call(read)).isNotInstanceOf(Reply.Page.class);
+    assertThat(call(put(FIRST))).containsExactly(SAVED);
+    assertThat(ByteBufUtil.getBytes(((Reply.Page) node.call(read)).fragments().values()))
+        .isEqualTo(FIRST);
+  }
+
+  @Test
+  void aForgedValueOfADeletedEventConflicts() {
+    call(put(FIRST));
+    deleteTheEvent();
+
+    assertThat(call(put(FORGED, FIRST))).containsExactly(CONFLICT, SAVED);
+  }
+
+  @Test
+  void aHashAloneProvesNoRepeat() {
+    call(put(FIRST));
+
+    assertThat(call(compare(FORGED, FIRST, new byte[32], new byte[5])))
+        .containsExactly(ALIKE, ALIKE, CONFLICT, CONFLICT);
+    deleteTheEvent();
+    assertThat(call(compare(FORGED, FIRST, new byte[32], new byte[5])))
+        .containsExactly(ALIKE, ALIKE, ALIKE, CONFLICT);
+  }
+
+  @Test
+  void anEmptyValueNeedsNoProof() {
+    call(put(new byte[0]));
+
+    assertThat(call(compare(new byte[0]))).containsExactly(SAVED);
+  }
+
+  @Test
+  void aLargeValueIsJudgedByItsSha256() {
+    node = LoneNode.formed(1 << 20, RunSettings.of(1).withRangeWidth(1 << 20));
+    byte[] first = largeColliding(0);
+    byte[] forged = largeColliding(1);
+    assertThat(put(first).fragments().table()).isEqualTo(put(forged).fragments().table());
+    assertThat(call(put(first))).containsExactly(SAVED);
+
+    assertThat(call(compare(forged, FIRST, first))).containsExactly(CONFLICT, CONFLICT, SAVED);
+    deleteTheEvent();
+    assertThat(call(compare(forged, first))).containsExactly(CONFLICT, SAVED);
+    assertThat(call(put(forged, first))).containsExactly(CONFLICT, SAVED);
+  }
+
+  @Test
+  void aFragmentFromBeforeFingerprintsIsComparedWithItsCopy() throws IOException {
+    upgrade();
+    assertThat(call(compare(FIRST))).containsExactly(ALIKE);
+
     node.stallDisk(true);
     Supplier<Reply> reply = node.ask(node.connect(), put(FORGED, FIRST));
     assertThat(reply.get()).isNull();
@@ -89,34 +154,49 @@ class ForgedValueTest {
   }
 
   @Test
-  void aDamagedCopyMakesNoConflictAndIsMended() {
-    saveOnDiskOnly();
+  void itsDamagedCopyMakesNoConflictAndIsMended() throws IOException {
+    upgrade();
     node.rot(FIRST);
 
-    assertThat(call(put(FIRST))).containsExactly(UNVERIFIED);
+    assertThat(call(put(FIRST))).containsExactly(Reply.Answers.UNVERIFIED);
     assertThat(call(put(FIRST))).containsExactly(SAVED);
     assertThat(call(put(FORGED))).containsExactly(CONFLICT);
   }
 
-  @Test
-  @ExpectedToFail(value = OPEN_BUG, withExceptions = AssertionError.class)
-  void aForgedValueDoesNotMendADamagedCopy() {
-    saveOnDiskOnly();
-    node.rot(FIRST);
-    call(put(FORGED));
-
-    assertThat(call(put(FORGED))).doesNotContain(SAVED);
+  /** The sample is the disk of a node of 0.16.0, after {@link #saveOnDiskOnly}. */
+  private void upgrade() throws IOException {
+    try (InputStream disk =
+        new GZIPInputStream(getClass().getResourceAsStream("/lone-node-format-13.gz"))) {
+      node = new LoneNode(disk.readAllBytes());
+    }
+    assertThat(call(node.put(61, 1, 1))).containsExactly(SAVED);
   }
 
-  @Test
-  @ExpectedToFail(value = OPEN_BUG, withExceptions = AssertionError.class)
-  void aForgedValueOfADeletedEventConflicts() {
-    call(put(FIRST));
+  /**
+   * A word whose low half is the secret's adds only itself to a sum, so two such words in one lane
+   * can trade their high halves.
+   */
+  private static byte[] largeColliding(int variant) {
+    byte[] value = new byte[ValueDigest.LARGE_BYTES];
+    ByteBuffer.wrap(value)
+        .putInt(0, 0xb8fe6c39)
+        .putInt(64, 0x7c01812c)
+        .put(variant == 0 ? 4 : 68, (byte) 1);
+    return value;
+  }
+
+  private void deleteTheEvent() {
     Request claim = new Request.Claim(Queue.READY, 1, 10_000, 1, Selection.of());
     long token = ((Reply.Claimed) node.call(claim)).grants().get(0).token();
     call(new Request.Act(group, List.of(new Action(Action.Kind.DELETE, 1, 0, token, ""))));
+  }
 
-    assertThat(call(put(FORGED))).containsExactly(CONFLICT);
+  private Request compare(byte[]... values) {
+    ByteArrayOutputStream sha256s = new ByteArrayOutputStream();
+    Arrays.stream(values).map(ValueDigest::sha256Of).forEach(sha256s::writeBytes);
+    byte[] table = put(values).fragments().table();
+    return new Request.Compare(
+        group, 1, table, sha256s.toByteArray(), Request.Age.NEW, 0, List.of());
   }
 
   /** Later puts take its place in the node's memory. */

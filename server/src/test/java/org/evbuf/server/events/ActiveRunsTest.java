@@ -32,7 +32,7 @@ class ActiveRunsTest extends GroupFixture {
     long aloneNs = cpuOfTicksNs(50_000) / 100;
     for (long run = RUN + 1; run <= 2_048; run++) {
       propose(new Command.Configure(new RunConfig(run, SETTINGS, 1, 0, 1, false, List.of())));
-      propose(new Command.Put(run, fragment(0, 0, "").table()));
+      propose(Machines.putOf(run, fragment(0, 0, "").table()));
     }
 
     assertThat(cpuOfTicksNs(500)).isLessThan(10 * aloneNs);

@@ -105,12 +105,12 @@ abstract class GroupFixture {
     Fragments fragment = fragment(number, subdetector, value);
     int length = fragment.values().readableBytes();
     long position = length == 0 ? 0 : store.keep(fragment.values(), 0, length);
-    return answerOf(propose(new Command.Put(RUN, fragment.table()), position));
+    return answerOf(propose(Machines.putOf(RUN, fragment.table()), position));
   }
 
   /** A put whose entry reaches this replica without its value. */
   Answer putBare(long number, int subdetector, String value) {
-    Command put = new Command.Put(RUN, fragment(number, subdetector, value).table());
+    Command put = Machines.putOf(RUN, fragment(number, subdetector, value).table());
     return answerOf(propose(put, StateMachine.NO_VALUES));
   }
 

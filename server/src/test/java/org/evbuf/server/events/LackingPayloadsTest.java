@@ -229,7 +229,7 @@ class LackingPayloadsTest extends GroupFixture {
   private void keepPayloadOf(String value) {
     Fragments fragment = fragment(0, 0, value);
     machine.keepPayloadsOf(
-        Stamped.CODEC.encode(timers.stamp(new Command.Put(RUN, fragment.table()))),
+        Stamped.CODEC.encode(timers.stamp(Machines.putOf(RUN, fragment.table()))),
         store.keep(fragment.values(), 0, value.length()));
   }
 

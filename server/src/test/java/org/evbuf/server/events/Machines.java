@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,8 +28,16 @@ final class Machines {
   static Answer put(Function<Command, Reply> apply, long run, long event, int subdetector) {
     ByteBuf table = Unpooled.buffer();
     FragmentTable.addRow(table, event, subdetector, 0, event);
-    Reply reply = apply.apply(new Command.Put(run, ByteBufUtil.getBytes(table)));
+    Reply reply = apply.apply(putOf(run, ByteBufUtil.getBytes(table)));
     return Answer.of(((Reply.Answers) reply).codes()[0]);
+  }
+
+  /** Each row's fingerprint follows from its hash. */
+  static Command.Put putOf(long run, byte[] table) {
+    FragmentTable rows = new FragmentTable(table);
+    long[] fingerprints = new long[rows.count()];
+    Arrays.setAll(fingerprints, row -> ~rows.hash(row));
+    return new Command.Put(run, table, fingerprints);
   }
 
   /** Makes a written snapshot durable, and loads it as a restart would. */

@@ -141,7 +141,7 @@ class RunSurveyTest {
   private void put(long number, int subdetector) {
     ByteBuf table = Unpooled.buffer();
     FragmentTable.addRow(table, number, subdetector, 0, number);
-    propose(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
+    propose(Machines.putOf(RUN, ByteBufUtil.getBytes(table)));
   }
 
   private void propose(Command command) {

@@ -122,7 +122,7 @@ class SpanCounterTest {
   private void put(long event, int subdetector) {
     ByteBuf table = Unpooled.buffer();
     FragmentTable.addRow(table, event, subdetector, 0, event);
-    apply(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
+    apply(Machines.putOf(RUN, ByteBufUtil.getBytes(table)));
   }
 
   private void apply(Command command) {

@@ -114,7 +114,7 @@ class StoredEventsTest extends GroupFixture {
   }
 
   private static Command putOf(long event, int subdetector) {
-    return new Command.Put(RUN, fragment(event, subdetector, "late").table());
+    return Machines.putOf(RUN, fragment(event, subdetector, "late").table());
   }
 
   @ParameterizedTest

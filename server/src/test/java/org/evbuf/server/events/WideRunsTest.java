@@ -152,6 +152,6 @@ class WideRunsTest extends GroupFixture {
 
   private void begin(long run, int events) {
     LongStream.range(0, events)
-        .forEach(event -> propose(new Command.Put(run, fragment(event, 0, "").table())));
+        .forEach(event -> propose(Machines.putOf(run, fragment(event, 0, "").table())));
   }
 }

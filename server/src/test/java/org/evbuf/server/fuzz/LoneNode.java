@@ -49,7 +49,7 @@ public final class LoneNode {
   private boolean diskStalled;
 
   /** Recovers from the image, and goes on to write into it. */
-  LoneNode(byte[] image) {
+  public LoneNode(byte[] image) {
     this.image = image;
     disk = new ArrayDisk(image);
     int segmentBytes = image.length / SEGMENTS;

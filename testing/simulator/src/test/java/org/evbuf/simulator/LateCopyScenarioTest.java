@@ -258,7 +258,7 @@ class LateCopyScenarioTest {
   /** A value that begins with XXH3's public secret has one hash, whatever its next bytes are. */
   @ParameterizedTest
   @CsvSource({"0, SAVED", "1, CONFLICT"})
-  void anOwnerThatLacksAPayloadFetchesItToJudgeARepeat(byte ninthByte, Answer expected) {
+  void anOwnerThatLacksAPayloadStillJudgesARepeat(byte ninthByte, Answer expected) {
     byte[] value = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
     for (long event = 1; event < 39; event++) {
       assertThat(scenario.put(event, 0, new byte[8_000])).isEqualTo(Answer.SAVED);

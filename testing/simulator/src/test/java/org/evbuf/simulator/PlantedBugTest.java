@@ -161,6 +161,17 @@ class PlantedBugTest {
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(
         new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),
+    JUDGING_A_REPEAT_BY_ITS_HASH(
+        new Patch(
+            "support.Fingerprinter",
+            "ofValues",
+            """
+            if ($1 != null) {
+              long[] hashes = new long[$1.rows().count()];
+              for (int row = 0; row < hashes.length; row++) hashes[row] = $1.rows().hash(row) | 1L;
+              return hashes;
+            }
+            """)),
     DROPPING_A_RESULT(new Patch("events.Claims", "handOn", "$3 = new byte[0];")),
     FORGETTING_WHICH_PASS_WON(
         new Catcher(StageScenarioTest.class, "aPassOutlivesItsOwner", "could not be repeated"),

@@ -97,7 +97,7 @@ class SpaceScenarioTest {
 
   /** The small node holds its groups' states, but they have left it no room for any put. */
   @ParameterizedTest
-  @ValueSource(ints = {330, 350})
+  @ValueSource(ints = {243, 258})
   void anOverfullReplicaThatAMajorityNeedsTakesResults(int events) {
     outgrowANodeThatIsAway(events, 10);
     scenario.simulation.insist(

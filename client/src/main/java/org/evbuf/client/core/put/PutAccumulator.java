@@ -24,6 +24,7 @@ import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.SlotFinder;
+import org.evbuf.protocol.ValueDigest;
 import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
@@ -99,10 +100,9 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
-      int length,
-      long hash,
+      ValueDigest digest,
       Consumer<PutResult> onResult) {
-    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), false);
+    enqueue(withDigest(readout, run, event, subdetector, digest, onResult), false);
   }
 
   @Override
@@ -122,10 +122,9 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
-      int length,
-      long hash,
+      ValueDigest digest,
       Consumer<PutResult> onResult) {
-    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), true);
+    enqueue(withDigest(readout, run, event, subdetector, digest, onResult), true);
   }
 
   @Override
@@ -167,6 +166,19 @@ public final class PutAccumulator implements Relay {
     long hash = FragmentHasher.hash(value, 0, value.length);
     PendingPut put = withHash(readout, run, event, subdetector, value.length, hash, onResult);
     put.value = value;
+    return put;
+  }
+
+  private PendingPut withDigest(
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      ValueDigest digest,
+      Consumer<PutResult> onResult) {
+    PendingPut put =
+        withHash(readout, run, event, subdetector, digest.length(), digest.hash(), onResult);
+    put.sha256 = digest.sha256();
     return put;
   }
 

@@ -11,9 +11,9 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /**
- * Asks an owner whether puts are saved already, by key, length and hash. That takes no room on the
- * way or on the node, so a retry succeeds however full or overloaded they are. The client refuses
- * no put as {@code FULL} without it.
+ * Asks an owner whether puts are saved already, by key and digest. That takes no room on the way or
+ * on the node, and the client refuses no put as {@code FULL} without it. It can prove only a large
+ * repeat, so a smaller one that is never sent ends as {@code UNKNOWN}.
  */
 final class PutComparison extends RetryingCall {
   /** Ample for the largest fragment on a healthy cluster. */
@@ -68,6 +68,7 @@ final class PutComparison extends RetryingCall {
         batch.route.group(),
         batch.route.run(),
         PendingPut.table(puts),
+        PendingPut.sha256s(puts),
         sender.context.ageOf(puts.get(0).deadlineMs),
         sender.context.nowMs() - sender.context.newestBatchMs,
         PendingPut.senders(puts));
@@ -103,6 +104,8 @@ final class PutComparison extends RetryingCall {
       shed |= codes[i] == Answer.FULL.code();
       if (codes[i] == Reply.Answers.UNVERIFIED) {
         unverified = true;
+      } else if (codes[i] == Reply.Answers.ALIKE) {
+        puts.get(i).alike = true;
       } else if (codes[i] != Reply.Answers.AGAIN
           && (codes[i] != Answer.FULL.code() || unsent.getAsBoolean())) {
         puts.get(i).answer(Answer.of(codes[i]), answers.fillPermille(), "");

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.server.events.PayloadKey;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -140,7 +141,7 @@ public final class DroppedPutRule implements Network.Tap {
     }
     List<PayloadKey> dumped = entry.node.droppedPuts().stream().map(this::keyOf).toList();
     for (PayloadKey fragment : fragments) {
-      if (!resent.contains(fragment) && !dumped.contains(fragment)) {
+      if (!resent.contains(fragment) && !dumped.contains(fragment.withoutFingerprint())) {
         throw new Violation(
             SAVED_ONCE_ACKNOWLEDGED,
             "%s synced %s and dropped it, yet neither its group nor its dump has that",
@@ -162,6 +163,11 @@ public final class DroppedPutRule implements Network.Tap {
     int length = put.value().length;
     long hash = hasher.hash(Unpooled.wrappedBuffer(put.value()), 0, length);
     return new PayloadKey(
-        put.key().run(), put.key().event(), put.key().subdetector(), length, hash);
+        put.key().run(),
+        put.key().event(),
+        put.key().subdetector(),
+        length,
+        hash,
+        FragmentTable.NO_FINGERPRINT);
   }
 }

@@ -1,5 +1,6 @@
 package org.evbuf.simulator.load;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -11,6 +12,11 @@ import org.evbuf.simulator.world.SeededRandom;
 final class Readout {
   private static final int MAX_WAITING = 200;
   private static final int ROW_BYTES = 64;
+
+  /** Of the keys, whose versions differ in nothing that a row shows. */
+  private static final double FORGED_SHARE = 0.1;
+
+  private static final long XXH3_SECRET = 0xb8fe6c3923a44bbeL;
 
   private record Put(Key key, int largestBytes, int version) {}
 
@@ -88,12 +94,18 @@ final class Readout {
   }
 
   private static byte[] valueOf(Put put) {
-    SeededRandom bytes =
-        new SeededRandom(
-            ((put.key.run() * 31 + put.key.event()) * 31 + put.key.subdetector()) * 31
-                + put.version);
+    long seed = (put.key.run() * 31 + put.key.event()) * 31 + put.key.subdetector();
+    if (new SeededRandom(~seed).chance(FORGED_SHARE)) {
+      return forged(seed, put.version);
+    }
+    SeededRandom bytes = new SeededRandom(seed * 31 + put.version);
     byte[] value = new byte[bytes.chance(0.05) ? 0 : bytes.between(1, put.largestBytes)];
     bytes.generator().nextBytes(value);
     return value;
+  }
+
+  /** All versions have one hash, which multiplies the second word by the first less its secret. */
+  private static byte[] forged(long seed, int version) {
+    return ByteBuffer.allocate(32).putLong(XXH3_SECRET).putLong(version).putLong(seed).array();
   }
 }
