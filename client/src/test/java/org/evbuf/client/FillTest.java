@@ -40,6 +40,7 @@ class FillTest {
   private static HealthyCluster cluster;
   private static EvbufClient operator;
   private static EvbufClient worker;
+  private static EvbufClient archiver;
   private static EvbufClient observer;
   private static long lastRun;
 
@@ -50,6 +51,7 @@ class FillTest {
     cluster = HealthyCluster.start(folder);
     operator = cluster.connect(Role.OPERATOR);
     worker = cluster.connect(Role.WORKER);
+    archiver = cluster.connect(Role.ARCHIVER);
     observer = cluster.connect(Role.OBSERVER);
   }
 
@@ -111,7 +113,7 @@ class FillTest {
     try (farm) {
       put(run, 0, 99, 0, 1);
       while (archived.size() < 100) {
-        for (Claim kept : worker.claim(KEPT.withMax(64).withRuns(run, physics)).join()) {
+        for (Claim kept : archiver.claim(KEPT.withMax(64).withRuns(run, physics)).join()) {
           assertThat(kept.run()).isEqualTo(run);
           assertThat(kept.grant().streams()).isEqualTo(streams);
           assertThat(kept.grant().result()).isEqualTo(resultOf(kept.event()));
@@ -149,7 +151,7 @@ class FillTest {
     assertThat(claim.keep(List.of(), new byte[] {1}).join().ok()).isTrue();
     assertThat(claim.keep(List.of("late"), new byte[] {2}).join().ok()).isTrue();
     assertThat(worker.claim(run, 1, READY).join()).isEmpty();
-    Grant kept = worker.claim(run, 1, KEPT).join().orElseThrow().grant();
+    Grant kept = archiver.claim(run, 1, KEPT).join().orElseThrow().grant();
     assertThat(kept.streams()).isEmpty();
     assertThat(kept.result()).containsExactly(1);
   }

@@ -129,7 +129,7 @@ final class DrainBesideStuckRuns {
 
   private void work(WorkOptions options, Function<Claim, Verdict> verdict) {
     simulation
-        .newClient(Role.WORKER)
+        .newClient(options.queue() == Queue.KEPT ? Role.ARCHIVER : Role.WORKER)
         .unchecked()
         .workAsync(options, claim -> CompletableFuture.completedFuture(verdict.apply(claim)));
   }

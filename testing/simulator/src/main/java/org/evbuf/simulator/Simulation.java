@@ -17,6 +17,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.net.Credentials;
 import org.evbuf.simulator.check.AppendOrderRule;
 import org.evbuf.simulator.check.AppendSizeRule;
 import org.evbuf.simulator.check.Checker;
@@ -121,6 +122,7 @@ public final class Simulation {
     ClientOptions options =
         ClientOptions.of(cluster.seeds())
             .withDeadline(Duration.ofMillis(deadlineMs))
+            .withCredentials(Credentials.none(role))
             .withName(name);
     return new CheckedClient(timeline, random.fork(), checker, host, options);
   }

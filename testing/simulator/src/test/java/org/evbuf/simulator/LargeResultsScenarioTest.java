@@ -69,7 +69,7 @@ class LargeResultsScenarioTest {
 
   private static void work(Simulation simulation, WorkOptions options, Supplier<Verdict> verdict) {
     simulation
-        .newClient(Role.WORKER)
+        .newClient(options.queue() == Queue.KEPT ? Role.ARCHIVER : Role.WORKER)
         .unchecked()
         .workAsync(options, claim -> CompletableFuture.completedFuture(verdict.get()));
   }

@@ -94,7 +94,7 @@ class SickNodeScenarioTest {
     for (int workers = 0; workers < 3; workers++) {
       scenario
           .simulation
-          .newClient(Role.WORKER)
+          .newClient(Role.ARCHIVER)
           .unchecked()
           .workAsync(WorkOptions.of(Queue.KEPT, 4), claim -> DELETE);
     }

@@ -46,9 +46,8 @@ public final class OrderedLoad {
         readouts.add(new OrderedReadout(newClient.apply(Role.READOUT), subdetector, turn, turns));
       }
     }
-    for (Queue queue : Queue.values()) {
-      new Worker(newClient.apply(Role.WORKER), random, queue).behave();
-    }
+    new Worker(newClient.apply(Role.WORKER), random, Queue.READY).behave();
+    new Worker(newClient.apply(Role.ARCHIVER), random, Queue.KEPT).behave();
     start(0);
   }
 

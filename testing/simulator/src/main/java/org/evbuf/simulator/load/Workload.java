@@ -46,7 +46,7 @@ public final class Workload {
       inspectors.add(new Inspector(newClient.apply(Role.WORKER), random));
       workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.READY));
     }
-    workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.KEPT));
+    workers.add(new Worker(newClient.apply(Role.ARCHIVER), random, Queue.KEPT));
     if (usesStages) {
       workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.READY, Run.SECOND_STAGE));
     }
