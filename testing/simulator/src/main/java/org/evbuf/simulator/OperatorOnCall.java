@@ -1,5 +1,8 @@
 package org.evbuf.simulator;
 
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.UnusableDiskException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,14 +76,23 @@ final class OperatorOnCall {
 
   /** An untrusted node has no usable room. */
   private boolean isUnreadable(SimNode node, Set<Integer> gaveUp) {
-    if (gaveUp.isEmpty() || node.report().gauges().usableBytes() != 0) {
-      return false;
+    return !gaveUp.isEmpty()
+        && node.report().gauges().usableBytes() == 0
+        && hidesAnyOf(gaveUp, node.disk(), cluster.layout().sizes());
+  }
+
+  /** Whether the disk can't tell what it has of one of these groups. */
+  static boolean hidesAnyOf(Set<Integer> groups, Disk disk, StoreSizes sizes) {
+    StoredGroups stored;
+    try {
+      stored = new StoredGroups(disk, sizes);
+    } catch (UnusableDiskException noSuperblock) {
+      return true;
     }
-    StoredGroups stored = new StoredGroups(node.disk(), cluster.layout().sizes());
     // Only a replica that can't be read may make up for no loss at all.
     return !stored.isListed()
         || stored.groups().stream()
-            .filter(gaveUp::contains)
+            .filter(groups::contains)
             .anyMatch(group -> stored.makesUpFor(new GroupLosses(group, List.of(), List.of())));
   }
 
