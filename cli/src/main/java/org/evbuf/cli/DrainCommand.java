@@ -223,6 +223,10 @@ final class DrainCommand extends ClientCommand {
         throw new Failure(
             "don't empty %s: no drain moves the events that are set aside there, by a salvage or as another history. Dump them as `evbuf status` says. The drain stays ordered"
                 .formatted(node.address()));
+      } else if (ids.contains(node.id()) && node.dropped().missed() > 0) {
+        throw new Failure(
+            "don't empty %s: no drain moves the puts that it dropped at a failover. Dump them as `evbuf status` says. The drain stays ordered"
+                .formatted(node.address()));
       }
     }
   }

@@ -9,7 +9,9 @@ import java.util.Set;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.SalvageState;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,31 @@ class DrainCommandTest {
 
     assertThat(DrainCommand.replicasLeft(status, Set.of(6L))).isEqualTo(1);
     assertThat(DrainCommand.replicasLeft(status, Set.of(7L))).isZero();
+  }
+
+  @Test
+  void norIsOneWithDroppedPutsThatTheClusterMayLack() {
+    NodeReport node = LossesTest.outdated(7, 0);
+    NodeReport dropping =
+        new NodeReport(
+            node.clusterId(),
+            node.id(),
+            node.address(),
+            node.zone(),
+            node.mapVersion(),
+            node.gauges(),
+            node.counters(),
+            List.of(),
+            List.of(),
+            List.of(),
+            node.recent(),
+            node.costs(),
+            List.of(),
+            node.kin(),
+            new DroppedPuts(3, 1, 0, 0));
+
+    assertThatThrownBy(() -> DrainCommand.requireNothingSetAside(List.of(dropping), Set.of(7L)))
+        .hasMessageContaining("don't empty n7: no drain moves the puts");
   }
 
   @Test

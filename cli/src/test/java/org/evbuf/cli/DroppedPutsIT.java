@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Fragment;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.DroppedPuts;
-import org.evbuf.client.Fragment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,7 +40,9 @@ class DroppedPutsIT {
 
       for (int node = 0; node < 3; node++) {
         String address = cluster.address(node);
-        await().atMost(Shell.PATIENCE).until(() -> dropped(client, address), DroppedPuts.NONE::equals);
+        await()
+            .atMost(Shell.PATIENCE)
+            .until(() -> dropped(client, address), DroppedPuts.NONE::equals);
       }
       load.finishAndCheck();
     }
@@ -49,10 +51,12 @@ class DroppedPutsIT {
   @Test
   void aDumpHasWhatOnlyACrashedOwnerHadSynced() throws Exception {
     int port = Ports.freeBlock();
-    List<String> seeds = IntStream.range(0, 3).mapToObj(node -> "127.0.0.1:" + (port + node)).toList();
+    List<String> seeds =
+        IntStream.range(0, 3).mapToObj(node -> "127.0.0.1:" + (port + node)).toList();
     try (Shell shell = new Shell(folder)) {
       shell.environment.put("EVBUF_CONNECT", String.join(",", seeds));
-      List<Process> nodes = List.of(start(shell, seeds, 0), start(shell, seeds, 1), start(shell, seeds, 2));
+      List<Process> nodes =
+          List.of(start(shell, seeds, 0), start(shell, seeds, 1), start(shell, seeds, 2));
       shell.evbuf("cluster init").ok();
       shell.evbuf("run open 1 --subdetectors 3 --range-width 1").ok();
       shell.evbuf("cluster wait").ok();
@@ -69,16 +73,22 @@ class DroppedPutsIT {
       try (EvbufClient client = EvbufClient.connect(ClientOptions.of(seeds))) {
         await().atMost(Shell.PATIENCE).until(() -> savesAll(client, 0));
         Process returned = start(shell, seeds, 0);
-        await().atMost(Shell.PATIENCE).until(() -> shell.evbuf("status").out().contains("dropped puts"));
+        await()
+            .atMost(Shell.PATIENCE)
+            .until(() -> shell.evbuf("status").out().contains("dropped at failovers"));
         long kept = dropped(client, seeds.get(0)).kept();
         kill(returned);
 
-        assertThat(shell.evbuf("dump n0 --out dump --release").ok().out()).contains("DROPPED", "RELEASED");
+        assertThat(shell.evbuf("dump n0 --out dump --release").ok().out())
+            .contains("DROPPED", "RELEASED");
         start(shell, seeds, 0);
         shell.evbuf("cluster wait").ok();
         assertThat(dropped(client, seeds.get(0))).isEqualTo(DroppedPuts.NONE);
         shell.evbuf("run open 2 --subdetectors 3").ok();
         shell.evbuf("replay 2 dump/dropped/run-1").ok();
+        shell.evbuf("run open 3 --subdetectors 3").ok();
+        shell.evbuf("replay 3 dump/dropped/run-1 dump/run-1");
+        assertThat(client.admin().ledger(3).join().begun()).isEqualTo(EVENTS);
         List<Fragment> replayed = client.scan(2, 0, -1).next().join();
         assertThat(replayed)
             .isNotEmpty()

@@ -23,11 +23,11 @@ final class DropFindings {
     long freed = nodes.stream().mapToLong(node -> node.dropped().freedMissed()).sum();
     long all = freed + nodes.stream().mapToLong(node -> node.dropped().missed()).sum();
     String text =
-        "%s dropped puts or keeps at a failover that the cluster may lack: %,d%s"
+        "the cluster may lack %,d of the puts and keeps that %s dropped at failovers%s"
             .formatted(
-                named("node", names),
                 all,
-                freed == 0 ? "" : ", of which %,d could not be kept".formatted(freed));
+                named("node", names),
+                freed == 0 ? "" : ", and %,d of those could not be kept".formatted(freed));
     found.add(
         Finding.standing(
                 "dropped puts",

@@ -16,6 +16,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Judges;
@@ -48,6 +49,7 @@ final class ModelCluster {
   final Set<Integer> down = new HashSet<>();
   final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
   final Map<Integer, SalvageState> salvage = new HashMap<>();
+  final Map<Integer, DroppedPuts> dropped = new HashMap<>();
   final List<LoggedRun> forgotten = new ArrayList<>();
 
   /** By group, members that its logs have and the map hasn't. */
@@ -411,7 +413,8 @@ final class ModelCluster {
         recent(repairing > 0),
         costs(node),
         forgotten.stream().filter(logged -> logged.group() == node).toList(),
-        NodeReport.Kin.NONE);
+        NodeReport.Kin.NONE,
+        dropped.getOrDefault(node, DroppedPuts.NONE));
   }
 
   private long waitingIn(String stage) {

@@ -17,6 +17,8 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Provenance;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.StoredEvent;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Fate;
@@ -95,10 +97,10 @@ public final class DroppedEvents {
 
     @Override
     public Grant grant() {
+      Optional<RunRecord> record = map.run(key.run());
       int subdetectors =
           Math.max(
-              payloads.lastKey() + 1,
-              map.run(key.run()).map(run -> run.settings().subdetectors()).orElse(0));
+              payloads.lastKey() + 1, record.map(run -> run.settings().subdetectors()).orElse(0));
       return new Grant(
           key.run(),
           key.event(),
@@ -115,7 +117,9 @@ public final class DroppedEvents {
           /* suspect= */ false,
           /* ageMs= */ 0,
           /* inline= */ false,
-          /* rows= */ 0);
+          /* rows= */ 0,
+          Optional.empty(),
+          record.map(run -> run.provenance().identity()).orElse(Provenance.NO_IDENTITY));
     }
 
     @Override

@@ -1,8 +1,5 @@
 package org.evbuf.simulator;
 
-import org.evbuf.server.store.Disk;
-import org.evbuf.server.store.StoreSizes;
-import org.evbuf.server.store.UnusableDiskException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +10,9 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.inspect.StoredGroups;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.UnusableDiskException;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 
