@@ -48,7 +48,7 @@ public final class FitnessMonitor {
   private final PutDelay putDelay;
   private final SyncDelay syncDelay;
   private final IntSupplier clients;
-  private final ProcessorMeter processor = new ProcessorMeter();
+  private final ProcessorMeter processor = new ProcessorMeter(Assessor.PERIOD_MS);
   private final Assessor assessor = new Assessor();
   private final Rest rest = new Rest();
   private final long coldUntilMs;

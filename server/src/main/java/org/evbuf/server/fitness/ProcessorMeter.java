@@ -21,11 +21,16 @@ public final class ProcessorMeter {
   private record Reading(long atMs, Times times) {}
 
   private final Deque<Reading> readings = new ArrayDeque<>();
+  private final int periodMs;
   private double granted = 1;
   private double least = 1;
   private double most = 1;
 
-  /** Takes readings that are some tens of milliseconds apart. */
+  /** Readings are due {@code periodMs} apart, which is some tens of milliseconds. */
+  public ProcessorMeter(int periodMs) {
+    this.periodMs = periodMs;
+  }
+
   public void add(long nowMs, Times now) {
     if (readings.size() == WINDOW_READINGS) {
       Times last = readings.getLast().times;
@@ -47,7 +52,10 @@ public final class ProcessorMeter {
     double unusedByOthers = (idleUs + to.processUs() - from.processUs()) / windowUs;
     // Programs of a lower priority leave no idle time, and yet give way at once.
     double won = queuedUs <= 0 ? granted : granted * loopUs / (loopUs + queuedUs);
-    double limit = Math.min(granted, to.quotaCores());
+    // No counter shows a process that is stopped. But it can't have had the time by which its
+    // readings were late, unless it ran then.
+    double punctual = (1000.0 * WINDOW_READINGS * periodMs + loopUs) / windowUs;
+    double limit = Math.min(Math.min(granted, to.quotaCores()), punctual);
     most = Math.min(limit, Math.max(unusedByOthers, won));
     least = Math.min(most, (idleUs + loopUs) / windowUs);
   }

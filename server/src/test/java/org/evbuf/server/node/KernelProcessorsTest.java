@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KernelProcessorsTest {
   private final Path root;
   private final KernelProcessors processors;
-  private final ProcessorMeter meter = new ProcessorMeter();
+  private final ProcessorMeter meter = new ProcessorMeter(100);
   private final long[] totals = new long[5];
   private long nowMs;
   private String allowed = "1";
@@ -23,6 +23,7 @@ class KernelProcessorsTest {
   private int others;
   private int stolen;
   private int queued;
+  private int stoppedMs;
 
   KernelProcessorsTest(@TempDir Path root) {
     this.root = root;
@@ -72,6 +73,13 @@ class KernelProcessorsTest {
   }
 
   @Test
+  void timeInWhichTheProcessWasStoppedIsMissingThoughNoCounterShowsIt() throws IOException {
+    stoppedMs = 400;
+    assertThat(run().mostPercent()).isEqualTo(22);
+    assertThat(meter.leastPercent()).isLessThanOrEqualTo(22);
+  }
+
+  @Test
   void theTightestQuotaAboveTheProcessIsItsLimit() throws IOException {
     write("proc/self/cgroup", "0::/pod/node");
     write("sys/fs/cgroup/pod/node/cpu.max", "max 100000");
@@ -111,7 +119,7 @@ class KernelProcessorsTest {
   private ProcessorMeter run() throws IOException {
     int[] percents = {own, others, stolen, 100 - own - others - stolen, queued};
     for (int step = 0; step < 15; step++) {
-      nowMs += 100;
+      nowMs += 100 + stoppedMs;
       for (int i = 0; i < totals.length; i++) {
         totals[i] += percents[i] / 10;
       }
