@@ -95,15 +95,15 @@ final class MemberChange {
       return removeOne(replaced);
     }
     List<Long> promoted = Stream.concat(voters.stream(), Stream.of(learner)).toList();
-    if (!leadership.holders().majorityFilled(promoted)) {
-      return false;
-    }
     Optional<Long> partner =
         leavers.stream()
             .filter(leaver -> inOneZone(leaver, learner))
             .findFirst()
             .or(() -> leavers.stream().filter(any -> voters.size() >= target.size()).findFirst());
     if (partner.isEmpty() || voters.size() % 2 == 0) {
+      if (!leadership.holders().majorityFilled(promoted)) {
+        return false;
+      }
       leadership.changeMembers(promoted, without(members.learners(), learner));
     } else if (canSpare(promoted, partner.get())) {
       leadership.beginSwap(partner.get(), learner);

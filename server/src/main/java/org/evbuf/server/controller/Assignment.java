@@ -49,8 +49,8 @@ final class Assignment {
     final List<Integer> owned = new ArrayList<>();
     final boolean usable;
 
-    /** Its peers can't fetch from it, so a copy there is the last choice. */
-    final boolean mute;
+    /** It would be slow to take a copy or to give it, so a copy there is the last choice. */
+    final boolean needsRelief;
 
     final NodeRoom room;
     int incoming;
@@ -60,7 +60,7 @@ final class Assignment {
       this.node = node;
       NodeReport report = liveness.fresh(node.id());
       usable = report != null && !node.draining() && !node.out() && !liveness.dead(node);
-      mute = report != null && report.gauges().fitness().reason() == Fitness.Reason.MUTE;
+      needsRelief = report != null && report.gauges().fitness().needsRelief();
       room = new NodeRoom(report);
       reported = report == null ? List.of() : report.replicas();
     }

@@ -113,7 +113,7 @@ final class Parting {
   private boolean hasRoomToMove(int id) {
     return assignment.group(id).target().stream()
         .map(assignment::loadOf)
-        .allMatch(load -> load.usable && !load.mute && load.room.ample());
+        .allMatch(load -> load.usable && !load.needsRelief && load.room.ample());
   }
 
   /** The pairs of partners that are too close, and have either group in them. */

@@ -130,7 +130,7 @@ final class PlacementBalancer {
   private Stream<Group> offers(Load giver, Load taker) {
     int toCome = taker.room.stillToCome(taker.groups);
     return giver.groups.stream()
-        .filter(id -> !taker.mute && taker.room.takes(id, giver.room, toCome))
+        .filter(id -> !taker.needsRelief && taker.room.takes(id, giver.room, toCome))
         .map(assignment::group)
         .filter(group -> assignment.fits(group, giver.node.id(), taker) && movable(group))
         .filter(group -> !giver.keepsDamaged(group));

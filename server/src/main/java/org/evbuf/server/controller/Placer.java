@@ -197,7 +197,7 @@ final class Placer {
     candidates.stream()
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
-                .thenComparing(load -> load.mute)
+                .thenComparing(load -> load.needsRelief)
                 .thenComparing(sparsest::outsizes)
                 .thenComparing(load -> !load.room.ample())
                 .thenComparingInt(load -> assignment.partnersTooClose(group, member, load))

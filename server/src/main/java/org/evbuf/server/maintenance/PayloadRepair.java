@@ -18,6 +18,7 @@ import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.PayloadCaches;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.Pace;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.CopyDemand;
@@ -398,7 +399,7 @@ public final class PayloadRepair {
    */
   private long patienceMs(EventReplica replica, long source) {
     boolean anySound = replica.members().voters().stream().anyMatch(this::isSoundSource);
-    return anySound && !isSoundSource(source) ? RETRY_MS : TIMEOUT_MS;
+    return anySound && !isSoundSource(source) ? RETRY_MS : TIMEOUT_MS * Pace.of(peers.healthOf(source));
   }
 
   private boolean isSoundSource(long member) {

@@ -11,6 +11,9 @@ public interface FollowerPolicy {
   /** Whether the node is short of processor, disk or network for any work. */
   boolean needsRelief(long node);
 
+  /** How many times as long as usual the node is waited for. */
+  int paceOf(long node);
+
   /** Whether the node has so little room left that entries are admitted without asking it. */
   boolean overfull(long node);
 

@@ -144,7 +144,8 @@ public final class Leadership<E extends LogEntry> {
 
   /**
    * A change takes effect as it is appended, so by then a majority of its voters must hold every
-   * committed payload. Nothing commits until they do, or a slower voter would never catch up. That
+   * committed payload. In a swap those are the voters after it: the ones before have their majority
+   * already, and may be too slow to fetch more. Nothing commits until they do, or a slower voter would never catch up. That
    * takes as long as each commit will afterwards. The change is given up if they stop being {@link
    * PayloadHolders#filled}.
    */
@@ -194,7 +195,7 @@ public final class Leadership<E extends LogEntry> {
   private void settle(Membership change) {
     if ((change.voters().equals(log.members().voters())
             && change.leaving() == log.members().leaving())
-        || holders.majorityHoldsCommitted(change.voters())) {
+        || holders.majorityHoldsCommitted(change.votersAfterSwap())) {
       CoverageMark.MEMBERSHIP_CHANGED.reached();
       waitingChange = null;
       releasedIndex = log.lastIndex() + 1;
@@ -214,7 +215,7 @@ public final class Leadership<E extends LogEntry> {
               change.joining());
       log.append(host.write(releasedIndex, term, members));
       followers.trackMembers();
-    } else if (!holders.majorityFilled(change.voters())) {
+    } else if (!holders.majorityFilled(change.votersAfterSwap())) {
       waitingChange = null;
     }
     wantAllCopies();
@@ -296,6 +297,12 @@ public final class Leadership<E extends LogEntry> {
     return followers.all.stream().anyMatch(follower -> follower.node == node && follower.live());
   }
 
+  /** Whether the member could be counted on for the next commit. A broken link shows at once. */
+  public boolean keepsUp(long node) {
+    Progress follower = followers.get(node);
+    return node == self || (follower != null && follower.keepsUp());
+  }
+
   /** Whether the member lacks entries, and has taken none for seconds. */
   public boolean stuck(long node) {
     Progress follower = followers.get(node);
@@ -331,7 +338,7 @@ public final class Leadership<E extends LogEntry> {
     durableIndexes.tick(durableIndex);
     commitLag.tick(log.commit(), releasedIndex);
     for (Progress follower : followers.all) {
-      follower.tick(round, releasedIndex);
+      follower.tick(round, releasedIndex, tick % policy.paceOf(follower.node) == 0);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
     }
     replicator.tick(tick);

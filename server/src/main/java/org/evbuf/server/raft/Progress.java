@@ -79,9 +79,12 @@ final class Progress {
     this.rewoundTo = lastIndex;
   }
 
-  void tick(long leadersRound, long releasedIndex) {
-    stuckTicks = match < releasedIndex ? Math.min(stuckTicks + 1, STUCK_TICKS) : 0;
-    silentTicks = Math.min(silentTicks + 1, Leadership.QUORUM_TICKS);
+  /** Only the ticks that are {@code atItsPace} use up the leader's patience. */
+  void tick(long leadersRound, long releasedIndex, boolean atItsPace) {
+    if (atItsPace) {
+      stuckTicks = match < releasedIndex ? Math.min(stuckTicks + 1, STUCK_TICKS) : 0;
+      silentTicks = Math.min(silentTicks + 1, Leadership.QUORUM_TICKS);
+    }
     pausedTicks = Math.max(pausedTicks - 1, 0);
     roundTrip.tick(round, leadersRound);
     matches.tick(match);

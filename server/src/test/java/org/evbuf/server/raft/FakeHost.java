@@ -296,6 +296,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public int paceOf(long node) {
+    return 1;
+  }
+
+  @Override
   public boolean overfull(long node) {
     return false;
   }
