@@ -399,7 +399,9 @@ public final class PayloadRepair {
    */
   private long patienceMs(EventReplica replica, long source) {
     boolean anySound = replica.members().voters().stream().anyMatch(this::isSoundSource);
-    return anySound && !isSoundSource(source) ? RETRY_MS : TIMEOUT_MS * Pace.of(peers.healthOf(source));
+    return anySound && !isSoundSource(source)
+        ? RETRY_MS
+        : TIMEOUT_MS * Pace.of(peers.healthOf(source));
   }
 
   private boolean isSoundSource(long member) {

@@ -145,9 +145,9 @@ public final class Leadership<E extends LogEntry> {
   /**
    * A change takes effect as it is appended, so by then a majority of its voters must hold every
    * committed payload. In a swap those are the voters after it: the ones before have their majority
-   * already, and may be too slow to fetch more. Nothing commits until they do, or a slower voter would never catch up. That
-   * takes as long as each commit will afterwards. The change is given up if they stop being {@link
-   * PayloadHolders#filled}.
+   * already, and may be too slow to fetch more. Nothing commits until they do, or a slower voter
+   * would never catch up. That takes as long as each commit will afterwards. The change is given up
+   * if they stop being {@link PayloadHolders#filled}.
    */
   public void changeMembers(List<Long> voters, List<Long> learners) {
     Membership old = log.members();

@@ -4,6 +4,7 @@ import java.util.function.LongPredicate;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.rulings.Condition;
 
 /** An owner's view of its group's {@link Condition}, from the verdicts on its members' nodes. */
@@ -20,8 +21,8 @@ final class GroupCondition {
     this.peers = peers;
   }
 
-  Condition of(Membership members, NodeHealth worst, long nowMs) {
-    Condition present = of(members, worst);
+  Condition of(Replica replica, NodeHealth worst, long nowMs) {
+    Condition present = of(replica, worst);
     if (present != Condition.FIT) {
       fitFromMs = nowMs + RECOVERY_MS;
       return present;
@@ -43,8 +44,13 @@ final class GroupCondition {
     return peers.healthOf(node).load().waitMs();
   }
 
-  private Condition of(Membership members, NodeHealth worst) {
-    LongPredicate quick = node -> !peers.fitnessOf(node).needsRelief();
+  private Condition of(Replica replica, NodeHealth worst) {
+    Membership members = replica.members();
+    Leadership<?> leadership = replica.leadership();
+    // A dead node counts as down only after a second, in which many ranges are ruled.
+    LongPredicate quick =
+        node ->
+            leadership != null && leadership.keepsUp(node) && !peers.fitnessOf(node).needsRelief();
     LongPredicate up = node -> !peers.fitnessOf(node).down();
     if (worst.intake() != NodeHealth.Intake.ALL || !members.isQuorum(up)) {
       return Condition.STOPPED;

@@ -129,7 +129,7 @@ final class OwnersRulingHost implements RulingHost {
     NodeLoad load = node.peers().healthOf(node.peers().selfId()).load();
     int puts = 1 + PUT_TIMES_PER_RANGE * router.guests.count(nowMs());
     return new Prospect(
-        condition.of(owner.replica.members(), owner.health(), nowMs()),
+        condition.of(owner.replica, owner.health(), nowMs()),
         condition.waitMs(owner.replica.members()) + puts * load.putMs());
   }
 

@@ -13,7 +13,7 @@ final class Contacts {
   static final int SILENT_MS = 400;
 
   /** A slow group has answered by then, and a failover is over. */
-  private static final int LONG_SILENT_MS = 1000;
+  static final int LONG_SILENT_MS = 1000;
 
   private static final int REDIAL_MS = 2000;
 
@@ -90,7 +90,7 @@ final class Contacts {
     return isSilent(group) ? Prospect.SILENT : contactOf(group).prospect;
   }
 
-  private boolean isUnansweredFor(int group, int ms) {
+  boolean isUnansweredFor(int group, int ms) {
     return contactOf(group).unansweredSinceMs <= host.nowMs() - ms;
   }
 

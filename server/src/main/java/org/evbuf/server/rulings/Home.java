@@ -34,7 +34,9 @@ final class Home extends Candidate {
     }
     noteStall(want, panel.standIn());
     if (want.takeSend(host.nowMs())) {
-      if (contacts.isSilent(panel.standIn()) || host.nowMs() - want.sinceMs >= patienceMs(want)) {
+      Prospect own = want.weigh(host.prospect());
+      if (contacts.isUnansweredFor(panel.standIn(), own.patienceMs())
+          || host.nowMs() - want.sinceMs >= patienceMs(want, own)) {
         ask(Part.REFEREE, panel.referee(), want);
       }
       ask(Part.STAND_IN, panel.standIn(), want);
@@ -46,9 +48,9 @@ final class Home extends Candidate {
    * How long the stand-in alone is asked. One judge is enough, and the referee's HOME would leave
    * the stand-in no choice.
    */
-  private int patienceMs(Want want) {
-    if (want.weigh(host.prospect()).condition() != Condition.FIT) {
-      return Contacts.SILENT_MS;
+  private static int patienceMs(Want want, Prospect own) {
+    if (own.condition() != Condition.FIT) {
+      return own.patienceMs();
     }
     return want.urgent() ? 0 : Contacts.RESEND_MS;
   }

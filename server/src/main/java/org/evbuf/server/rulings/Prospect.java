@@ -19,6 +19,14 @@ public record Prospect(Condition condition, int putMs) {
     return condition == Condition.DEGRADED ? new Prospect(Condition.FIT, putMs) : this;
   }
 
+  /**
+   * How long a home with this prospect and its stand-in wait for a judge, before they settle for
+   * the home. The worse that would be for the range, the longer.
+   */
+  int patienceMs() {
+    return condition.betterThan(Condition.SLOW) ? Contacts.SILENT_MS : Contacts.LONG_SILENT_MS;
+  }
+
   /** Beside a group that can take ranges, it must be better in one way and worse in none. */
   boolean betterThan(Prospect other) {
     if (!other.condition.betterThan(Condition.NEARLY_FULL)) {

@@ -110,8 +110,11 @@ final class StandIn extends Candidate {
     if (takes && want.takeSend(host.nowMs())) {
       ask(Part.REFEREE, referee, want);
     }
+    int patienceMs = contacts.prospectOf(home).patienceMs();
     boolean awaitsReferee =
-        takes && !contacts.isSilent(referee) && host.nowMs() - want.sinceMs < Contacts.SILENT_MS;
+        takes
+            && !contacts.isUnansweredFor(referee, patienceMs)
+            && host.nowMs() - want.sinceMs < patienceMs;
     if (!awaitsReferee && !contacts.isSilent(home)) {
       judge.rule(slot, new RuledSpan(want.rounds, Ruling.HOME), want.urgent());
     }

@@ -28,10 +28,12 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Program;
 import org.evbuf.simulator.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where new ranges go, and what their rulings cost the puts. */
@@ -143,6 +145,35 @@ class StandInScenarioTest {
     member.start();
     assertThat(trigger(16_000, 20))
         .allMatch(put -> put.answer == Answer.SAVED && (put.dueMs < 14_000 || !isAway(put)));
+  }
+
+  /** A judge's owner may be the very node that has failed, or fail with it. */
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, NONE", "false, STAND_IN", "false, REFEREE"})
+  void aHomeWithADeadMemberAndAStarvedOneGetsNoNewRange(boolean freezes, String lateJudge) {
+    List<SimNode> members = slot.followersOf(slot.home);
+    Sickness.STARVED.afflict(members.get(0), simulation.network());
+    trigger(5_000, 5);
+    if (freezes) {
+      members.get(1).host().program().pause();
+    } else {
+      members.get(1).kill();
+    }
+    if (!lateJudge.equals("NONE")) {
+      int judge = lateJudge.equals("REFEREE") ? slot.referee : slot.standIn;
+      List<Program> stalled =
+          scenario.cluster.holdersOf(judge).stream().map(node -> node.host().program()).toList();
+      stalled.forEach(Program::pause);
+      timeline.afterUs(800_000, () -> stalled.forEach(Program::resume));
+    }
+    List<Ended> puts = trigger(4_000, 5).stream().filter(this::isOfSlot).toList();
+
+    assertThat(puts).allMatch(put -> put.answer == Answer.SAVED && put.tookMs < 1_000);
+    int ruledAheadMs = freezes ? 1_300 : 1_100;
+    assertThat(puts)
+        .filteredOn(put -> put.dueMs > ruledAheadMs)
+        .isNotEmpty()
+        .allMatch(this::isAway);
   }
 
   @Test
