@@ -1,5 +1,7 @@
 package org.evbuf.protocol;
 
+import org.evbuf.protocol.wire.Since;
+import org.evbuf.protocol.wire.Release;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +21,8 @@ import org.evbuf.protocol.wire.Packed;
  *
  * @param groups indexed by group number; group 0 is the controller and holds no events
  * @param groupLists each a list of group numbers, shared by the runs that use the same groups
+ * @param level what every node may write. See {@link Release}
+ * @param nextLevel what every disk is to be marked for. Once all are, the level follows
  */
 public record ClusterMap(
     long clusterId,
@@ -28,10 +32,12 @@ public record ClusterMap(
     List<Group> groups,
     @Packed(GroupLists.Form.class) List<int[]> groupLists,
     @Packed(RunTable.Form.class) List<RunRecord> runs,
-    Lineage lineage) {
+    Lineage lineage,
+    @Since(14) int level,
+    @Since(14) int nextLevel) {
 
   public static final int CONTROLLER = 0;
-  public static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
+  public static final Codec<ClusterMap> CODEC = Codec.ofUnit(ClusterMap.class);
 
   /** The map of a node that has joined no cluster. */
   public static final ClusterMap NONE =
@@ -40,6 +46,21 @@ public record ClusterMap(
   public ClusterMap {
     groupLists = GroupLists.of(groupLists);
     runs = RunTable.of(runs);
+    level = Math.max(level, Release.FIRST_LEVEL);
+    nextLevel = Math.max(nextLevel, level);
+  }
+
+  /** At the first level. */
+  public ClusterMap(
+      long clusterId,
+      long version,
+      Shape shape,
+      List<Node> nodes,
+      List<Group> groups,
+      List<int[]> groupLists,
+      List<RunRecord> runs,
+      Lineage lineage) {
+    this(clusterId, version, shape, nodes, groups, groupLists, runs, lineage, 0, 0);
   }
 
   @FormerComponents(before = 12)
@@ -52,6 +73,21 @@ public record ClusterMap(
       @Packed(GroupLists.Form.class) List<int[]> groupLists,
       @Packed(RunTable.Form.class) List<RunRecord> runs) {
     this(clusterId, version, shape, nodes, groups, groupLists, runs, Lineage.FIRST);
+  }
+
+  /** Levels never fall, so a lower one changes nothing. */
+  public ClusterMap raisedTo(int newLevel, int newNextLevel) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        shape,
+        nodes,
+        groups,
+        groupLists,
+        runs,
+        lineage,
+        Math.max(level, newLevel),
+        Math.max(nextLevel, newNextLevel));
   }
 
   /** Whether it is newer than another map of its cluster. */

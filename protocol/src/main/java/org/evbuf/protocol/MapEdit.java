@@ -1,5 +1,6 @@
 package org.evbuf.protocol;
 
+import org.evbuf.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.evbuf.protocol.wire.Codec;
  * @param baseVersion the version of the map that it was made for, and the only one it applies to
  * @param groups new ones follow the map's last, in order
  * @param groupLists appended to the map's
+ * @param raises of the map's levels
  */
 public record MapEdit(
     long baseVersion,
@@ -21,8 +23,12 @@ public record MapEdit(
     List<Long> removedNodes,
     List<ClusterMap.Group> groups,
     List<int[]> groupLists,
-    List<RunRecord> runs) {
-  public static final Codec<MapEdit> CODEC = Codec.of(MapEdit.class);
+    List<RunRecord> runs,
+    @Since(14) List<Raise> raises) {
+  public static final Codec<MapEdit> CODEC = Codec.ofUnit(MapEdit.class);
+
+  /** See {@link ClusterMap#raisedTo}. */
+  public record Raise(int level, int nextLevel) {}
 
   /** An empty edit, whose lists the caller fills. */
   public static MapEdit of(ClusterMap map) {
@@ -32,11 +38,12 @@ public record MapEdit(
         new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 
   public boolean isEmpty() {
-    return nodes.isEmpty() && removedNodes.isEmpty() && groups.isEmpty() && runs.isEmpty();
+    return nodes.isEmpty() && removedNodes.isEmpty() && groups.isEmpty() && runs.isEmpty() && raises.isEmpty();
   }
 
   /** The next version of the map, or the map itself if the edit was made for another version. */
@@ -44,7 +51,7 @@ public record MapEdit(
     if (map.version() != baseVersion) {
       return map;
     }
-    return new ClusterMap(
+    ClusterMap edited = new ClusterMap(
         map.clusterId(),
         baseVersion + 1,
         map.shape(),
@@ -52,7 +59,13 @@ public record MapEdit(
         editGroups(map.groups()),
         map.groupListTable().with(groupLists),
         map.runTable().with(runs),
-        map.lineage());
+        map.lineage(),
+        map.level(),
+        map.nextLevel());
+    for (Raise raise : raises) {
+      edited = edited.raisedTo(raise.level, raise.nextLevel);
+    }
+    return edited;
   }
 
   private List<ClusterMap.Node> editNodes(List<ClusterMap.Node> old) {

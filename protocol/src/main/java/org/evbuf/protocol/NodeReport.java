@@ -34,9 +34,10 @@ public record NodeReport(
     Costs costs,
     List<LoggedRun> forgotten,
     Kin kin,
-    DroppedPuts dropped) {
+    DroppedPuts dropped,
+    NodeRelease release) {
 
-  /** Of a node that has dropped nothing. */
+  /** Of a node that has dropped nothing, and has no clients. */
   public NodeReport(
       long clusterId,
       long id,
@@ -67,7 +68,8 @@ public record NodeReport(
         costs,
         forgotten,
         kin,
-        DroppedPuts.NONE);
+        DroppedPuts.NONE,
+        NodeRelease.PLAIN);
   }
 
   /**

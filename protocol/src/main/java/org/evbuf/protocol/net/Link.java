@@ -25,6 +25,11 @@ public interface Link {
     return Release.OWN.highestLevel();
   }
 
+  /** That of the other end, once the link is open. */
+  default Release release() {
+    return Release.OWN;
+  }
+
   /** Starts writing what {@link #send} has queued. */
   void flush();
 

@@ -1,5 +1,6 @@
 package org.evbuf.protocol.wire;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ import java.util.List;
  *
  * <p>A codec writes one {@link Release level}: the lowest of this release, unless it was got from
  * {@link #at}. A <i>unit</i> is a value that is sent or stored by itself. It begins with a byte
- * that names its level, and is read at that one. Any other value is read at its codec's level.
+ * that names its level, and is read at that one. Any other value is read at its codec's level. A
+ * {@link Leveled} unit is written at its own, and {@code at} sets the highest that it may have.
  *
  * <p>A decoded {@code ByteBuf} is a slice of the input, valid only as long as the input is. Codecs
  * are immutable and may be shared between threads.
@@ -36,16 +38,18 @@ public final class Codec<T> {
 
   private final Class<T> type;
   private final boolean unit;
+  private final boolean leveled;
   private final Release release;
   private final int level;
   private final Layout layout;
 
-  /** This one and its kin, from the release's lowest level up. */
+  /** This one and its kin, from {@link Release#NO_LEVEL} up, as stored data may be of any. */
   private final List<Codec<T>> byLevel;
 
   private Codec(Class<T> type, boolean unit, Release release, int level, List<Codec<T>> byLevel) {
     this.type = type;
     this.unit = unit;
+    this.leveled = Leveled.class.isAssignableFrom(type);
     this.release = release;
     this.level = level;
     this.layout = Layouts.at(level).of(type);
@@ -67,42 +71,51 @@ public final class Codec<T> {
 
   private static <T> Codec<T> of(Class<T> type, boolean unit, Release release) {
     List<Codec<T>> byLevel = new ArrayList<>();
-    for (int level = release.lowestLevel(); level <= release.highestLevel(); level++) {
+    for (int level = Release.NO_LEVEL; level <= release.highestLevel(); level++) {
       byLevel.add(new Codec<>(type, unit, release, level, byLevel));
     }
-    return byLevel.get(0);
+    Codec<T> any = byLevel.get(0);
+    return any.at(any.leveled ? release.highestLevel() : release.lowestLevel());
   }
 
-  /** The codec of a level that the release speaks. */
+  /** The codec of a level, which must not be later than the release. */
   public Codec<T> at(int level) {
-    if (!release.speaks(level)) {
+    if (level > release.highestLevel()) {
       throw new IllegalArgumentException("release " + release + " lacks level " + level);
     }
-    return byLevel.get(level - release.lowestLevel());
+    return byLevel.get(level - Release.NO_LEVEL);
   }
 
   public Class<T> type() {
     return type;
   }
 
-  /** The level of a unit that begins with this byte. Older units count as of the first level. */
+  /** The level of a unit that begins with this byte. */
   public static int levelOf(byte first) {
-    return namesLevel(first) ? first - LEVEL_ZERO : Release.FIRST_LEVEL;
+    return namesLevel(first) ? first - LEVEL_ZERO : Release.NO_LEVEL;
   }
 
   /** Whether a unit that begins with this byte was written since there are levels. */
   public static boolean namesLevel(byte first) {
-    return first < -Release.FIRST_LEVEL;
+    return first >= markOf(Release.FIRST_LEVEL) && first < -Release.FIRST_LEVEL;
   }
 
   /** The first byte of a unit of this level. */
-  public static byte markOf(int level) {
+  static byte markOf(int level) {
     return (byte) (LEVEL_ZERO + level);
   }
 
   /** The exact number of bytes that {@link #write} adds. Both throw {@link LevelException}. */
   public int size(T value) {
-    return (unit ? 1 : 0) + layout.size(value);
+    return (unit ? 1 : 0) + writerOf(value).layout.size(value);
+  }
+
+  private Codec<T> writerOf(T value) {
+    int own = leveled ? ((Leveled) value).level() : level;
+    if (own > level) {
+      throw new LevelException("this " + type.getSimpleName(), own, level);
+    }
+    return own == level ? this : at(own);
   }
 
   public void write(ByteBuf out, T value) {
@@ -110,13 +123,19 @@ public final class Codec<T> {
   }
 
   public void write(ByteBuf out, T value, Splicer splicer) {
-    layout.write(unit ? out.writeByte(markOf(level)) : out, value, splicer);
+    Codec<T> writer = writerOf(value);
+    writer.layout.write(unit ? out.writeByte(markOf(writer.level)) : out, value, splicer);
   }
 
   public byte[] encode(T value) {
     byte[] bytes = new byte[size(value)];
     write(Unpooled.wrappedBuffer(bytes).clear(), value);
     return bytes;
+  }
+
+  /** A hash that is the same in every process, which a record's own need not be. */
+  public int digest(T value) {
+    return Arrays.hashCode(encode(value));
   }
 
   /** Reads one value and leaves {@code in} after it. Throws only {@link MalformedException}. */

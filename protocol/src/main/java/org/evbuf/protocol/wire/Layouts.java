@@ -71,12 +71,15 @@ final class Layouts {
 
   private static int since(AnnotatedElement element) {
     Since since = element.getAnnotation(Since.class);
-    return since == null ? Release.FIRST_LEVEL : since.value();
+    return since == null ? Release.NO_LEVEL : since.value();
   }
 
   Layout of(RecordComponent component) throws ReflectiveOperationException {
     if (since(component) > level) {
       return AbsentLayout.of(component, at(since(component)).of(component), level);
+    } else if (Leveled.class.isAssignableFrom(component.getDeclaringRecord())
+        && component.getName().equals("level")) {
+      return new LevelLayout(level);
     }
     Layout plain = of(component.getGenericType());
     return UsualLayout.around(PackedLayout.around(plain, component), component);
@@ -146,6 +149,25 @@ final class Layouts {
         throw new MalformedException("level " + level + " has no " + constants[ordinal]);
       }
       return constants[ordinal];
+    }
+  }
+
+  /** See {@link Leveled}. Before there were levels, a zero byte stood in its place. */
+  record LevelLayout(int level) implements Layout {
+    @Override
+    public int size(Object value) {
+      return 0;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {}
+
+    @Override
+    public Object read(ByteBuf in) {
+      if (level == Release.NO_LEVEL && in.readByte() != 0) {
+        throw new MalformedException("it begins with no level");
+      }
+      return level;
     }
   }
 

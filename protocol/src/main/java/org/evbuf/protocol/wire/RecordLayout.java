@@ -30,7 +30,9 @@ final class RecordLayout implements Layout {
         fields[i] = type.getDeclaredField(components[i].getName());
         fields[i].setAccessible(true);
         layouts[i] = atLevel.of(components[i]);
-        types[i] = layouts[i] instanceof AbsentLayout ? Object.class : components[i].getType();
+        boolean takesNoBytes =
+            layouts[i] instanceof AbsentLayout || layouts[i] instanceof Layouts.LevelLayout;
+        types[i] = takesNoBytes ? Object.class : components[i].getType();
       }
       constructor =
           type.getDeclaredConstructor(

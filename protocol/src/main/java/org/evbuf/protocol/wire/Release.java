@@ -1,5 +1,6 @@
 package org.evbuf.protocol.wire;
 
+import java.util.Comparator;
 import java.util.OptionalInt;
 import java.util.ResourceBundle;
 
@@ -7,9 +8,12 @@ import java.util.ResourceBundle;
  * A release of evbuf, and the levels that it speaks. A level is one set of layouts, for the wire
  * and the disk, and of rules for applying entries. All releases read this record, so it is fixed.
  */
-public record Release(String name, int lowestLevel, int highestLevel) {
+public record Release(String name, int lowestLevel, int highestLevel) implements Comparable<Release> {
   /** Levels go on from the disk formats, of which 13 was the last. */
   public static final int FIRST_LEVEL = 14;
+
+  /** What units count as that were stored before there were levels. They are only read. */
+  public static final int NO_LEVEL = FIRST_LEVEL - 1;
 
   /** This program's. A release speaks the level that it brings, and the one before. */
   public static final Release OWN = new Release(ownName(), FIRST_LEVEL, 14);
@@ -39,6 +43,15 @@ public record Release(String name, int lowestLevel, int highestLevel) {
   public OptionalInt levelWith(Release other) {
     int level = Math.min(highestLevel, other.highestLevel);
     return speaks(level) && other.speaks(level) ? OptionalInt.of(level) : OptionalInt.empty();
+  }
+
+  /** By level, and then by name. */
+  @Override
+  public int compareTo(Release other) {
+    return Comparator.comparingInt(Release::highestLevel)
+        .thenComparing(Release::name)
+        .thenComparingInt(Release::lowestLevel)
+        .compare(this, other);
   }
 
   /** Such as "0.18.0 (levels 14 to 15)". */

@@ -131,8 +131,20 @@ class LevelsTest {
     assertThatThrownBy(() -> New.CODEC.decode(blue)).isInstanceOf(MalformedException.class);
   }
 
+  record Entry(int level, @Since(15) int extra) implements Leveled {}
+
   @Test
-  void aUnitFromBeforeLevelsIsReadAtTheFirst() {
+  void aLeveledUnitKeepsItsOwnLevelAndPassesNoLowerLink() {
+    Codec<Entry> codec = Codec.ofUnit(Entry.class, new Release("2.0", 14, 15));
+    assertThat(codec.at(15).encode(new Entry(14, 0))).containsExactly(Codec.markOf(14));
+    assertThat(codec.decode(codec.encode(new Entry(15, 3)))).isEqualTo(new Entry(15, 3));
+    assertThatThrownBy(() -> codec.at(14).encode(new Entry(15, 0)))
+        .isInstanceOf(LevelException.class);
+    assertThat(codec.decode(new byte[] {0})).isEqualTo(new Entry(Release.NO_LEVEL, 0));
+  }
+
+  @Test
+  void aUnitFromBeforeLevelsIsStillRead() {
     byte[] marked = Old.CODEC.encode(OLD);
     assertThat(New.CODEC.at(15).decode(Arrays.copyOfRange(marked, 1, marked.length)))
         .isEqualTo(paint("matt", New.Colour.GREEN, 0, 0));

@@ -1,5 +1,6 @@
 package org.evbuf.server.cluster;
 
+import org.evbuf.protocol.wire.Codec;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -173,10 +174,13 @@ public final class ControllerService {
     return Math.min(PLAN_MS / 4, SOON_MS + records().map().nodes().size() / 2);
   }
 
-  /** Says whether this node is the controller, and so has taken the report. */
+  /**
+   * Says whether this node is the controller, and so has dealt with the report. A node whose release
+   * lacks the cluster's level hears nobody, so it must count as down.
+   */
   boolean onReport(NodeReport report) {
     NodeLiveness current = liveness();
-    if (current != null) {
+    if (current != null && report.release().release().speaks(records().map().level())) {
       current.hear(report);
       planSoon |= Planner.isNews(records().map(), report);
     }
@@ -358,7 +362,7 @@ public final class ControllerService {
     boolean tried = false;
     while (!waiting.isEmpty()
         && answers.size() < MAX_COMMANDS_PER_EDIT
-        && MapEdit.CODEC.size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
+        && editCodec().size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
       WaitingCommand command = waiting.remove();
       boolean tries = command.request instanceof Request.TryCommit;
       tried |= tries;
@@ -398,6 +402,10 @@ public final class ControllerService {
     return decided != null ? decided : new Reply.Map(records().encoded());
   }
 
+  private Codec<MapEdit> editCodec() {
+    return MapEdit.CODEC.at(peers.level());
+  }
+
   private void commit(MapEdit edit, Consumer<Reply> then) {
     editing = true;
     if (!edit.runs().isEmpty() || edit.nodes().stream().anyMatch(ClusterMap.Node::out)) {
@@ -405,7 +413,7 @@ public final class ControllerService {
     }
     replica()
         .propose(
-            MapEdit.CODEC,
+            editCodec(),
             edit,
             Unpooled.EMPTY_BUFFER,
             outcome -> {
@@ -422,7 +430,7 @@ public final class ControllerService {
 
   /** A node that misses an edit sees a newer version in some peer's packet, and asks that peer. */
   private void spread(MapEdit edit) {
-    PeerMessage message = new PeerMessage.MapEdits(List.of(MapEdit.CODEC.encode(edit)));
+    PeerMessage message = new PeerMessage.MapEdits(List.of(editCodec().encode(edit)));
     for (ClusterMap.Node each : records().map().nodes()) {
       if (each.id() != peers.selfId() && peers.heardWithin(each.id(), 3 * PLAN_MS)) {
         // On the link that answers its reports. A bulk link to each would take hundreds of

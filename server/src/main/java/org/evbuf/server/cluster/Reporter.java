@@ -1,5 +1,7 @@
 package org.evbuf.server.cluster;
 
+import org.evbuf.protocol.NodeRelease;
+import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -73,6 +75,7 @@ public final class Reporter {
   private final Replicas replicas;
   private final CapacityMonitor capacity;
   private final BusyGossip gossip;
+  private final Supplier<NodeRelease> release;
   private final CountHistory history;
   private final RecentRefusals refusals = new RecentRefusals();
 
@@ -104,7 +107,9 @@ public final class Reporter {
       TurnMeter turns,
       Replicas replicas,
       CapacityMonitor capacity,
-      BusyGossip gossip) {
+      BusyGossip gossip,
+      Supplier<NodeRelease> release) {
+    this.release = release;
     this.self = self;
     this.settings = settings;
     this.clockMs = clockMs;
@@ -208,7 +213,8 @@ public final class Reporter {
             gossip.shares()),
         forgotten(),
         new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()),
-        replicas.dropped.counts());
+        replicas.dropped.counts(),
+        release.get());
   }
 
   private List<LoggedRun> forgotten() {

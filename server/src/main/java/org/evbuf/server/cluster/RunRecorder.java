@@ -164,7 +164,7 @@ public final class RunRecorder {
     }
     followSaved(replica);
     replica.propose(
-        RunSummaries.Update.CODEC,
+        RunSummaries.Update.CODEC.at(replica.records().map().level()),
         new RunSummaries.Update(
             updatedMs,
             gossip.busyTime(),

@@ -122,7 +122,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   public byte[] encoded() {
     if (encoded == null) {
-      encoded = ClusterMap.CODEC.encode(map);
+      encoded = ClusterMap.CODEC.at(map.level()).encode(map);
     }
     return encoded;
   }
@@ -338,7 +338,9 @@ public final class MapMachine extends Item implements StateMachine {
         groups,
         map.groupLists(),
         map.runs(),
-        map.lineage());
+        map.lineage(),
+        map.level(),
+        map.nextLevel());
   }
 
   /** Goes on in a new lineage, with these nodes. It follows {@link #salvage}. */
@@ -354,7 +356,9 @@ public final class MapMachine extends Item implements StateMachine {
             map.groups(),
             map.groupLists(),
             map.runs(),
-            lineage));
+            lineage,
+            map.level(),
+            map.nextLevel()));
   }
 
   @Override

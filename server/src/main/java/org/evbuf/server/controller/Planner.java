@@ -1,5 +1,6 @@
 package org.evbuf.server.controller;
 
+import org.evbuf.protocol.wire.Release;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,7 +38,8 @@ public final class Planner {
             new Membership(Generation.start(0).index(), members, List.of()),
             List.of());
     return new ClusterMap(
-        clusterId, 1, shape, List.of(founder), List.of(controller), List.of(), List.of());
+        clusterId, 1, shape, List.of(founder), List.of(controller), List.of(), List.of())
+        .raisedTo(Release.OWN.lowestLevel(), Release.OWN.highestLevel());
   }
 
   /** Whether a report may call for an edit, so that the next plan shouldn't wait. */
@@ -70,6 +72,7 @@ public final class Planner {
       forgetDropped(map, reports, edit);
       retireNodes(map, liveness, edit);
     }
+    new Finalization(reported, liveness).next().ifPresent(edit.raises()::add);
     return edit;
   }
 

@@ -69,7 +69,7 @@ public final class RunSummaries {
       Uptime uptime,
       List<WriterNews> writers,
       List<Long> silentWriters) {
-    public static final Codec<Update> CODEC = Codec.of(Update.class);
+    public static final Codec<Update> CODEC = Codec.ofUnit(Update.class);
 
     @FormerComponents(before = 4)
     Update(long unusedMark, long nowMs, BusyTime busyTime, List<RefusalReport> reports) {
@@ -310,7 +310,7 @@ public final class RunSummaries {
   }
 
   static boolean isUpdate(byte[] command) {
-    return command[0] < 0;
+    return command[Codec.namesLevel(command[0]) ? 1 : 0] < 0;
   }
 
   static boolean isItem(ByteBuf in) {

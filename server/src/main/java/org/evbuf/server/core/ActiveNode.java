@@ -1,5 +1,9 @@
 package org.evbuf.server.core;
 
+import org.evbuf.protocol.wire.Release;
+import org.evbuf.protocol.NodeRelease;
+import org.evbuf.server.session.ClientReleases;
+import org.evbuf.server.cluster.NodeLevel;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Set;
@@ -103,6 +107,8 @@ final class ActiveNode implements NodeState {
   private final LateReadouts lateReadouts = new LateReadouts();
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
+  private final NodeLevel level;
+  private final ClientReleases clientReleases = new ClientReleases();
   private final Compactor compactor;
   private final Scrubber scrubber;
   private final Rereader rereader;
@@ -190,6 +196,7 @@ final class ActiveNode implements NodeState {
     checkpointer =
         new Checkpointer(
             clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
+    level = new NodeLevel(store, cachedMap, checkpointer);
     compactor = new Compactor(clockMs, store, space, cachedMap, replicas, checkpointer);
     scrubber = new Scrubber(clockMs, store, load, replicas);
     rereader = new Rereader(clockMs, store, space, replicas);
@@ -221,7 +228,8 @@ final class ActiveNode implements NodeState {
             environment.scheduler().turns,
             replicas,
             capacity,
-            gossip);
+            gossip,
+            () -> new NodeRelease(Release.OWN, level.diskLevel(), clientReleases.list()));
     reportRelay = new ReportRelay(clockMs, cachedMap, peers, replicas, controller);
     GroupCensus census = new GroupCensus(boot, peers, restart, replicas);
     controllerClient =
@@ -266,6 +274,7 @@ final class ActiveNode implements NodeState {
             restart,
             controllerClient,
             returnCheck,
+            level,
             messages);
     capacity.start();
     checkpointer.request(
@@ -335,11 +344,13 @@ final class ActiveNode implements NodeState {
 
   @Override
   public void onCall(Link link, Call call) {
+    clientReleases.onCall(link, call);
     requests.onCall(link, call, started && !packets.excluded());
   }
 
   @Override
   public void onClosed(Link link) {
+    clientReleases.onClosed(link);
     requests.onClosed(link);
   }
 
@@ -356,6 +367,7 @@ final class ActiveNode implements NodeState {
       return;
     }
     ticks++;
+    level.tick();
     returnCheck.tick();
     groupCommit.tick();
     requests.tick();

@@ -1,5 +1,6 @@
 package org.evbuf.server.core;
 
+import org.evbuf.server.cluster.NodeLevel;
 import java.util.List;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.ReturnCheck;
@@ -22,6 +23,7 @@ final class PacketFilter {
   private final Restart restart;
   private final ControllerClient controllerClient;
   private final ReturnCheck returnCheck;
+  private final NodeLevel level;
   private final LineageFence fence;
   private final MessageDispatcher messages;
   private boolean excluded;
@@ -36,8 +38,10 @@ final class PacketFilter {
       Restart restart,
       ControllerClient controllerClient,
       ReturnCheck returnCheck,
+      NodeLevel level,
       MessageDispatcher messages) {
     this.self = self;
+    this.level = level;
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.rollbackDetector = rollbackDetector;
@@ -72,7 +76,7 @@ final class PacketFilter {
     long from = packet.from().id();
     long clusterId = cachedMap.map().clusterId();
     boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
-    if (excluded || foreign) {
+    if (excluded || foreign || !level.reach(packet.level())) {
       return;
     }
     if (from == self.id()) {

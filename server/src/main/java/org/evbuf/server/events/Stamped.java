@@ -1,31 +1,30 @@
 package org.evbuf.server.events;
 
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Leveled;
+import org.evbuf.protocol.wire.Release;
 
 /**
- * An entry of a group's log: a command, and the {@link LogClock log time} at which its owner
- * proposed it.
+ * An entry of a group's log: a command, the level whose rules apply it, and the {@link LogClock log
+ * time} at which its owner proposed it.
  *
  * <pre>
- * 0 u8 | time in ms i64 | command
+ * level u8 | time in ms i64 | command
  * </pre>
  *
- * Formats 1 and 2 stored a bare command, whose first byte is its tag and never 0.
+ * Formats 3 to 13 had 0 for the level. Formats 1 and 2 stored a bare command, whose first byte is
+ * its tag and so positive.
  */
-public record Stamped(Marker marker, long timeMs, Command command) {
-  public static final Codec<Stamped> CODEC = Codec.of(Stamped.class);
+public record Stamped(int level, long timeMs, Command command) implements Leveled {
+  public static final Codec<Stamped> CODEC = Codec.ofUnit(Stamped.class);
 
-  /** The leading zero. */
-  public enum Marker {
-    STAMPED
-  }
-
+  /** An entry that leaves its group's level as it is. */
   static Stamped of(long timeMs, Command command) {
-    return new Stamped(Marker.STAMPED, timeMs, command);
+    return new Stamped(Release.FIRST_LEVEL, timeMs, command);
   }
 
   public static boolean isStamped(byte[] entry) {
-    return entry[0] == 0;
+    return entry[0] <= 0;
   }
 
   /** The command of an entry of any format. */

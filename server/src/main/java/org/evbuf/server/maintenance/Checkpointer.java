@@ -134,7 +134,7 @@ public final class Checkpointer {
         () ->
             new Manifest(
                     map.extents(), sequences, saved.stream().map(Supplier::get).toList(), dropped)
-                .encode(),
+                .encode(store.log().level()),
         onDurable);
   }
 

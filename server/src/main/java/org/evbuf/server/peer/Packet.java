@@ -1,5 +1,7 @@
 package org.evbuf.server.peer;
 
+import org.evbuf.protocol.wire.Release;
+import org.evbuf.protocol.wire.Leveled;
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.raft.RaftMessage;
@@ -8,6 +10,7 @@ import org.evbuf.server.support.RoomForRuns;
 /**
  * A frame between nodes. Each stands alone, so any may be lost, repeated or reordered.
  *
+ * @param level the sender's. Nothing that the packet carries has a higher one
  * @param lineage the id of that of the sender's map
  * @param to 0 for whichever node is at the address
  * @param sequence the sender's durable sequence, which covers every promise that the packet makes
@@ -15,6 +18,7 @@ import org.evbuf.server.support.RoomForRuns;
  * @param yourSequence the highest that the sender has heard from that boot
  */
 public record Packet(
+    int level,
     Sender from,
     long clusterId,
     long lineage,
@@ -24,8 +28,8 @@ public record Packet(
     long yourSequence,
     NodeHealth health,
     Work work,
-    List<PeerMessage> messages) {
-  public static final Codec<Packet> CODEC = Codec.of(Packet.class);
+    List<PeerMessage> messages) implements Leveled {
+  public static final Codec<Packet> CODEC = Codec.ofUnit(Packet.class);
 
   /** Of a node that does no work for any group. */
   public Packet(
@@ -37,12 +41,12 @@ public record Packet(
       long yourBoot,
       NodeHealth health,
       List<PeerMessage> messages) {
-    this(from, clusterId, lineage, to, sequence, yourBoot, 0, health, Work.NONE, messages);
+    this(Release.OWN.lowestLevel(), from, clusterId, lineage, to, sequence, yourBoot, 0, health, Work.NONE, messages);
   }
 
   public Packet with(List<PeerMessage> others) {
     return new Packet(
-        from, clusterId, lineage, to, sequence, yourBoot, yourSequence, health, work, others);
+        level, from, clusterId, lineage, to, sequence, yourBoot, yourSequence, health, work, others);
   }
 
   /** Whether the sender waits for the receiver's word on a log. */

@@ -97,6 +97,11 @@ public final class PeerTable {
     return self.id();
   }
 
+  /** See {@link LogWriter#level}. */
+  public int level() {
+    return log.level();
+  }
+
   public void setOwnHealth(NodeHealth own) {
     health = own;
   }
@@ -350,6 +355,7 @@ public final class PeerTable {
   private Packet packetFor(Peer peer, boolean bulk, List<PeerMessage> messages) {
     long to = peer.id;
     return new Packet(
+        log.level(),
         self,
         map.map().clusterId(),
         map.map().lineage().id(),

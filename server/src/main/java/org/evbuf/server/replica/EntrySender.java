@@ -1,5 +1,6 @@
 package org.evbuf.server.replica;
 
+import org.evbuf.protocol.wire.Release;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -173,7 +174,7 @@ final class EntrySender {
     LogRecord bare =
         new LogRecord.BareEntry(
             entry.group(), entry.index(), entry.term(), entry.digest(), entry.content());
-    Frame.write(out, LogRecord.CODEC, bare, Unpooled.EMPTY_BUFFER);
+    Frame.write(out, LogRecord.CODEC.at(Math.max(frame.level(), Release.FIRST_LEVEL)), bare, Unpooled.EMPTY_BUFFER);
     return true;
   }
 

@@ -9,7 +9,7 @@ import org.evbuf.server.raft.Digests;
 
 /** The head of each record in the node's log. */
 public sealed interface LogRecord {
-  Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
+  Codec<LogRecord> CODEC = Codec.ofUnit(LogRecord.class);
 
   /** What an entry's content is. An empty command does nothing. */
   enum Kind {

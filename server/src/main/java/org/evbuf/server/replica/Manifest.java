@@ -16,7 +16,7 @@ public record Manifest(
     List<RollbackDetector.PeerSequence> sequences,
     List<Replica> replicas,
     Dropped dropped) {
-  static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+  static final Codec<Manifest> CODEC = Codec.ofUnit(Manifest.class);
 
   @FormerComponents(before = 14)
   public Manifest(
@@ -29,8 +29,8 @@ public record Manifest(
     static final Codec<Fork> CODEC = Codec.of(Fork.class);
   }
 
-  public byte[] encode() {
-    return CODEC.encode(this);
+  public byte[] encode(int level) {
+    return CODEC.at(level).encode(this);
   }
 
   /**

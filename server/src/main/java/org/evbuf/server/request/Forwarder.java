@@ -1,5 +1,6 @@
 package org.evbuf.server.request;
 
+import org.evbuf.server.session.OlderClients;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -103,7 +104,8 @@ public final class Forwarder {
 
     @Override
     public void onFrame(Link link, ByteBuf frame) {
-      client.send(Response.CODEC, Response.CODEC.decode(frame));
+      Response response = Response.CODEC.decode(frame);
+      OlderClients.send(client, response.id(), response.reply());
       client.flush();
       pace();
     }

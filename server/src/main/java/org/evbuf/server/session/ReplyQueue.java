@@ -44,7 +44,7 @@ public final class ReplyQueue {
   void send(Link link, long callId, Reply reply) {
     long before = link.queuedBytes();
     try {
-      link.send(Response.CODEC, new Response(callId, reply));
+      OlderClients.send(link, callId, reply);
     } catch (OversizeFrameException e) {
       link.send(Response.CODEC, new Response(callId, TOO_LARGE));
     }

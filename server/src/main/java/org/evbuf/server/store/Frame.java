@@ -90,6 +90,11 @@ public record Frame(ByteBuf buffer, int start) {
     return codec.decode(buffer.slice(start + HEADER_BYTES, buffer.getInt(start + 4)));
   }
 
+  /** That of its head. */
+  public int level() {
+    return Codec.levelOf(buffer.getByte(start + HEADER_BYTES));
+  }
+
   public boolean valuesIntact() {
     return buffer instanceof CheckedBytes.Frames
         || buffer.getInt(start + 12) == Checksums.of(buffer, start + valuesOffset(), valueBytes());

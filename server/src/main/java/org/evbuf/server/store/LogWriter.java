@@ -27,6 +27,7 @@ public final class LogWriter {
 
   private int offset;
   private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER, 0);
+  private int level;
   private long chain;
   private long sequence;
   private long eventSequence;
@@ -49,6 +50,7 @@ public final class LogWriter {
     this.superblocks = superblocks;
     this.segmentBytes = segmentBytes;
     this.salt = salt;
+    level = superblocks.nextFormat();
     sequence = end.sequence();
     sealed = new LogPosition(end.lsn(), sequence);
     durable = sealed;
@@ -58,8 +60,19 @@ public final class LogWriter {
     bytes = segments.attachMemory(segment).bytes();
   }
 
-  /** Appends a new record, and returns its position. */
-  public <T> long append(Codec<T> codec, T head, ByteBuf values) {
+  /** The level at which this node writes. Nothing that it holds has a higher one. */
+  public int level() {
+    return level;
+  }
+
+  /** A durable checkpoint must have {@linkplain Store#markForLevel marked} the file for it. */
+  public void raiseLevel(int to) {
+    level = Math.max(level, to);
+  }
+
+  /** Appends a new record at the node's level, and returns its position. */
+  public <T> long append(Codec<T> ofAnyLevel, T head, ByteBuf values) {
+    Codec<T> codec = ofAnyLevel.at(level);
     int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
     makeRoom(length);
     segment.hasOwnValues |= values.isReadable();

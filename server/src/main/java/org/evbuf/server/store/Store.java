@@ -199,6 +199,14 @@ public final class Store {
     queue.startRound();
   }
 
+  /**
+   * Has the superblocks say from the next checkpoint on that the file may hold this level, so that
+   * a release which lacks it refuses the file.
+   */
+  public void markForLevel(int level) {
+    superblocks.raiseFormat(level);
+  }
+
   public boolean checkpointing() {
     return checkpointing;
   }

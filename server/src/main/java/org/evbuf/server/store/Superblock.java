@@ -1,5 +1,6 @@
 package org.evbuf.server.store;
 
+import org.evbuf.protocol.wire.Release;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,8 +35,11 @@ public record Superblock(
     Tail tail,
     List<Extent> manifest,
     List<Extent> spare) {
-  /** What is written. Every earlier format is still read. */
-  public static final int FORMAT_VERSION = 14;
+  /**
+   * What is written, until the file is {@linkplain Store#markForLevel marked} for a higher level.
+   * From 14 on, a format is the highest level that the file may hold. All earlier ones are read.
+   */
+  public static final int FORMAT_VERSION = Release.OWN.lowestLevel();
 
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
@@ -122,9 +126,10 @@ public record Superblock(
         return null;
       }
       int format = block.getInt(8);
-      if (format < 1 || format > FORMAT_VERSION) {
+      if (format < 1 || format > Release.OWN.highestLevel()) {
         throw new UnusableDiskException(
-            "the data has format " + format + ", and this version reads 1 to " + FORMAT_VERSION);
+            "the data has format %d, and release %s reads 1 to %d"
+                .formatted(format, Release.OWN.name(), Release.OWN.highestLevel()));
       }
       ByteBuf fields = block.slice(HEADER_BYTES, length);
       Superblock root = CODEC.read(fields);

@@ -18,6 +18,10 @@ final class SuperblockWriter {
   private final long[] rotation;
   private @Nullable Superblock root;
   private int format;
+
+  /** The format from the next checkpoint on. */
+  private int nextFormat = Superblock.FORMAT_VERSION;
+
   private LogPosition synced = LogPosition.START;
   private long recordedSequence;
   private long revision;
@@ -36,6 +40,7 @@ final class SuperblockWriter {
     if (found != null) {
       root = found.root();
       format = found.format();
+      raiseFormat(format);
       synced = found.synced();
       diverged = found.diverged();
       shutOut = found.shutOut();
@@ -58,10 +63,18 @@ final class SuperblockWriter {
       erased = Stream.concat(Stream.of(root.nodeId()), erased.stream()).limit(MOST_ERASED).toList();
     }
     root = checkpoint;
-    format = Superblock.FORMAT_VERSION;
+    format = nextFormat;
     synced = end;
     copiesDue = SuperblockCopies.COUNT;
     onAllDurable = onDurable;
+  }
+
+  void raiseFormat(int level) {
+    nextFormat = Math.max(nextFormat, level);
+  }
+
+  int nextFormat() {
+    return nextFormat;
   }
 
   List<Long> erased() {

@@ -118,7 +118,7 @@ class RecoveredStateTest {
     Manifest.Replica replica =
         new Manifest.Replica(GROUP, true, raft, List.of(), List.of(unapplied));
     Manifest manifest = new Manifest(List.of(), List.of(), List.of(replica));
-    store.checkpoint(store.cut(1, 1), manifest.encode(), () -> {});
+    store.checkpoint(store.cut(1, 1), manifest.encode(store.log().level()), () -> {});
     do {
       store.flush();
     } while (disk.finishOne());

@@ -1,0 +1,51 @@
+package org.evbuf.server.session;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.NodeRelease.Clients;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.wire.Release;
+
+/** Which releases a node's gateways and other clients run. */
+public final class ClientReleases {
+  /** Of releases, and of each one's hosts. They go into every report. */
+  private static final int MOST_NAMED = 4;
+
+  private final Set<Link> links = new HashSet<>();
+
+  /** A forwarded link has the release of the node in between, which counts the client itself. */
+  public void onCall(Link link, Call call) {
+    if (!call.dialled().isEmpty() && !link.forwarded()) {
+      links.add(link);
+    }
+  }
+
+  public void onClosed(Link link) {
+    links.remove(link);
+  }
+
+  /** The oldest first. Hosts are named only where the release is not the node's own. */
+  public List<Clients> list() {
+    return links.stream().collect(groupingBy(Link::release)).entrySet().stream()
+        .map(same -> new Clients(same.getKey(), same.getValue().size(), hostsOf(same.getValue())))
+        .sorted(Comparator.comparing(Clients::release))
+        .limit(MOST_NAMED)
+        .toList();
+  }
+
+  private static List<String> hostsOf(List<Link> same) {
+    return same.get(0).release().equals(Release.OWN)
+        ? List.of()
+        : same.stream()
+            .map(link -> link.address().substring(0, Math.max(0, link.address().lastIndexOf(':'))))
+            .distinct()
+            .sorted()
+            .limit(MOST_NAMED)
+            .toList();
+  }
+}
