@@ -1,7 +1,5 @@
 package org.evbuf.protocol;
 
-import org.evbuf.protocol.wire.Since;
-import org.evbuf.protocol.wire.Release;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +12,8 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Packed;
+import org.evbuf.protocol.wire.Release;
+import org.evbuf.protocol.wire.Since;
 
 /**
  * The controller's records, which every node caches and serves. A stale map costs redirects, never

@@ -1,12 +1,12 @@
 package org.evbuf.protocol;
 
-import org.evbuf.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Since;
 
 /**
  * Records to add to a {@link ClusterMap}, or to replace in it. It is the controller's only command,
@@ -43,7 +43,11 @@ public record MapEdit(
   }
 
   public boolean isEmpty() {
-    return nodes.isEmpty() && removedNodes.isEmpty() && groups.isEmpty() && runs.isEmpty() && raises.isEmpty();
+    return nodes.isEmpty()
+        && removedNodes.isEmpty()
+        && groups.isEmpty()
+        && runs.isEmpty()
+        && raises.isEmpty();
   }
 
   /** The next version of the map, or the map itself if the edit was made for another version. */
@@ -51,17 +55,18 @@ public record MapEdit(
     if (map.version() != baseVersion) {
       return map;
     }
-    ClusterMap edited = new ClusterMap(
-        map.clusterId(),
-        baseVersion + 1,
-        map.shape(),
-        editNodes(map.nodes()),
-        editGroups(map.groups()),
-        map.groupListTable().with(groupLists),
-        map.runTable().with(runs),
-        map.lineage(),
-        map.level(),
-        map.nextLevel());
+    ClusterMap edited =
+        new ClusterMap(
+            map.clusterId(),
+            baseVersion + 1,
+            map.shape(),
+            editNodes(map.nodes()),
+            editGroups(map.groups()),
+            map.groupListTable().with(groupLists),
+            map.runTable().with(runs),
+            map.lineage(),
+            map.level(),
+            map.nextLevel());
     for (Raise raise : raises) {
       edited = edited.raisedTo(raise.level, raise.nextLevel);
     }

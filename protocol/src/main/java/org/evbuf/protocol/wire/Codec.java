@@ -1,9 +1,9 @@
 package org.evbuf.protocol.wire;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -88,6 +88,10 @@ public final class Codec<T> {
 
   public Class<T> type() {
     return type;
+  }
+
+  public boolean isOfUnit() {
+    return unit;
   }
 
   /** The level of a unit that begins with this byte. */

@@ -8,7 +8,8 @@ import java.util.ResourceBundle;
  * A release of evbuf, and the levels that it speaks. A level is one set of layouts, for the wire
  * and the disk, and of rules for applying entries. All releases read this record, so it is fixed.
  */
-public record Release(String name, int lowestLevel, int highestLevel) implements Comparable<Release> {
+public record Release(String name, int lowestLevel, int highestLevel)
+    implements Comparable<Release> {
   /** Levels go on from the disk formats, of which 13 was the last. */
   public static final int FIRST_LEVEL = 14;
 

@@ -1,6 +1,5 @@
 package org.evbuf.server.cluster;
 
-import org.evbuf.protocol.wire.Codec;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.controller.AdminCommands;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.controller.MapMachine;
@@ -175,8 +175,8 @@ public final class ControllerService {
   }
 
   /**
-   * Says whether this node is the controller, and so has dealt with the report. A node whose release
-   * lacks the cluster's level hears nobody, so it must count as down.
+   * Says whether this node is the controller, and so has dealt with the report. A node whose
+   * release lacks the cluster's level hears nobody, so it must count as down.
    */
   boolean onReport(NodeReport report) {
     NodeLiveness current = liveness();

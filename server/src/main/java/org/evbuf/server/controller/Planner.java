@@ -1,6 +1,5 @@
 package org.evbuf.server.controller;
 
-import org.evbuf.protocol.wire.Release;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.raft.Generation;
 
 /**
@@ -38,7 +38,7 @@ public final class Planner {
             new Membership(Generation.start(0).index(), members, List.of()),
             List.of());
     return new ClusterMap(
-        clusterId, 1, shape, List.of(founder), List.of(controller), List.of(), List.of())
+            clusterId, 1, shape, List.of(founder), List.of(controller), List.of(), List.of())
         .raisedTo(Release.OWN.lowestLevel(), Release.OWN.highestLevel());
   }
 

@@ -1,8 +1,8 @@
 package org.evbuf.server.core;
 
-import org.evbuf.server.cluster.NodeLevel;
 import java.util.List;
 import org.evbuf.server.cluster.ControllerClient;
+import org.evbuf.server.cluster.NodeLevel;
 import org.evbuf.server.cluster.ReturnCheck;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.Packet;

@@ -1,9 +1,9 @@
 package org.evbuf.server.peer;
 
-import org.evbuf.protocol.wire.Release;
-import org.evbuf.protocol.wire.Leveled;
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Leveled;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.support.RoomForRuns;
 
@@ -28,7 +28,8 @@ public record Packet(
     long yourSequence,
     NodeHealth health,
     Work work,
-    List<PeerMessage> messages) implements Leveled {
+    List<PeerMessage> messages)
+    implements Leveled {
   public static final Codec<Packet> CODEC = Codec.ofUnit(Packet.class);
 
   /** Of a node that does no work for any group. */
@@ -41,12 +42,33 @@ public record Packet(
       long yourBoot,
       NodeHealth health,
       List<PeerMessage> messages) {
-    this(Release.OWN.lowestLevel(), from, clusterId, lineage, to, sequence, yourBoot, 0, health, Work.NONE, messages);
+    this(
+        Release.OWN.lowestLevel(),
+        from,
+        clusterId,
+        lineage,
+        to,
+        sequence,
+        yourBoot,
+        0,
+        health,
+        Work.NONE,
+        messages);
   }
 
   public Packet with(List<PeerMessage> others) {
     return new Packet(
-        level, from, clusterId, lineage, to, sequence, yourBoot, yourSequence, health, work, others);
+        level,
+        from,
+        clusterId,
+        lineage,
+        to,
+        sequence,
+        yourBoot,
+        yourSequence,
+        health,
+        work,
+        others);
   }
 
   /** Whether the sender waits for the receiver's word on a log. */

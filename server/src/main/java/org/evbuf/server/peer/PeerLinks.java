@@ -53,7 +53,9 @@ public final class PeerLinks implements Link.Listener {
   /** A peer whose release lacks the packet's level is sent nothing. */
   public void send(String address, boolean bulk, Packet packet) {
     Link link = open(address, bulk);
-    if (link != null && link.level() >= packet.level() && link.queuedBytes() < limits.maxPeerLink()) {
+    if (link != null
+        && link.level() >= packet.level()
+        && link.queuedBytes() < limits.maxPeerLink()) {
       send(link, packet);
       unflushed.add(link);
     }

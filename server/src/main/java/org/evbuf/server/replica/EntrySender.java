@@ -1,6 +1,5 @@
 package org.evbuf.server.replica;
 
-import org.evbuf.protocol.wire.Release;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftMessage;
@@ -174,7 +174,11 @@ final class EntrySender {
     LogRecord bare =
         new LogRecord.BareEntry(
             entry.group(), entry.index(), entry.term(), entry.digest(), entry.content());
-    Frame.write(out, LogRecord.CODEC.at(Math.max(frame.level(), Release.FIRST_LEVEL)), bare, Unpooled.EMPTY_BUFFER);
+    Frame.write(
+        out,
+        LogRecord.CODEC.at(Math.max(frame.level(), Release.FIRST_LEVEL)),
+        bare,
+        Unpooled.EMPTY_BUFFER);
     return true;
   }
 

@@ -1,6 +1,5 @@
 package org.evbuf.server.request;
 
-import org.evbuf.server.session.OlderClients;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.session.OlderClients;
 import org.evbuf.server.support.ByteLimits;
 
 /**

@@ -11,7 +11,9 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.LevelException;
 import org.evbuf.protocol.wire.Release;
 
-/** Sends replies at a link's level, which is below the cluster's for a client of an older release. */
+/**
+ * Sends replies at a link's level, which is below the cluster's for a client of an older release.
+ */
 public final class OlderClients {
   private OlderClients() {}
 

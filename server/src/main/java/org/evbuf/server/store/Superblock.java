@@ -1,11 +1,11 @@
 package org.evbuf.server.store;
 
-import org.evbuf.protocol.wire.Release;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
+import org.evbuf.protocol.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
