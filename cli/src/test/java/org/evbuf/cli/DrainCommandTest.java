@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.evbuf.protocol.NodeRelease;
 import java.util.List;
 import java.util.Set;
 import org.evbuf.client.ClusterStatus;
@@ -52,7 +53,7 @@ class DrainCommandTest {
             node.costs(),
             List.of(),
             node.kin(),
-            new DroppedPuts(3, 1, 0, 0));
+            new DroppedPuts(3, 1, 0, 0), NodeRelease.PLAIN);
 
     assertThatThrownBy(() -> DrainCommand.requireNothingSetAside(List.of(dropping), Set.of(7L)))
         .hasMessageContaining("don't empty n7: no drain moves the puts");

@@ -23,6 +23,7 @@ import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeRelease;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.RecentCounts;
@@ -414,7 +415,8 @@ final class ModelCluster {
         costs(node),
         forgotten.stream().filter(logged -> logged.group() == node).toList(),
         NodeReport.Kin.NONE,
-        dropped.getOrDefault(node, DroppedPuts.NONE));
+        dropped.getOrDefault(node, DroppedPuts.NONE),
+        NodeRelease.PLAIN);
   }
 
   private long waitingIn(String stage) {

@@ -32,6 +32,32 @@ public record Packet(
     implements Leveled {
   public static final Codec<Packet> CODEC = Codec.ofUnit(Packet.class);
 
+  /** At the release's lowest level. */
+  public Packet(
+      Sender from,
+      long clusterId,
+      long lineage,
+      long to,
+      long sequence,
+      long yourBoot,
+      long yourSequence,
+      NodeHealth health,
+      Work work,
+      List<PeerMessage> messages) {
+    this(
+        Release.OWN.lowestLevel(),
+        from,
+        clusterId,
+        lineage,
+        to,
+        sequence,
+        yourBoot,
+        yourSequence,
+        health,
+        work,
+        messages);
+  }
+
   /** Of a node that does no work for any group. */
   public Packet(
       Sender from,
@@ -42,18 +68,7 @@ public record Packet(
       long yourBoot,
       NodeHealth health,
       List<PeerMessage> messages) {
-    this(
-        Release.OWN.lowestLevel(),
-        from,
-        clusterId,
-        lineage,
-        to,
-        sequence,
-        yourBoot,
-        0,
-        health,
-        Work.NONE,
-        messages);
+    this(from, clusterId, lineage, to, sequence, yourBoot, 0, health, Work.NONE, messages);
   }
 
   public Packet with(List<PeerMessage> others) {

@@ -1,4 +1,4 @@
-package org.evbuf.server.session;
+package org.evbuf.server.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
 
