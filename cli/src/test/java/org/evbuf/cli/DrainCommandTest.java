@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.evbuf.protocol.NodeRelease;
 import java.util.List;
 import java.util.Set;
 import org.evbuf.client.ClusterStatus;
@@ -12,6 +11,7 @@ import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeRelease;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.SalvageState;
@@ -53,7 +53,8 @@ class DrainCommandTest {
             node.costs(),
             List.of(),
             node.kin(),
-            new DroppedPuts(3, 1, 0, 0), NodeRelease.PLAIN);
+            new DroppedPuts(3, 1, 0, 0),
+            NodeRelease.PLAIN);
 
     assertThatThrownBy(() -> DrainCommand.requireNothingSetAside(List.of(dropping), Set.of(7L)))
         .hasMessageContaining("don't empty n7: no drain moves the puts");

@@ -254,6 +254,13 @@ public interface Admin {
   CompletableFuture<ClusterMap> bringBack(String zone);
 
   /**
+   * Orders the cluster to go over to a level, after which no older release can run a node. It fails
+   * with {@code INVALID} unless every node reports a release that has the level. The map's {@code
+   * level} follows within seconds.
+   */
+  CompletableFuture<ClusterMap> finalizeLevel(int level);
+
+  /**
    * Makes that node's replica the only voter of a group whose majority is gone for good. The other
    * replicas that run become its learners, and give it the payloads that it lacks.
    */

@@ -398,6 +398,13 @@ public sealed interface Request {
   @Tag(72)
   record ConfirmLost(List<Long> nodes) implements Request {}
 
+  /**
+   * Begins to take the cluster to this level, for good: {@link Reply.Map}. It is refused unless
+   * every node's release has the level.
+   */
+  @Tag(109)
+  record Finalize(int level) implements ToController, Order {}
+
   /** Takes a zone out for so long from now, or brings it back if that is 0: {@link Reply.Map}. */
   @Tag(73)
   record TakeOut(String zone, int forMs) implements ToController, Order {

@@ -250,6 +250,11 @@ final class AdminCalls implements Admin {
   }
 
   @Override
+  public CompletableFuture<ClusterMap> finalizeLevel(int level) {
+    return context.call(() -> changeMap(new Request.Finalize(level)));
+  }
+
+  @Override
   public CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
     return context.call(() -> bookkeeping.markIncomplete(run, firstEvent, lastEvent, false));
   }

@@ -180,6 +180,10 @@ final class Handshake {
     return client == null ? role : client;
   }
 
+  Release otherRelease() {
+    return other;
+  }
+
   boolean isForAClient() {
     return client != null;
   }

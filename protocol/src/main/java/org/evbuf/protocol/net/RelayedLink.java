@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.protocol.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /** A link of the deciding loop, whose socket an {@link IoThread} serves. */
@@ -103,6 +104,11 @@ final class RelayedLink implements Link {
   public int level() {
     SocketLink socket = farEnd.socket;
     return socket == null ? thread.transport.release.highestLevel() : socket.level();
+  }
+
+  @Override
+  public Release release() {
+    return farEnd.socket().release();
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.LevelException;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.protocol.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /** A link over TCP. It goes from opening to open to closed, or straight to closed. */
@@ -238,6 +239,11 @@ final class SocketLink implements Link {
   @Override
   public int level() {
     return level;
+  }
+
+  @Override
+  public Release release() {
+    return handshake.otherRelease();
   }
 
   @Override

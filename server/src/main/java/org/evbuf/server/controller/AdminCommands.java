@@ -143,7 +143,10 @@ public final class AdminCommands {
     } else if (request instanceof Request.Expect expect) {
       return withRun(expect.run(), run -> expect(run, expect));
     }
-    Reply refusal = new NodeOrders(map, liveness, forming(), edit.nodes()).decide(request);
+    Reply refusal =
+        request instanceof Request.Finalize order
+            ? new Finalization(map, liveness).order(order.level(), edit.raises())
+            : new NodeOrders(map, liveness, forming(), edit.nodes()).decide(request);
     map = edit.applyTo(committed);
     return refusal;
   }

@@ -2,9 +2,10 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import org.evbuf.protocol.Tokens;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.store.Item;
 
-/** The group's two sequences, its time, and the oldest map that its owner may go by. */
+/** The group's two sequences, its time and level, and the oldest map that its owner may go by. */
 final class Counters extends Item {
   private static final int TAG_SHIFT = 48;
 
@@ -13,6 +14,12 @@ final class Counters extends Item {
 
   /** The {@link LogClock log time} of the last applied entry. */
   long timeMs;
+
+  /**
+   * The highest level of the entries applied. A rule that a level changes asks this, and never the
+   * release or the map, so that all replicas change over at the same entry.
+   */
+  int level = Release.FIRST_LEVEL;
 
   /** See {@link Command.RequireMap}. */
   long leastMapVersion;
@@ -36,11 +43,12 @@ final class Counters extends Item {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.COUNTERS_WITH_MAP.ordinal())
+    out.writeByte(ItemKind.COUNTERS_WITH_LEVEL.ordinal())
         .writeLong(orders)
         .writeLong((long) tokenTag << TAG_SHIFT | claims)
         .writeLong(timeMs)
-        .writeLong(leastMapVersion);
+        .writeLong(leastMapVersion)
+        .writeByte(level);
   }
 
   void read(ItemKind kind, ByteBuf in) {
@@ -48,8 +56,10 @@ final class Counters extends Item {
     long tagAndClaims = in.readLong();
     tokenTag = (int) (tagAndClaims >>> TAG_SHIFT);
     claims = tagAndClaims & ((1L << TAG_SHIFT) - 1);
-    boolean withMap = kind == ItemKind.COUNTERS_WITH_MAP;
+    boolean withLevel = kind == ItemKind.COUNTERS_WITH_LEVEL;
+    boolean withMap = withLevel || kind == ItemKind.COUNTERS_WITH_MAP;
     timeMs = withMap || kind == ItemKind.COUNTERS ? in.readLong() : 0;
     leastMapVersion = withMap ? in.readLong() : 0;
+    level = withLevel ? in.readByte() : Release.FIRST_LEVEL;
   }
 }

@@ -14,9 +14,11 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Tokens;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.rulings.Rulings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventMachine implements StateMachine {
   private static final Reply DONE = new Reply.Done();
+  private static final Codec<RunConfig> CONFIG = Codec.of(RunConfig.class);
+  private static final Codec<Ledger> LEDGER = Codec.of(Ledger.class);
 
   final EventIndex index;
   private final int group;
@@ -186,6 +190,7 @@ public final class EventMachine implements StateMachine {
   /** For an entry that has been decoded already. */
   public Reply apply(Stamped entry, long valuesPosition) {
     index.passTime(entry.timeMs());
+    index.counters.level = Math.max(index.counters.level, entry.level());
     return apply(entry.command(), valuesPosition, Claims.Rules.CURRENT);
   }
 
@@ -455,11 +460,15 @@ public final class EventMachine implements StateMachine {
   @Override
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
+    int level = index.counters.level;
+    digest = 31 * digest + level;
     digest += index.counters.leastMapVersion + index.receipts.digest() + index.salvage.digest();
     digest += index.rulings.digest() + index.blocks.digest() + index.fingerprintKey.value;
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
-      digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);
+      int config = CONFIG.at(level).digest(run.config());
+      int ledger = LEDGER.at(level).digest(run.ledger());
+      digest = 31 * digest + Objects.hash(config, ledger, run.retired, run.discarding);
       digest += run.own.finished.events() + 31 * run.guests.finished.events();
       digest += run.events.all().mapToLong(Event::digest).sum();
     }

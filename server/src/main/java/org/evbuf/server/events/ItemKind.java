@@ -16,6 +16,7 @@ enum ItemKind {
   /** An {@link #EVENT}, and then its result. */
   EVENT_WITH_RESULT,
   RETIRED_RUNS,
+  /** Formats 7 to 13 only. */
   COUNTERS_WITH_MAP,
   RECEIPTS,
   SALVAGE,
@@ -28,12 +29,16 @@ enum ItemKind {
   PACKED_TALLY,
   FORGOTTEN_BLOCKS,
   DOUBTS,
-  FINGERPRINT_KEY;
+  FINGERPRINT_KEY,
+  COUNTERS_WITH_LEVEL;
 
   static final ItemKind[] ALL = values();
 
   boolean isCounters() {
-    return this == COUNTERS_WITH_MAP || this == COUNTERS || this == UNTIMED_COUNTERS;
+    return this == COUNTERS_WITH_LEVEL
+        || this == COUNTERS_WITH_MAP
+        || this == COUNTERS
+        || this == UNTIMED_COUNTERS;
   }
 
   boolean isOfBlocks() {

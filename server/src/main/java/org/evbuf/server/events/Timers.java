@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -13,6 +14,7 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,8 @@ public final class Timers {
   private long roomyMs;
 
   private LongUnaryOperator shareFullForMs = run -> 0;
+
+  private IntSupplier nodeLevel = () -> Release.FIRST_LEVEL;
 
   private int nextRun;
 
@@ -97,13 +101,22 @@ public final class Timers {
     retryWindow.followRoomForNumbers(enough, sharePermille);
   }
 
+  /** Takes the level at which this node writes, to which it raises the group. */
+  public void followLevel(IntSupplier level) {
+    nodeLevel = level;
+  }
+
+  private int level() {
+    return Math.max(index.counters.level, nodeLevel.getAsInt());
+  }
+
   /** The log entry for a command that is being proposed. */
   public Stamped stamp(Command command) {
     long nowMs = index.clockMs.getAsLong();
     if (!(command instanceof Command.Tick)) {
       busyMs = nowMs;
     }
-    return Stamped.of(nowMs, command);
+    return new Stamped(level(), nowMs, command);
   }
 
   /**
@@ -125,7 +138,7 @@ public final class Timers {
     retryWindow.addMerges(fillPermille, commands);
     index.blocks.retention.addDue(nowMs, fillPermille, commands);
     boolean awaitsCommit = deadlines.takeAwaitsCommit();
-    if (commands.isEmpty() && (awaitsCommit || tickDue(nowMs))) {
+    if (commands.isEmpty() && (awaitsCommit || tickDue(nowMs) || level() > index.counters.level)) {
       commands.add(new Command.Tick());
     }
     return commands;

@@ -17,9 +17,11 @@ import org.evbuf.protocol.Boot;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeRelease;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
@@ -37,6 +39,7 @@ final class ModelCluster {
   final Set<Long> up = new TreeSet<>();
   final Set<Long> restarted = new HashSet<>();
   final Set<Long> full = new HashSet<>();
+  final Map<Long, NodeRelease> releases = new HashMap<>();
   NodeLiveness liveness = new NodeLiveness(() -> this.nowMs, () -> this.nowMs);
   ClusterMap map;
   LongUnaryOperator usableBytes = node -> 1L << 30;
@@ -246,6 +249,8 @@ final class ModelCluster {
         RecentCounts.NONE,
         NodeReport.Costs.NONE,
         List.of(),
-        new NodeReport.Kin(erased.getOrDefault(node.id(), List.of()), "", Boot.UNKNOWN));
+        new NodeReport.Kin(erased.getOrDefault(node.id(), List.of()), "", Boot.UNKNOWN),
+        DroppedPuts.NONE,
+        releases.getOrDefault(node.id(), NodeRelease.PLAIN));
   }
 }
