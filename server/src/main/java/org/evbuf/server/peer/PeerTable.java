@@ -153,7 +153,6 @@ public final class PeerTable {
     }
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
-    peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + RESET_MS);
     if (packet.to() == self.id()) {
       peer.missesUs = packet.work().dataLinkStalled();
       peer.link(packet.work().onDataLink()).received++;
@@ -166,6 +165,7 @@ public final class PeerTable {
       peer.work = Packet.Work.NONE;
     }
     peer.note(packet, packet.yourBoot() == self.boot());
+    peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + RESET_MS * Pace.of(peer.health));
     peer.vouched |= packet.yourBoot() == self.boot();
     if (restarted || packet.yourBoot() != self.boot()) {
       waiting.add(peer);
@@ -205,7 +205,7 @@ public final class PeerTable {
   }
 
   public boolean live(long node) {
-    return heardWithin(node, LIVE_MS);
+    return heardWithin(node, LIVE_MS * Pace.of(peerOf(node).health));
   }
 
   /** Whether it is down for another reason than silence. What it says is then out of date. */
@@ -477,7 +477,8 @@ public final class PeerTable {
         peer.data.restart();
         continue;
       }
-      if (peer.control.tick(stepMs)) {
+      int pacedMs = stepMs / Pace.of(peer.health);
+      if (peer.control.tick(pacedMs)) {
         links.reset(peer.address, false);
         waiting.add(peer);
       }
@@ -486,7 +487,7 @@ public final class PeerTable {
         // It counts as that for a while, since dialling again empties it.
         peer.congestedUntilMs = nowMs + RESET_MS;
       }
-      if (peer.data.tick(stepMs)) {
+      if (peer.data.tick(pacedMs)) {
         links.reset(peer.address, true);
         probe(peer);
       }
@@ -511,7 +512,7 @@ public final class PeerTable {
     long nowMs = clockMs.getAsLong();
     peer.resetAtMs = peer.resetAtMs == 0 ? ranMs() + RESET_MS : peer.resetAtMs;
     if (ranMs() > peer.resetAtMs) {
-      peer.resetAtMs = ranMs() + 2 * RESET_MS;
+      peer.resetAtMs = ranMs() + 2 * RESET_MS * Pace.of(peer.health);
       // Another identity may have taken over the address, and its links are in use.
       if (peers.values().stream()
           .noneMatch(
