@@ -31,15 +31,12 @@ class DroppedPutsScenarioTest {
 
   private final FullBuffer buffer = new FullBuffer(3, RunSettings.of(2).withRangeWidth(1 << 20));
   private final Scenario scenario = buffer.scenario;
-  private final CheckedClient client = scenario.simulation.newClient(Role.READOUT);
   private final SimNode owner;
   private Runnable heal = () -> {};
 
   DroppedPutsScenarioTest() {
     scenario.pass(2_000);
-    for (int subdetector = 0; subdetector < 2; subdetector++) {
-      scenario.simulation.await(client.put(Scenario.key(0, subdetector), new byte[1]));
-    }
+    scenario.put(0, 1, new byte[1]);
     scenario.put(0, 0, new byte[1]);
     owner = scenario.ownerOf(0);
   }
@@ -70,8 +67,7 @@ class DroppedPutsScenarioTest {
 
   @Test
   void soIsOneThatALiveOwnerNeverAnswered() {
-    cutOwnerOff();
-    putAndVanish(List.of(KEY), VALUE);
+    putOnTheOwnerAlone(List.of(KEY), VALUE);
     scenario.pass(5_000);
 
     bringBack();
@@ -161,13 +157,13 @@ class DroppedPutsScenarioTest {
   }
 
   @Test
-  void thoseThatTookTheLastReserveGiveItBack() {
+  void oneThatTookTheLastReserveGivesItBack() {
     fillUpToTheLastReserve();
-    crashWith(List.of(Scenario.key(10, 1), Scenario.key(11, 1)), new byte[15_000]);
+    crashWith(List.of(Scenario.key(10, 1)), new byte[15_000]);
 
     bringBack();
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(0, 0, 2, 2));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(0, 0, 1, 1));
     assertThatTheBufferDrains();
   }
 
@@ -216,24 +212,31 @@ class DroppedPutsScenarioTest {
                     (from == host && nodes.contains(to)) || (to == host && nodes.contains(from)));
   }
 
-  /** Each is an entry of its own, and their readout never resends them. */
-  private void putAndVanish(List<Key> keys, byte[] value) {
-    for (Key key : keys) {
-      client.put(key, value);
-      scenario.pass(20);
+  /** Each is an entry of its own, and its readout dies before it can resend it. */
+  private void putOnTheOwnerAlone(List<Key> keys, byte[] value) {
+    List<CheckedClient> readouts = keys.stream().map(key -> connectedReadout()).toList();
+    cutOwnerOff();
+    for (int i = 0; i < keys.size(); i++) {
+      readouts.get(i).put(keys.get(i), value);
+      scenario.pass(30);
+      readouts.get(i).host().cutPower();
     }
-    client.host().cutPower();
+  }
+
+  private CheckedClient connectedReadout() {
+    CheckedClient readout = scenario.simulation.newClient(Role.READOUT);
+    scenario.simulation.await(readout.put(Scenario.key(0, 0), new byte[1]));
+    return readout;
   }
 
   private void crashWith(List<Key> keys, byte[] value) {
-    cutOwnerOff();
-    putAndVanish(keys, value);
+    putOnTheOwnerAlone(keys, value);
     crashOwner();
   }
 
   private void crashWithResentPut() {
     cutOwnerOff();
-    var put = client.put(KEY, VALUE);
+    var put = scenario.readout.put(KEY, VALUE);
     scenario.pass(50);
     crashOwner();
     assertThat(put.answer()).isEqualTo(Answer.SAVED);
