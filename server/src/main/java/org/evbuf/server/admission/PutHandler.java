@@ -201,7 +201,7 @@ public final class PutHandler {
     long lastEvent = admitted.rows().event(admitted.rows().count() - 1);
     owner.replica.propose(
         Stamped.CODEC,
-        owner.timers.stamp(new Command.Put(run, admitted.table(), fingerprints)),
+        owner.stamp(new Command.Put(run, admitted.table(), fingerprints)),
         admitted.values(),
         outcome -> {
           if (outcome instanceof Reply.Answers applied) {

@@ -142,6 +142,10 @@ public sealed interface Command {
   @Tag(21)
   record Tick() implements Command {}
 
+  /** Comes before an owner's other commands, and replaces the group's outages. */
+  @Tag(24)
+  record Resume(Outages outages) implements Command {}
+
   /** A claim of one suspect by a filter that is {@link ProvenWorkers proven} for it. */
   @Tag(22)
   record ProvenClaim(Claim claim) implements Command {}

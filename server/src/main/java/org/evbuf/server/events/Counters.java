@@ -21,6 +21,8 @@ final class Counters extends Item {
    */
   int level = Release.FIRST_LEVEL;
 
+  Outages outages = Outages.NONE;
+
   /** See {@link Command.RequireMap}. */
   long leastMapVersion;
 
@@ -49,6 +51,7 @@ final class Counters extends Item {
         .writeLong(timeMs)
         .writeLong(leastMapVersion)
         .writeByte(level);
+    Outages.CODEC.write(out, outages);
   }
 
   void read(ItemKind kind, ByteBuf in) {
@@ -61,5 +64,6 @@ final class Counters extends Item {
     timeMs = withMap || kind == ItemKind.COUNTERS ? in.readLong() : 0;
     leastMapVersion = withMap ? in.readLong() : 0;
     level = withLevel ? in.readByte() : Release.FIRST_LEVEL;
+    outages = withLevel ? Outages.CODEC.read(in) : Outages.NONE;
   }
 }

@@ -215,6 +215,8 @@ public final class EventMachine implements StateMachine {
       index.rulings.apply(rule.slot(), rule.span());
     } else if (command instanceof Command.Doubt doubt) {
       index.rulings.doubts().apply(doubt.listing());
+    } else if (command instanceof Command.Resume resume) {
+      index.clockMs.onResumed(resume.outages());
     } else if (command instanceof Command.TagTokens tag) {
       index.snapshot.touch(index.counters);
       index.counters.issueTokensOf(tag.clusterId());
@@ -463,7 +465,11 @@ public final class EventMachine implements StateMachine {
     int level = index.counters.level;
     digest = 31 * digest + level;
     digest += index.counters.leastMapVersion + index.receipts.digest() + index.salvage.digest();
-    digest += index.rulings.digest() + index.blocks.digest() + index.fingerprintKey.value;
+    digest +=
+        index.counters.outages.hashCode()
+            + index.rulings.digest()
+            + index.blocks.digest()
+            + index.fingerprintKey.value;
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       int config = CONFIG.at(level).digest(run.config());

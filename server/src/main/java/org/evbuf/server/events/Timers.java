@@ -41,6 +41,7 @@ public final class Timers {
   private final Deadlines deadlines;
   private final RetryWindow retryWindow;
   private final long startMs;
+  private final Stamped resumption;
 
   /** When this owner last proposed anything but a tick. */
   private long busyMs;
@@ -66,6 +67,7 @@ public final class Timers {
     retryWindow = new RetryWindow(index, stepEvents);
     index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
+    resumption = resumptionOf(index);
     busyMs = startMs;
     roomyMs = startMs;
     deadlines = new Deadlines(index);
@@ -75,6 +77,26 @@ public final class Timers {
     }
     index.earliestDeadlineMs = startMs;
     index.active.inUse().forEach(run -> run.leftOutWait.onTakeOver(startMs));
+  }
+
+  /** Its stamp parts the events that have waited through the gap from all later ones. */
+  private static Stamped resumptionOf(EventIndex index) {
+    long oldestWaitingMs =
+        index.active.inUse().stream()
+            .flatMap(Run::waitingLists)
+            .flatMap(list -> Stream.ofNullable(list.first))
+            .mapToLong(event -> event.sinceMs)
+            .reduce(Long.MAX_VALUE, Math::min);
+    Outages.Gap gap = index.clockMs.gapUntilNow();
+    return Stamped.of(
+        gap.atMs() + 1,
+        new Command.Resume(
+            index.counters.outages.plus(gap, index.clockMs.localMs(), oldestWaitingMs)));
+  }
+
+  /** The entry that must come before any other that this owner stamps. */
+  public Stamped resumption() {
+    return resumption;
   }
 
   /** Call it whenever this owner takes calls and commits, with how long those wait at its node. */

@@ -98,6 +98,7 @@ public final class OwnerState {
   private long mapVersion;
   private int commandsUnderWay;
   private int timersUnderWay;
+  private boolean resumed;
   private boolean stepping;
   private boolean closedARun;
   private boolean awaitsOrders;
@@ -185,12 +186,21 @@ public final class OwnerState {
   /** See {@link GroupCommit#onProposed} for {@code patienceMs}. */
   public void propose(Command command, int patienceMs, Consumer<Reply> waiter) {
     replica.propose(
-        Stamped.CODEC, timers.stamp(command), Unpooled.EMPTY_BUFFER, patienceMs, counted(waiter));
+        Stamped.CODEC, stamp(command), Unpooled.EMPTY_BUFFER, patienceMs, counted(waiter));
   }
 
   /** As {@link #propose}, for a command that nobody waits for, and which so can share a round. */
   public void proposeGathered(Command command, Consumer<Reply> waiter) {
-    replica.proposeGathered(Stamped.CODEC, timers.stamp(command), counted(waiter));
+    replica.proposeGathered(Stamped.CODEC, stamp(command), counted(waiter));
+  }
+
+  /** The log entry for a command that is about to be proposed. */
+  public Stamped stamp(Command command) {
+    if (!resumed) {
+      resumed = true;
+      replica.propose(Stamped.CODEC, timers.resumption(), Unpooled.EMPTY_BUFFER, reply -> {});
+    }
+    return timers.stamp(command);
   }
 
   private Consumer<Reply> counted(Consumer<Reply> waiter) {
