@@ -48,25 +48,48 @@ public record Bench(
   }
 
   Report run(BenchListener listener, int clientProcesses) throws IOException, InterruptedException {
-    Plan plan = new Plan(workload.scaled(scale));
-    if (historyFolder != null) {
-      Files.createDirectories(historyFolder);
-    }
+    // One that can't be planned is refused before any node starts.
+    Workload scaled = new Plan(workload.scaled(scale)).workload();
     History history;
     Report.Local local;
-    try (ProcessCluster cluster =
-        new ProcessCluster(plan.workload(), dataFolder, historyFolder, listener::onNote)) {
-      listener.onNote(
-          "Starting " + workload.cluster().nodes() + " nodes for " + workload.name() + ".");
-      cluster.start();
-      try (LocalRun run = new LocalRun(plan, cluster, warmUp, listener)) {
-        history = run.play(clientProcesses);
-        local = new Report.Local(scale, null, List.of(), run.appliedFaults(), cluster.deaths());
-      }
+    try (ProcessCluster cluster = prepare(scaled, listener);
+        LocalRun run = start(scaled, cluster, warmUp, listener)) {
+      run.form(scaled.cluster());
+      history = run.play(scaled, clientProcesses);
+      local = new Report.Local(scale, null, List.of(), run.appliedFaults(), cluster.deaths());
     }
     if (historyFolder != null) {
       history.write(historyFolder);
     }
     return Reporter.of(history).with(local);
+  }
+
+  /**
+   * Finds the cluster's capacity, which also warms it up, and offers it these multiples of that.
+   */
+  Curve curve(List<Double> factors, BenchListener listener)
+      throws IOException, InterruptedException {
+    Workload scaled = workload.scaled(scale);
+    CurveRun.checkFits(scaled);
+    try (ProcessCluster cluster = prepare(scaled, listener);
+        LocalRun run = start(scaled, cluster, false, listener)) {
+      run.form(scaled.cluster());
+      return new CurveRun(scaled, run, listener).measure(factors);
+    }
+  }
+
+  private ProcessCluster prepare(Workload scaled, BenchListener listener) throws IOException {
+    if (historyFolder != null) {
+      Files.createDirectories(historyFolder);
+    }
+    return new ProcessCluster(scaled, dataFolder, historyFolder, listener::onNote);
+  }
+
+  private static LocalRun start(
+      Workload scaled, ProcessCluster cluster, boolean warmUp, BenchListener listener)
+      throws IOException, InterruptedException {
+    listener.onNote("Starting " + scaled.cluster().nodes() + " nodes for " + scaled.name() + ".");
+    cluster.start();
+    return new LocalRun(scaled, cluster, warmUp, listener);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -79,6 +80,20 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean findMax;
 
   @Option(
+      names = "--curve",
+      description =
+          "Find the cluster's capacity in a closed loop, and then offer it multiples of that.")
+  private boolean curve;
+
+  @Option(
+      names = "--factors",
+      paramLabel = "X",
+      split = ",",
+      defaultValue = "0.5,0.85,1,1.3,2",
+      description = "With --curve: the multiples (default: ${DEFAULT-VALUE}).")
+  private List<Double> factors;
+
+  @Option(
       names = "--data",
       paramLabel = "DIR",
       description =
@@ -142,7 +157,9 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       BenchCommand command = CommandLine.populateCommand(new BenchCommand(), arguments);
       if (command.workloadFile != null && Files.isRegularFile(command.workloadFile)) {
-        flags = LoadJvm.flags(WorkloadReader.read(command.workloadFile).scaled(command.scale));
+        double most = command.curve ? Collections.max(command.factors) : 1;
+        flags =
+            LoadJvm.flags(WorkloadReader.read(command.workloadFile).scaled(most * command.scale));
       }
     } catch (ParameterException | BenchException e) {
       // The command itself will say what is wrong.
@@ -160,10 +177,17 @@ public final class BenchCommand implements Callable<Integer> {
     require(scale > 0 && scale <= 1e6, "--scale must be above 0 and at most 1000000, not " + scale);
     require(
         clockErrorMs >= 0 && runOffset >= 0, "--clock-error-ms and --run-offset can't be negative");
+    require(!(curve && findMax), "--curve can't be used with --find-max");
+    require(
+        curve || !spec.commandLine().getParseResult().hasMatchedOption("--factors"),
+        "--factors needs --curve");
+    require(
+        factors.stream().allMatch(factor -> factor > 0 && factor <= 100),
+        "--factors must be above 0 and at most 100, not " + factors);
     List<String> otherMode =
         connect == null
             ? List.of("--share", "--start-at", "--clock-error-ms", "--run-offset")
-            : List.of("--find-max", "--data");
+            : List.of("--find-max", "--curve", "--data");
     for (String option : otherMode) {
       require(
           !spec.commandLine().getParseResult().hasMatchedOption(option),
@@ -186,7 +210,9 @@ public final class BenchCommand implements Callable<Integer> {
     BenchListener listener = BenchListener.printingTo(out);
     Path data = Objects.requireNonNullElse(dataFolder, Bench.of(workload).dataFolder());
     Bench bench = new Bench(workload, scale, data, historyFolder, !noWarmUp);
-    if (!findMax) {
+    if (curve) {
+      return output.deliver(bench.curve(factors, listener), out);
+    } else if (!findMax) {
       return output.deliver(bench.run(listener), out);
     }
     double ceiling =

@@ -28,16 +28,13 @@ import org.evbuf.bench.share.ShareBench;
 import org.evbuf.bench.share.ShareProcess;
 import org.evbuf.bench.share.SignalRuns;
 import org.evbuf.bench.workload.BenchException;
-import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
-import org.evbuf.client.ClientOptions;
 
 /** The clients' side of a {@link Bench}, once its nodes listen. */
 final class LocalRun implements AutoCloseable {
   private static final Duration FORMING = Duration.ofMinutes(3);
 
-  private final Workload workload;
   private final ProcessCluster cluster;
   private final boolean warmUp;
   private final BenchListener listener;
@@ -48,29 +45,31 @@ final class LocalRun implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("bench-usage", true));
   private final List<ShareProcess> others = new CopyOnWriteArrayList<>();
 
-  LocalRun(Plan plan, ProcessCluster cluster, boolean warmUp, BenchListener listener) {
-    this.workload = plan.workload();
+  LocalRun(Workload workload, ProcessCluster cluster, boolean warmUp, BenchListener listener)
+      throws IOException {
     this.cluster = cluster;
     this.warmUp = warmUp;
     this.listener = listener;
-    clients = new Clients(ClientOptions.of(cluster.addresses()));
+    clients = new Clients(Clients.optionsFor(cluster.addresses(), cluster.credentials()));
     watch = new ClusterWatch(clients.admin());
     faults = new FaultInjector(workload, cluster.victims(), watch, listener::onNote);
   }
 
-  /** Forms the cluster and runs the workload, with its clients spread over this many processes. */
-  History play(int shares) throws IOException, InterruptedException {
+  void form(Workload.Cluster wanted) throws InterruptedException {
     var unused = sampler.scheduleAtFixedRate(cluster::sampleUsage, 0, 1, TimeUnit.SECONDS);
     Pass.insist(
         "form the cluster",
-        () ->
-            watch.form(cluster.addresses().get(0), cluster.addresses().size(), workload.cluster()));
+        () -> watch.form(cluster.addresses().get(0), cluster.addresses().size(), wanted));
     if (!watch.awaitReady(FORMING)) {
       throw new BenchException("the cluster hasn't formed in " + FORMING.toSeconds() + " s");
     }
     listener.onCluster(String.join(",", cluster.addresses()));
     faults.beginStanding();
-    ShareRecord own = shares == 1 ? playAlone() : playFirstOf(shares);
+  }
+
+  /** Runs a workload on the formed cluster, with its clients spread over this many processes. */
+  History play(Workload workload, int shares) throws IOException, InterruptedException {
+    ShareRecord own = shares == 1 ? playAlone(workload) : playFirstOf(workload, shares);
     List<ShareRecord> records = new ArrayList<>();
     for (int share = 1; share < shares; share++) {
       others.get(share - 1).await();
@@ -89,12 +88,31 @@ final class LocalRun implements AutoCloseable {
     return faults.applied();
   }
 
-  private ShareRecord playAlone() throws InterruptedException {
-    Pass.Setting setting =
-        new Pass.Setting(
-            Share.WHOLE, clients, new SignalRuns(Instant.now().getEpochSecond()), () -> false);
+  /** Runs it as fast as its events are finished, and drains it. Nothing is checked. */
+  void playClosedLoop(Workload workload, BenchListener progress) throws InterruptedException {
+    try (Pass pass = new Pass(workload, alone(), progress)) {
+      pass.closeLoop();
+      playUnchecked(pass);
+      pass.awaitIdle();
+    }
+  }
+
+  private Pass.Setting alone() {
+    SignalRuns signals = new SignalRuns(Instant.now().getEpochSecond());
+    return new Pass.Setting(Share.WHOLE, clients, signals, () -> false);
+  }
+
+  private static void playUnchecked(Pass pass) throws InterruptedException {
+    pass.openRuns();
+    pass.connect();
+    pass.start(RunClock.startingAt(System.currentTimeMillis()));
+    pass.drain();
+  }
+
+  private ShareRecord playAlone(Workload workload) throws InterruptedException {
+    Pass.Setting setting = alone();
     if (warmUp) {
-      warmUp(setting);
+      warmUp(workload, setting);
     }
     try (Pass pass = new Pass(workload, setting, listener)) {
       pass.openRuns();
@@ -108,7 +126,7 @@ final class LocalRun implements AutoCloseable {
     }
   }
 
-  private void warmUp(Pass.Setting setting) throws InterruptedException {
+  private void warmUp(Workload workload, Pass.Setting setting) throws InterruptedException {
     double seconds = Math.min(Pass.WARM_UP_S, workload.seconds() / 4);
     listener.onNote(String.format(Locale.ROOT, "Warming up for %.1f s.", seconds));
     try (Pass pass =
@@ -116,14 +134,12 @@ final class LocalRun implements AutoCloseable {
             workload.warmUp(setting.signals().warmUp(), seconds),
             setting,
             new BenchListener() {})) {
-      pass.openRuns();
-      pass.connect();
-      pass.start(RunClock.startingAt(System.currentTimeMillis()));
-      pass.drain();
+      playUnchecked(pass);
     }
   }
 
-  private ShareRecord playFirstOf(int shares) throws IOException, InterruptedException {
+  private ShareRecord playFirstOf(Workload workload, int shares)
+      throws IOException, InterruptedException {
     listener.onNote(
         "The clients run in " + shares + " processes, to stay within the limit on open files.");
     SignalRuns signals = new SignalRuns(Instant.now().getEpochSecond());
@@ -135,7 +151,7 @@ final class LocalRun implements AutoCloseable {
                         workload,
                         new Share(share, shares),
                         cluster.addresses(),
-                        "",
+                        cluster.credentials(),
                         signals,
                         warmUp,
                         cluster.folder().toString()))

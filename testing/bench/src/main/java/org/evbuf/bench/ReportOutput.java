@@ -67,6 +67,17 @@ final class ReportOutput {
     return report.ok() ? 0 : 1;
   }
 
+  /** Likewise. Only a violation fails a curve, which is meant to overload. */
+  int deliver(Curve curve, PrintWriter out) throws IOException {
+    curve.violations().forEach(sentence -> out.println("VIOLATION " + sentence));
+    curve.curve().forEach(point -> out.println(point.line(curve.capacityPerS())));
+    out.flush();
+    if (file != null) {
+      Report.writeJson(file, curve);
+    }
+    return curve.violations().isEmpty() ? 0 : 1;
+  }
+
   static List<String> lines(Report report) {
     Failovers failovers = report.delays().failovers();
     List<String> lines = new ArrayList<>();

@@ -1,6 +1,7 @@
 package org.evbuf.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -119,6 +120,32 @@ class BenchCommandTest {
         .containsPattern("kill hits node (0 \\S+ node 3|1 \\S+ node 4|2 \\S+ node 5) \\S+\\.\\n");
   }
 
+  @Test
+  void aCurveOffersMultiplesOfTheCapacityToOneCluster() throws IOException {
+    Path workload =
+        Files.writeString(
+            folder.resolve("curve.json"),
+            """
+      {"name": "curve", "seconds": 3, "cluster": {"nodes": 1, "capacity_mb": 64, "tls": true},
+       "runs": [{"rate_hz": 20000, "subdetectors": 2, "readouts": 2, "size": {"mean": 10}}],
+       "workers": {"count": 1, "slots": 1, "think_ms": {"mean": 5}}}
+      """);
+
+    int status =
+        bench(
+            workload, "--curve", "--factors", "0.2,0.4", "--report", folder.resolve("report.json"));
+
+    assertThat(status).as(output.toString()).isZero();
+    double capacity = report().get("capacity_per_s").asDouble();
+    // A probe has ten slots, and each thinks for 5 ms.
+    assertThat(capacity).isPositive().isLessThan(2200);
+    JsonNode curve = report().get("curve");
+    assertThat(curve.findValuesAsText("factor")).containsExactly("0.2", "0.4");
+    assertThat(curve.get(1).get("offered_per_s").asDouble()).isCloseTo(0.4 * capacity, within(1.0));
+    assertThat(curve.get(1).get("whole_per_s").asDouble()).isPositive();
+    assertThat(curve.get(1).has("unknown_puts")).isTrue();
+  }
+
   /** The command as a process, whose heap can be chosen. */
   static final class Program {
     public static void main(String[] arguments) {
@@ -233,6 +260,8 @@ class BenchCommandTest {
           """
       --scale 0                           | --scale must be above 0
       --scale 1000000                     | the nodes need
+      --curve                             | without faults
+      --factors 2                         | --factors needs --curve
       --share 0/2                         | --share needs --connect
       --connect 127.0.0.1:1 --find-max    | --find-max can't be used with --connect
       --connect 127.0.0.1:1 --share 2/2   | I from 0 to N-1, not 2/2

@@ -56,6 +56,18 @@ record Cores(List<Integer> numbers) {
         .toList();
   }
 
+  /** So many for the nodes, and the rest for the load. */
+  List<Cores> split(int ofNodes) {
+    if (ofNodes >= numbers.size()) {
+      throw new BenchException(
+          "cluster.cores must leave the load one of the %d cores, and is %d"
+              .formatted(numbers.size(), ofNodes));
+    }
+    return List.of(
+        new Cores(numbers.subList(0, ofNodes)),
+        new Cores(numbers.subList(ofNodes, numbers.size())));
+  }
+
   /** Holds this process to them, with all that it starts from now on. */
   void confineThisProcess() throws IOException {
     String self = Long.toString(ProcessHandle.current().pid());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.Workload.Fault;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.JvmFlags;
@@ -37,6 +38,11 @@ public record NodeSetup(
 
   static long capacityBytes(Workload workload) {
     return Math.max(StoreSizes.MIN_CAPACITY_BYTES, workload.cluster().capacityMb() << 20);
+  }
+
+  /** Where the credentials of a cluster on one host are, if it has TLS. */
+  static Path credentialsIn(Path dataFolder) {
+    return dataFolder.resolve("credentials");
   }
 
   Path folderOf(int number) {
@@ -78,10 +84,20 @@ public record NodeSetup(
           .merge("EVBUF_JAVA_OPTS", extraFlags, (given, more) -> given + " " + more);
       return builder;
     }
-    boolean tls = own != null && Credentials.tlsIn(own.credentials);
+    String credentials = "";
+    if (own != null) {
+      credentials = own.credentials.toString();
+    } else if (cluster.tls()) {
+      credentials = Credentials.fileOf(credentialsIn(dataFolder), Role.NODE).toString();
+    }
+    boolean tls = !credentials.isEmpty() && Credentials.tlsIn(Path.of(credentials));
     List<String> flags = new ArrayList<>(JvmFlags.of(capacityBytes(workload), nodes, tls));
+    if (own == null && cluster.cores() > 0 && cluster.cores() < nodes) {
+      // The flags above go by all of the host's cores. On so few, the optimising compilers would
+      // still be at work after minutes of load.
+      flags.addAll(List.of("-Devbuf.warmup.seconds=0", "-XX:TieredStopAtLevel=1"));
+    }
     flags.addAll(Jvm.words(extraFlags));
-    String credentials = own == null ? "" : own.credentials.toString();
     List<String> arguments =
         new ArrayList<>(List.of(folder, capacity, listen, address, seedList, credentials, zone));
     wiringOf(number).forEach(kind -> arguments.add(kind.name()));

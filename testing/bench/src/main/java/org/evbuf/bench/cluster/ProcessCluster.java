@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Workload;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,9 @@ public final class ProcessCluster implements AutoCloseable {
 
     folder = Files.createTempDirectory(parent.toAbsolutePath(), "evbuf-bench-");
     this.workload = workload;
+    if (workload.cluster().tls()) {
+      Credentials.generate(NodeSetup.credentialsIn(folder), true, List.of());
+    }
     NodeSetup setup =
         new NodeSetup(
             workload,
@@ -81,7 +86,7 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Starts all nodes at once, and returns when they listen. */
   public void start() throws IOException, InterruptedException {
-    setVictimsApart();
+    setApart();
     for (NodeProcess node : nodes) {
       node.start();
     }
@@ -93,9 +98,16 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   /** A thief takes from all that runs on a core, so its victims get cores of their own. */
-  private void setVictimsApart() throws IOException {
+  private void setApart() throws IOException {
     List<Integer> victims = Targets.ofTheft(workload);
-    if (!victims.isEmpty()) {
+    if (workload.cluster().cores() > 0) {
+      if (!victims.isEmpty()) {
+        throw new BenchException("cluster.cores can't be used with the fault steal");
+      }
+      List<Cores> parts = cores.split(workload.cluster().cores());
+      nodes.forEach(node -> node.confineTo(parts.get(0)));
+      parts.get(1).confineThisProcess();
+    } else if (!victims.isEmpty()) {
       List<Cores> parts = cores.setApart(victims.size(), nodes.size());
       for (int i = 0; i < victims.size(); i++) {
         nodes.get(victims.get(i)).confineTo(parts.get(i));
@@ -107,6 +119,13 @@ public final class ProcessCluster implements AutoCloseable {
   /** The addresses of all nodes, so that a client finds one whichever are down. */
   public List<String> addresses() {
     return nodes.stream().map(NodeProcess::address).toList();
+  }
+
+  /** The operator's file, or empty without TLS. */
+  public String credentials() {
+    return workload.cluster().tls()
+        ? Credentials.fileOf(NodeSetup.credentialsIn(folder), Role.OPERATOR).toString()
+        : "";
   }
 
   /** A place for files that should go when the cluster does. */
@@ -138,11 +157,11 @@ public final class ProcessCluster implements AutoCloseable {
     remove();
     Runtime.getRuntime().removeShutdownHook(onShutdown);
     try {
-      if (!Targets.ofTheft(workload).isEmpty()) {
+      if (workload.cluster().cores() > 0 || !Targets.ofTheft(workload).isEmpty()) {
         cores.confineThisProcess();
       }
     } catch (IOException e) {
-      throw new BenchException("can't take the victims' cores back: " + e.getMessage(), e);
+      throw new BenchException("can't take the nodes' cores back: " + e.getMessage(), e);
     }
   }
 

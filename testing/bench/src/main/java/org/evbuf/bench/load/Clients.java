@@ -1,12 +1,16 @@
 package org.evbuf.bench.load;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClientThreads;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.net.Credentials;
 
 /** One share's clients. They outlive the warm-up, so the run starts on open connections. */
 public final class Clients implements AutoCloseable {
@@ -29,6 +33,15 @@ public final class Clients implements AutoCloseable {
   public Clients(ClientOptions options) {
     this.options = options.withDeadline(DEADLINE);
     operator = EvbufClient.connect(this.options);
+  }
+
+  /** The credentials are the operator's file, or empty. */
+  public static ClientOptions optionsFor(List<String> addresses, String credentials)
+      throws IOException {
+    ClientOptions options = ClientOptions.of(addresses);
+    return credentials.isEmpty()
+        ? options
+        : options.withCredentials(Credentials.load(Path.of(credentials)));
   }
 
   public Admin admin() {

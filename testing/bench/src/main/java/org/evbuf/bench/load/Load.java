@@ -76,6 +76,11 @@ public final class Load implements AutoCloseable {
         readouts.stream().map(Readout::prepare).toArray(CompletableFuture<?>[]::new));
   }
 
+  /** See {@link ClosedLoop}. */
+  public void closeLoop() {
+    context.closedLoop = new ClosedLoop(context.plan.runs().get(0), context.tally);
+  }
+
   /** Sets everything going by this clock, and returns. */
   public void start(RunClock clock) {
     context.start(clock);

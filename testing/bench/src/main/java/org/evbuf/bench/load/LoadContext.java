@@ -33,6 +33,9 @@ final class LoadContext implements AutoCloseable {
   final LogNormal thinking;
   final HeapLimit heap = new HeapLimit();
 
+  /** Null in an open loop. It is set before the start. */
+  @Nullable ClosedLoop closedLoop;
+
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(
           1, new DefaultThreadFactory("bench-timer", true), new ThreadPoolExecutor.DiscardPolicy());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
 
 /** A thread that sends some readouts' fragments when they fall due, whatever became of the last. */
@@ -59,6 +60,26 @@ final class Pacer implements Runnable {
 
   @Override
   public void run() {
+    ClosedLoop loop = context.closedLoop;
+    if (loop == null) {
+      runOpenLoop();
+    } else {
+      runClosedLoop(loop);
+    }
+  }
+
+  private void runClosedLoop(ClosedLoop loop) {
+    long endUs = Trigger.micros(context.plan.workload().seconds());
+    while (!Thread.currentThread().isInterrupted() && context.nowUs() < endUs) {
+      context.heap.check();
+      long untilUs = Math.min(context.nowUs(), loop.openUntilUs(context.nowUs()));
+      readouts.forEach(readout -> readout.sendDue(untilUs));
+      LockSupport.parkNanos(1000 * LEAST_SLEEP_US);
+    }
+    readouts.forEach(Readout::stop);
+  }
+
+  private void runOpenLoop() {
     LagLimit limit = new LagLimit(context.plan.workload().readoutMemoryMs());
     long nextUs = 0;
     while (!Thread.currentThread().isInterrupted() && nextUs != Long.MAX_VALUE) {

@@ -51,11 +51,16 @@ final class Readout {
     while (nextDueUs <= nowUs) {
       int index = plan.indexAt(readout, ordinal++);
       if (plan.missingSubdetector(index) != subdetector) {
-        put(index, nextDueUs);
+        put(index, context.closedLoop == null ? nextDueUs : context.nowUs());
       }
       lookAhead();
     }
     return nextDueUs;
+  }
+
+  /** Leaves out the fragments that it has yet to send. */
+  void stop() {
+    nextIndex = plan.events();
   }
 
   boolean sentAll() {

@@ -41,7 +41,9 @@ final class WaitLog {
     return part;
   }
 
-  void add(int second, long waitUs) {
+  /** The last second takes all later ones. */
+  void add(int anySecond, long waitUs) {
+    int second = Math.min(anySecond, seconds - 1);
     long boundedUs = Math.min(waitUs, Waits.LONGEST_US);
     Part part = own.get();
     synchronized (part) {

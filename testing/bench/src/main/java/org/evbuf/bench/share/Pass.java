@@ -148,6 +148,11 @@ public final class Pass implements AutoCloseable {
     return failure.answer() == Answer.INVALID || failure.answer() == Answer.DENIED;
   }
 
+  /** Before the start: lets the one run's events happen only as earlier ones are finished. */
+  public void closeLoop() {
+    load.closeLoop();
+  }
+
   /** Returns when this clock reaches 0, with the load going. */
   public void start(RunClock started) throws InterruptedException {
     clock = started;

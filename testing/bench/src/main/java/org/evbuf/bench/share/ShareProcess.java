@@ -23,8 +23,6 @@ import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.LoadLimitException;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
-import org.evbuf.client.ClientOptions;
-import org.evbuf.protocol.net.Credentials;
 
 /**
  * A share of the load in a process of its own. It speaks lines of JSON: it reads its {@link Job},
@@ -58,11 +56,8 @@ public final class ShareProcess implements AutoCloseable {
       boolean warmUp,
       String folder) {
     public ShareBench bench() throws IOException {
-      ClientOptions cluster = ClientOptions.of(addresses);
-      if (!credentials.isEmpty()) {
-        cluster = cluster.withCredentials(Credentials.load(Path.of(credentials)));
-      }
-      return new ShareBench(workload, share, cluster, null, 0, warmUp);
+      return new ShareBench(
+          workload, share, Clients.optionsFor(addresses, credentials), null, 0, warmUp);
     }
 
     public Path file() {

@@ -25,9 +25,17 @@ public record Workload(
    * The nodes are dealt to the servers in turn, so that the first few, the seeds, are apart.
    *
    * @param replicas null for the usual number
+   * @param cores how many of a host's all its nodes share, apart from the load; 0 to share all with
+   *     it
+   * @param tls on one host; separate machines go by their credentials
    */
   public record Cluster(
-      int nodes, int nodesPerServer, long capacityMb, @Nullable Integer replicas) {
+      int nodes,
+      int nodesPerServer,
+      long capacityMb,
+      @Nullable Integer replicas,
+      int cores,
+      boolean tls) {
     public Cluster {
       if (replicas != null && replicas > nodes) {
         throw new BenchException(
@@ -42,7 +50,7 @@ public record Workload(
     }
 
     public Cluster with(int otherNodes, long otherCapacityMb) {
-      return new Cluster(otherNodes, nodesPerServer, otherCapacityMb, replicas);
+      return new Cluster(otherNodes, nodesPerServer, otherCapacityMb, replicas, cores, tls);
     }
 
     /** How many each group has, if so many nodes form the cluster. */
@@ -235,14 +243,24 @@ public record Workload(
    * code that is not compiled yet can't take more.
    */
   public Workload warmUp(long runNumber, double warmUpS) {
+    return brief(
+        runNumber, warmUpS, 0.75 * runs.get(0).rateHz, new Burst(warmUpS, warmUpS / 3, 0.4));
+  }
+
+  /** Likewise, but at the first run's mean rate throughout, and under its number. */
+  public Workload probe(double probeS) {
+    return brief(runs.get(0).run, probeS, runs.get(0).rateHz, new Burst(probeS, 0, 1));
+  }
+
+  private Workload brief(long runNumber, double briefS, double rateHz, Burst burst) {
     Run like = runs.get(0);
     Run run =
         new Run(
             runNumber,
             0,
-            warmUpS,
-            0.75 * like.rateHz,
-            new Burst(warmUpS, warmUpS / 3, 0.4),
+            briefS,
+            rateHz,
+            burst,
             like.bunch,
             new Numbering(0, 1, 0, 0, 0),
             1,
@@ -269,7 +287,7 @@ public record Workload(
     return new Workload(
         name,
         seed,
-        warmUpS,
+        briefS,
         cluster,
         List.of(run),
         readoutMemoryMs,

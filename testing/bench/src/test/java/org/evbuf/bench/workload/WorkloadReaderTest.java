@@ -16,6 +16,7 @@ class WorkloadReaderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "curve-9",
         "deep",
         "faults",
         "full",
