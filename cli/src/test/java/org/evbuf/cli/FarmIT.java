@@ -26,7 +26,8 @@ class FarmIT {
   private static final String WORKLOAD =
       """
       // As an editor may save it.
-      {"name": "farm", "seconds": %d, "cluster": {"nodes": %d, "capacity_mb": 128},
+      {"name": "farm", "seconds": %d, "readout_memory_ms": 5000,
+       "cluster": {"nodes": %d, "capacity_mb": 128},
        "runs": [{"rate_hz": 50, "subdetectors": 2, "readouts": 4}], "workers": {"count": 2, "slots": 8},
        "faults": [%s]}
       """;
@@ -109,6 +110,28 @@ class FarmIT {
     String evbuf = Shell.installation().resolve("bin/evbuf").toString();
     assertThat(shell.run(FARM, "report", "out", "--evbuf", evbuf).out())
         .contains("The drain was cut short", "ok=false", "violations=0");
+  }
+
+  @Test
+  void stepsRiseOnOneClusterUntilOneFails() throws Exception {
+    String fault =
+        """
+        {"at_s": 2, "do": "kill"}""";
+
+    // The second step's kill leaves one of three nodes.
+    Shell.Result coordinator =
+        start(5, 3, 1, fault, "--scale", "0.1,0.2,0.4", "--drain-s", "20", "--no-check")
+            .get(3)
+            .finish();
+
+    JsonNode steps = new ObjectMapper().readTree(folder.resolve("out/3/steps.json").toFile());
+    assertThat(steps.get("trials").findValuesAsText("lossless"))
+        .as(coordinator.out())
+        .containsExactly("true", "false");
+    assertThat(steps.get("lossless_rate").asDouble()).isEqualTo(5);
+    assertThat(folder.resolve("out/3/step-0/report.json")).exists();
+    assertThat(folder.resolve("out/3/step-1/time.json")).exists();
+    coordinator.ok();
   }
 
   @Test

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import org.evbuf.bench.load.Sockets;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.report.Report;
@@ -36,7 +35,7 @@ final class CurveRun {
     this.workload = workload;
     this.run = run;
     this.listener = listener;
-    meanRateHz = new Plan(workload).events() / workload.seconds();
+    meanRateHz = new Plan(workload).eventsPerS();
   }
 
   /** Call it before the nodes are started. */
@@ -112,11 +111,6 @@ final class CurveRun {
 
   /** The workload at this scale, for the same nodes and under run numbers that they haven't had. */
   private Workload next(double scale) {
-    LongSummaryStatistics numbers =
-        workload.runs().stream().mapToLong(Workload.Run::run).summaryStatistics();
-    return workload
-        .scaled(scale)
-        .withCluster(workload.cluster())
-        .withRunOffset(passes++ * (numbers.getMax() - numbers.getMin() + 1));
+    return workload.scaled(scale).withCluster(workload.cluster()).again(passes++);
   }
 }

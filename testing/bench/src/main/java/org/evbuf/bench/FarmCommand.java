@@ -6,6 +6,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -14,14 +16,7 @@ import org.evbuf.bench.farm.Coordinator;
 import org.evbuf.bench.farm.Farm;
 import org.evbuf.bench.farm.OutFolder;
 import org.evbuf.bench.load.Clients;
-import org.evbuf.bench.record.History;
-import org.evbuf.bench.record.Measurements;
-import org.evbuf.bench.report.MachineLoads;
-import org.evbuf.bench.report.Report;
-import org.evbuf.bench.report.Reporter;
 import org.evbuf.bench.share.BenchListener;
-import org.evbuf.bench.time.TimeReport;
-import org.evbuf.bench.time.TimeTable;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.WorkloadReader;
@@ -102,8 +97,11 @@ final class FarmCommand implements Callable<Integer> {
   @Option(
       names = "--scale",
       paramLabel = "X",
-      description = "As for `bench`, but it never lessens the capacity.")
-  private double scale = 1;
+      split = ",",
+      defaultValue = "1",
+      description =
+          "As for `bench`, but it never lessens the capacity. Several are run in turn on the same nodes, until one is not ok.")
+  private List<Double> scales;
 
   @Option(
       names = "--seed",
@@ -157,7 +155,7 @@ final class FarmCommand implements Callable<Integer> {
   private Farm farm() {
     Workload read = WorkloadReader.read(workloadFile);
     int count = Objects.requireNonNullElse(nodes, read.cluster().nodes());
-    if (!(scale > 0) || count < 1 || waitS < 1) {
+    if (!scales.stream().allMatch(scale -> scale > 0) || count < 1 || waitS < 1) {
       throw new BenchException("--scale, --nodes and --wait-s must be above 0");
     }
     if (drainS != null && drainS < LEAST_DRAIN_S) {
@@ -166,14 +164,19 @@ final class FarmCommand implements Callable<Integer> {
               + LEAST_DRAIN_S
               + ", for the last puts to get their answers");
     }
-    long capacityMb = Math.round(read.cluster().capacityMb() * Math.max(1, scale));
-    Workload workload =
-        read.withSeed(Objects.requireNonNullElse(seed, read.seed()))
-            .scaled(scale)
-            .withCluster(read.cluster().with(count, capacityMb));
+    long capacityMb =
+        Math.round(read.cluster().capacityMb() * Math.max(1, Collections.max(scales)));
+    List<Workload> steps = new ArrayList<>();
+    for (double scale : scales) {
+      steps.add(
+          read.withSeed(Objects.requireNonNullElse(seed, read.seed()))
+              .scaled(scale)
+              .withCluster(read.cluster().with(count, capacityMb))
+              .again(steps.size()));
+    }
     Path launcher = Path.of(System.getProperty("evbuf.launcher"));
     return new Farm(
-        workload,
+        steps,
         hosts,
         seeds,
         launcher,
@@ -198,44 +201,14 @@ final class FarmCommand implements Callable<Integer> {
       try {
         Coordinator coordinator = new Coordinator(farm, both);
         new DefaultThreadFactory("farm-agent", true).newThread(() -> runBeside(agent, log)).start();
-        return conclude(coordinator.run(), both);
+        FarmVerdict verdict = new FarmVerdict(scales, out, !noCheck, everyS, both);
+        coordinator.run(verdict);
+        return verdict.status();
       } catch (BenchException e) {
         log.println("FAILED " + e.getMessage());
         throw e;
       }
     }
-  }
-
-  /** The figures come first, since they take seconds, and the rest may take minutes. */
-  private int conclude(Coordinator.Result result, BenchListener listener) throws IOException {
-    Measurements run = result.run();
-    try {
-      TimeReport time = TimeReport.of(run);
-      time.write(out.resolve(OutFolder.TIME));
-      TimeTable.lines(time).forEach(listener::onNote);
-    } finally {
-      if (result.lostShares() == null) {
-        new History(run.shares(), run.nodeUsage()).write(out);
-      } else {
-        History.write(out, run.shares(), run.nodeUsage());
-      }
-    }
-    listener.onNote("");
-    if (result.lostShares() != null) {
-      throw new BenchException("the records can't be checked, as " + result.lostShares());
-    }
-    History history = new History(run.shares(), run.nodeUsage());
-    MachineLoads.lines(history, everyS).forEach(listener::onNote);
-    if (noCheck) {
-      listener.onNote("The records are in " + out + ", and have not been checked.");
-      return 0;
-    }
-    Report report =
-        Reporter.of(history)
-            .with(new Report.Local(scale, null, List.of(), result.faults(), result.nodeDeaths()));
-    report.write(out.resolve(OutFolder.REPORT));
-    ReportOutput.lines(report).forEach(listener::onNote);
-    return report.ok() ? 0 : 1;
   }
 
   /** The coordinator learns of its own agent's failure as of any other's. */

@@ -73,9 +73,10 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  /** Returns at once. */
+  /** Returns at once. It may be started again once it is done, and the dead then stay dead. */
   public void start(RunClock started) {
     clock = started;
+    hits.keySet().removeIf(number -> !workload.faults().get(number).standing());
     IntStream.range(0, workload.faults().size())
         .filter(number -> !workload.faults().get(number).standing())
         .forEach(number -> running.add(threads.submit(() -> inject(number))));

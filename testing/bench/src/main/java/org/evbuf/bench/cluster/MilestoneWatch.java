@@ -21,6 +21,7 @@ final class MilestoneWatch {
   /** The run's clock isn't known yet while the cluster forms. */
   private final long beganNanos = System.nanoTime();
 
+  private final Map<String, Long> heardNanos = new HashMap<>();
   private final Set<String> formed = new HashSet<>();
   private final Map<Integer, List<String>> voters = new HashMap<>();
   private final Map<String, List<Change<Holding>>> holdings = new HashMap<>();
@@ -39,6 +40,7 @@ final class MilestoneWatch {
         .reports()
         .forEach(
             (address, report) -> {
+              heardNanos.put(address, survey.nanos());
               if (survey.map().groups().size() > 1 && isReady(report, lacking)) {
                 formed.add(address);
               }
@@ -60,7 +62,14 @@ final class MilestoneWatch {
     return report.gauges().oldestReadyMs() >= BACKLOG_MS ? Holding.BACKLOG : Holding.EVENTS;
   }
 
+  /** Without the nodes that have been silent since before the start, such as in an earlier run. */
   Milestones by(RunClock clock) {
+    heardNanos.forEach(
+        (address, nanos) -> {
+          if (clock.timeUs(nanos) < 0) {
+            holdings.remove(address);
+          }
+        });
     int beganMs = (int) (clock.timeUs(beganNanos) / 1000);
     return new Milestones(shifted(holdings, beganMs), shifted(copies, beganMs));
   }

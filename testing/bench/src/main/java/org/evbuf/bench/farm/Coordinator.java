@@ -31,6 +31,7 @@ import org.evbuf.bench.share.SignalRuns;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,21 @@ public final class Coordinator {
       List<String> faults,
       List<String> nodeDeaths) {}
 
+  /** Takes each step's result, while the nodes are still up. */
+  public interface Judge {
+    /** Whether the next step is to be played. */
+    boolean passes(int step, Result result) throws IOException;
+  }
+
+  /** The formed cluster, and the machines that load it. */
+  private record Stage(
+      List<Machine> loads,
+      List<Integer> speeds,
+      List<Integer> living,
+      Admin admin,
+      ClusterWatch watch,
+      FaultInjector faults) {}
+
   /** Listens for agents. The same thread must {@link #run} it. */
   public Coordinator(Farm farm, BenchListener listener) throws IOException {
     this.farm = farm;
@@ -84,12 +100,11 @@ public final class Coordinator {
    *
    * @throws BenchException if the run couldn't be played to its end
    */
-  public Result run() throws IOException {
+  public void run(Judge judge) throws IOException {
     try (roster) {
       try {
-        Result result = play();
-        finish(Objects.requireNonNullElse(result.lostShares(), ""));
-        return result;
+        play(judge);
+        finish("");
       } catch (IOException | InterruptedException | RuntimeException e) {
         throw new BenchException(
             finish(e instanceof BenchException ? String.valueOf(e.getMessage()) : e.toString()), e);
@@ -121,15 +136,15 @@ public final class Coordinator {
     roster.stop(reason);
   }
 
-  private Result play() throws IOException, InterruptedException {
+  private void play(Judge judge) throws IOException, InterruptedException {
     List<Machine> loads = gather();
     List<CompletableFuture<Signal.Done>> tests =
         callAll(loads, load -> new Signal.Test(loads.size() == 1), Signal.Done.class);
-    Plan plan = new Plan(farm.workload());
+    List<Plan> plans = farm.steps().stream().map(Plan::new).toList();
     List<Integer> living = check(loads, tests);
     List<Integer> speeds =
         Preflight.speeds(awaitAll(tests).stream().map(Signal.Done::value).toList(), living.size());
-    step(
+    note(
         "Every machine of the load reaches every node. Their shares are %d to %d%% of a usual one."
             .formatted(Collections.min(speeds), Collections.max(speeds)));
     String seed =
@@ -140,7 +155,6 @@ public final class Coordinator {
     try (EvbufClient client = EvbufClient.connect(farm.operator());
         ClusterWatch watch = new ClusterWatch(client.admin());
         FaultInjector faults = new FaultInjector(farm.workload(), nodes, watch, this::onFault)) {
-      Admin admin = client.admin();
       forming = true;
       Pass.insist(
           "form the cluster", () -> watch.form(seed, living.size(), farm.workload().cluster()));
@@ -148,45 +162,56 @@ public final class Coordinator {
         throw new BenchException("the cluster isn't ready after " + FORMING.toSeconds() + " s");
       }
       forming = false;
-      step("The cluster is formed and warm.");
+      note("The cluster is formed and warm.");
       faults.beginStanding();
-      Pass.openRuns(plan, admin);
-      ClockGauge gauge = new ClockGauge(admin, Pass.insist("fetch the map", admin::map));
-      connect(loads, speeds, living);
-      Instant start = Instant.ofEpochSecond(ShareBench.soonestEpochS(farm.warmUp()));
-      Playing shares = new Playing(farm, loads, listener);
-      playing = shares;
-      shares.startAt(start.getEpochSecond());
-      step("All readouts are connected. The run starts at " + start + ".");
-      RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
-      faults.start(clock);
-      clock.sleepUntil(-Pass.LEAD_MS * 1000);
-      begun = true;
-      watch.countFrom(clock);
-      List<ShareRecord> records = shares.awaitRecords(clock);
-      if (records.isEmpty()) {
-        throw new BenchException(String.valueOf(shares.failure()));
+      Stage stage = new Stage(loads, speeds, living, client.admin(), watch, faults);
+      for (int step = 0; step < plans.size(); step++) {
+        if (!judge.passes(step, playStep(stage, step, plans.get(step)))) {
+          return;
+        }
       }
-      ClusterFigures cluster;
-      if (shares.failure() == null
-          && records.stream().allMatch(each -> each.ending() == ShareRecord.Ending.BY_ITSELF)) {
-        faults.await();
-        cluster = watch.settle(clock, farm.workload().faults(), faults.hits());
-      } else {
-        cluster = watch.sumUp(clock, farm.workload().faults(), faults.hits(), Duration.ZERO);
-      }
-      records.set(0, records.get(0).with(cluster));
-      List<UsageLog> usage =
-          awaitAll(nodes.stream().map(RemoteNode::usage).toList()).stream()
-              .flatMap(List::stream)
-              .toList();
-      step("The run is over.");
-      return new Result(
-          new Measurements(records, usage, cluster),
-          shares.failure(),
-          List.copyOf(faultNotes),
-          List.copyOf(deaths));
     }
+  }
+
+  private Result playStep(Stage stage, int step, Plan plan) throws InterruptedException {
+    begun = false;
+    Pass.openRuns(plan, stage.admin);
+    ClockGauge gauge = new ClockGauge(stage.admin, Pass.insist("fetch the map", stage.admin::map));
+    connect(stage, step);
+    Instant start = Instant.ofEpochSecond(ShareBench.soonestEpochS(farm.warmUp()));
+    Playing shares = new Playing(farm, stage.loads, listener);
+    playing = shares;
+    shares.startAt(start.getEpochSecond());
+    note("All readouts are connected. The run starts at " + start + ".");
+    RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
+    stage.faults.start(clock);
+    clock.sleepUntil(-Pass.LEAD_MS * 1000);
+    begun = true;
+    stage.watch.countFrom(clock);
+    List<ShareRecord> records = shares.awaitRecords(clock);
+    if (records.isEmpty()) {
+      throw new BenchException(String.valueOf(shares.failure()));
+    }
+    List<Workload.Fault> faults = plan.workload().faults();
+    ClusterFigures cluster;
+    if (shares.failure() == null
+        && records.stream().allMatch(each -> each.ending() == ShareRecord.Ending.BY_ITSELF)) {
+      stage.faults.await();
+      cluster = stage.watch.settle(clock, faults, stage.faults.hits());
+    } else {
+      cluster = stage.watch.sumUp(clock, faults, stage.faults.hits(), Duration.ZERO);
+    }
+    records.set(0, records.get(0).with(cluster));
+    List<UsageLog> usage =
+        awaitAll(nodes.stream().map(RemoteNode::usage).toList()).stream()
+            .flatMap(List::stream)
+            .toList();
+    note("The run is over.");
+    return new Result(
+        new Measurements(records, usage, cluster),
+        shares.failure(),
+        List.copyOf(faultNotes),
+        List.copyOf(deaths));
   }
 
   /** Returns the load's machines. A node starts as soon as its agent has come. */
@@ -199,7 +224,7 @@ public final class Coordinator {
             .mapToObj(farm::nameOf)
             .toList();
     Preflight.checkEnough(absent, farm.hosts().size() - farm.nodes());
-    step(joined.size() + " of " + farm.hosts().size() + " machines have joined.");
+    note(joined.size() + " of " + farm.hosts().size() + " machines have joined.");
     absent.forEach(name -> listener.onNote("The run goes on without " + name + "."));
     return loads;
   }
@@ -213,8 +238,8 @@ public final class Coordinator {
         faulty.put(node, farm.nameOf(node) + " didn't join or start");
       }
     }
-    Preflight.deadNode(faulty, nodes.size());
-    step("The nodes listen.");
+    Preflight.checkNodes(faulty, nodes.size());
+    note("The nodes listen.");
     for (Future<?> test : tests) {
       Machine.await(test);
     }
@@ -231,13 +256,13 @@ public final class Coordinator {
         (node, names) ->
             faulty.put(
                 node, farm.nameOf(node) + " can't be reached from " + Preflight.some(names, ", ")));
-    Preflight.deadNode(faulty, nodes.size())
-        .ifPresent(
-            node -> {
-              String reason = faulty.get(node) + ", so it counts as dead";
-              onFault("Before the start, " + reason + ".");
-              nodes.get(node).dismiss(reason);
-            });
+    Preflight.checkNodes(faulty, nodes.size());
+    faulty.forEach(
+        (node, fault) -> {
+          String reason = fault + ", so it counts as dead";
+          onFault("Before the start, " + reason + ".");
+          nodes.get(node).dismiss(reason);
+        });
     return without(faulty.keySet());
   }
 
@@ -245,8 +270,8 @@ public final class Coordinator {
     return IntStream.range(0, nodes.size()).boxed().filter(node -> !faulty.contains(node)).toList();
   }
 
-  private void connect(List<Machine> loads, List<Integer> speeds, List<Integer> living)
-      throws InterruptedException {
+  private void connect(Stage stage, int step) throws InterruptedException {
+    List<Machine> loads = stage.loads;
     SignalRuns runs = new SignalRuns(Instant.now().getEpochSecond());
     awaitAll(
         callAll(
@@ -255,10 +280,11 @@ public final class Coordinator {
               int share = loads.indexOf(load);
               // Shares begin at different nodes, or thousands of clients would fetch the map from a
               // few.
-              List<Integer> seeds = new ArrayList<>(living);
+              List<Integer> seeds = new ArrayList<>(stage.living);
               Collections.rotate(seeds, -share * SEEDS_FOR_SHARES);
               return new Signal.Connect(
-                  new Share(share, speeds),
+                  step,
+                  new Share(share, stage.speeds),
                   List.copyOf(seeds.subList(0, Math.min(SEEDS_FOR_SHARES, seeds.size()))),
                   runs);
             },
@@ -293,7 +319,7 @@ public final class Coordinator {
     return answers;
   }
 
-  private void step(String sentence) {
+  private void note(String sentence) {
     listener.onNote(
         "[" + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos) + " s] " + sentence);
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run on separate machines. Every machine is given the same, but for its folders.
  *
+ * @param steps one workload at each of its scales, which differ in neither cluster nor faults
  * @param hosts {@code host:port} of each machine, the workload's nodes first
  * @param seeds those of the nodes
  * @param credentials the folder of all roles' files
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainS how long after the workload's end the run is cut short; null for never
  */
 public record Farm(
-    Workload workload,
+    List<Workload> steps,
     List<String> hosts,
     List<String> seeds,
     Path launcher,
@@ -39,7 +40,7 @@ public record Farm(
     @Nullable Integer drainS) {
   public Farm {
     hosts.forEach(Addresses::parse);
-    int nodes = workload.cluster().nodes();
+    int nodes = steps.get(0).cluster().nodes();
     if (hosts.size() <= nodes) {
       throw new BenchException(
           hosts.size() + " hosts leave none for the load beside " + nodes + " nodes");
@@ -56,8 +57,13 @@ public record Farm(
     }
   }
 
+  /** For what all steps have in common. */
+  Workload workload() {
+    return steps.get(0);
+  }
+
   int nodes() {
-    return workload.cluster().nodes();
+    return workload().cluster().nodes();
   }
 
   /**
@@ -83,7 +89,7 @@ public record Farm(
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update(operator().credentials().password().getBytes(StandardCharsets.UTF_8));
       return digest.digest(
-          List.of(workload, hosts, seeds, warmUp).toString().getBytes(StandardCharsets.UTF_8));
+          List.of(steps, hosts, seeds, warmUp).toString().getBytes(StandardCharsets.UTF_8));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }

@@ -96,9 +96,12 @@ final class LoadDuty implements Agent.Duty, BenchListener {
   }
 
   private void connect(Signal.Connect connect) throws IOException, InterruptedException {
+    if (connect.step() > 0) {
+      startJvm();
+    }
     ShareProcess.Job own =
         new ShareProcess.Job(
-            farm.workload(),
+            farm.steps().get(connect.step()),
             connect.share(),
             connect.seeds().stream().map(farm.hosts()::get).toList(),
             farm.credentialsOf(Role.OPERATOR).toString(),

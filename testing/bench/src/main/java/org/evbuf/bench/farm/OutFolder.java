@@ -16,16 +16,25 @@ public final class OutFolder {
   public static final String COORDINATOR_LOG = "farm.log";
   public static final String REPORT = "report.json";
   public static final String TIME = "time.json";
+  public static final String STEPS = "steps.json";
 
   private static final int MAX_PACKED_BYTES = 40_000;
   private static final Pattern OURS =
       Pattern.compile(
-          "(node\\d+|share|farm)\\.log(\\.gz)?|(report|time)\\.json|.*\\.(share|usage)");
+          "(node\\d+|share|farm)\\.log(\\.gz)?|(report|time|steps)\\.json|.*\\.(share|usage)");
 
   private OutFolder() {}
 
+  /** Where a step of a run that has several keeps its records. They count from 0. */
+  public static Path ofStep(Path folder, int step) {
+    return folder.resolve("step-" + step);
+  }
+
   /** Removes an earlier run's files, and no others. */
   static void prepare(Path folder) throws IOException {
+    for (int step = 0; Files.isDirectory(ofStep(folder, step)); step++) {
+      prepare(ofStep(folder, step));
+    }
     try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
       for (Path file : files.toList()) {
         if (OURS.matcher(file.getFileName().toString()).matches()) {

@@ -1,6 +1,7 @@
 package org.evbuf.bench.farm;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.evbuf.bench.load.Clients;
 import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.History;
@@ -63,7 +65,7 @@ final class Playing {
   }
 
   /** The records that could be had, in the shares' order. */
-  List<ShareRecord> awaitRecords(RunClock clock) throws IOException, InterruptedException {
+  List<ShareRecord> awaitRecords(RunClock clock) throws InterruptedException {
     List<byte[]> files = new ArrayList<>();
     for (long nextProgressUs = PROGRESS_EVERY_US; !playing.isEmpty(); ) {
       TimeUnit.MILLISECONDS.sleep(STEP_MS);
@@ -80,12 +82,18 @@ final class Playing {
         tellProgress();
       }
     }
-    List<ShareRecord> records = new ArrayList<>();
-    for (byte[] file : files) {
-      records.add(History.readShare(file));
+    return files.parallelStream()
+        .map(Playing::read)
+        .sorted(Comparator.comparingInt(record -> record.share().index()))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static ShareRecord read(byte[] file) {
+    try {
+      return History.readShare(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    records.sort(Comparator.comparingInt(record -> record.share().index()));
-    return records;
   }
 
   private void collect(Machine load, long nowUs, List<byte[]> files) throws InterruptedException {

@@ -2,7 +2,6 @@ package org.evbuf.bench.farm;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.protocol.ClusterMap;
@@ -23,17 +22,17 @@ final class Preflight {
   private Preflight() {}
 
   /**
-   * The node that is to count as dead, if one does.
+   * One node in a hundred may count as dead, or one of fewer. The others get its load.
    *
    * @param faulty by node, a clause on why it can't take part
-   * @throws BenchException if that would not be enough, or leave too few
+   * @throws BenchException if there are more, or too few would be left
    */
-  static Optional<Integer> deadNode(Map<Integer, String> faulty, int nodes) {
-    if (faulty.size() > (nodes > ClusterMap.Shape.DEFAULT_REPLICAS ? 1 : 0)) {
+  static void checkNodes(Map<Integer, String> faulty, int nodes) {
+    if (faulty.size()
+        > (nodes > ClusterMap.Shape.DEFAULT_REPLICAS ? Math.max(1, nodes / 100) : 0)) {
       throw new BenchException(
           "the run doesn't begin, as " + some(List.copyOf(faulty.values()), "; "));
     }
-    return faulty.keySet().stream().findFirst();
   }
 
   /** The load's machines are test equipment, so a few may be missing. */

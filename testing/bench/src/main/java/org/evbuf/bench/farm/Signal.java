@@ -51,7 +51,7 @@ sealed interface Signal {
   record Unreached(List<Integer> nodes) implements Signal {}
 
   /** Done once the share's readouts have connected. */
-  record Connect(Share share, List<Integer> seeds, SignalRuns runs) implements Signal {}
+  record Connect(int step, Share share, List<Integer> seeds, SignalRuns runs) implements Signal {}
 
   record Start(long epochS) implements Signal {}
 

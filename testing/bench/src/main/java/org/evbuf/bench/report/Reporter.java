@@ -97,7 +97,7 @@ public final class Reporter {
         shortfalls,
         plan.events(),
         findings.finishedEvents(),
-        Report.round(plan.events() / workload.seconds()),
+        Report.round(plan.eventsPerS()),
         puts,
         Traffic.of(history.shares(), history.nodeUsage()),
         claims,
@@ -180,8 +180,7 @@ public final class Reporter {
             .filter(run -> run.stopS() == workload.seconds())
             .mapToDouble(Workload.Run::rateHz)
             .sum();
-    if (flow.backlogAtEnd()
-            >= MAX_BACKLOG_S * (lastRateHz > 0 ? lastRateHz : plan.events() / workload.seconds())
+    if (flow.backlogAtEnd() >= MAX_BACKLOG_S * (lastRateHz > 0 ? lastRateHz : plan.eventsPerS())
         && flow.backlogAtEnd() > 0) {
       losses.add(
           flow.backlogAtEnd()

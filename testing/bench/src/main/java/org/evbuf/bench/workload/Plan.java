@@ -45,6 +45,11 @@ public final class Plan {
     return runs.stream().mapToLong(RunPlan::events).sum();
   }
 
+  /** The mean, over all runs and the workload's whole time. */
+  public double eventsPerS() {
+    return events() / workload.seconds();
+  }
+
   private void planRangeReads() {
     Workload.Scanners scanners = workload.scanners();
     double readsPerS = scanners.count() * scanners.perS();

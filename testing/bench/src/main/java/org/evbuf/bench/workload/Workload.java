@@ -1,6 +1,7 @@
 package org.evbuf.bench.workload;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +222,12 @@ public record Workload(
   public Workload withRunOffset(long offset) {
     List<Run> moved = runs.stream().map(run -> run.with(run.run + offset, run.rateHz)).toList();
     return with(seed, cluster, moved, workers);
+  }
+
+  /** For a cluster that has already run it so many times. */
+  public Workload again(int times) {
+    LongSummaryStatistics numbers = runs.stream().mapToLong(Run::run).summaryStatistics();
+    return withRunOffset(times * (numbers.getMax() - numbers.getMin() + 1));
   }
 
   private Workload with(long newSeed, Cluster newCluster, List<Run> newRuns, Workers newWorkers) {

@@ -9,16 +9,17 @@ import org.junit.jupiter.api.Test;
 
 class PreflightTest {
   @Test
-  void oneNodeMayCountAsDeadButNotTwo() {
-    assertThat(Preflight.deadNode(Map.of(), 3)).isEmpty();
-    assertThat(Preflight.deadNode(Map.of(7, "a is cut off"), 30)).contains(7);
-    assertThatThrownBy(() -> Preflight.deadNode(Map.of(7, "a is cut off", 8, "b is too"), 30))
+  void oneNodeInAHundredMayCountAsDead() {
+    Preflight.checkNodes(Map.of(), 3);
+    Preflight.checkNodes(Map.of(7, "a is cut off"), 30);
+    Preflight.checkNodes(Map.of(7, "a is cut off", 8, "b is too"), 200);
+    assertThatThrownBy(() -> Preflight.checkNodes(Map.of(7, "a is cut off", 8, "b is too"), 199))
         .hasMessageContainingAll("doesn't begin", "a is cut off", "b is too");
   }
 
   @Test
   void threeNodesCanSpareNone() {
-    assertThatThrownBy(() -> Preflight.deadNode(Map.of(1, "a is cut off"), 3))
+    assertThatThrownBy(() -> Preflight.checkNodes(Map.of(1, "a is cut off"), 3))
         .hasMessageContaining("a is cut off");
   }
 
