@@ -144,10 +144,6 @@ final class NodeMetrics extends Metrics {
                 "reason",
                 fitness.reason().name().toLowerCase(Locale.ROOT)),
             fitness.fit() ? 1.0 : 0.0));
-    gauge(
-        "weight_ratio",
-        "Its speed, against that of its usual neighbour.",
-        (double) fitness.weight() / Fitness.USUAL_WEIGHT);
     gauge("capacity_bytes", "The size of the node's store.", (double) now.capacityBytes());
     gauge("stored_bytes", "Live payload, owned or followed.", (double) now.storedBytes());
     gauge("fill_ratio", "How full it is; new events are refused at 1.", now.fillPermille() / 1e3);

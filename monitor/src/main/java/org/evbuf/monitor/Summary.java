@@ -275,7 +275,6 @@ public record Summary(
    * @param id in hexadecimal, as JSON numbers can't hold 64 bits
    * @param denial why it refuses links, if it is incompatible
    * @param refusedFragments since it started
-   * @param weight its speed, where 100 is that of its usual neighbour
    */
   public record Node(
       String id,
@@ -293,6 +292,5 @@ public record Summary(
       int slowestReadMs,
       int slowestPutMs,
       Fitness.Verdict verdict,
-      Fitness.Reason reason,
-      int weight) {}
+      Fitness.Reason reason) {}
 }

@@ -179,8 +179,7 @@ final class Survey {
                 0,
                 0,
                 Fitness.Verdict.DOWN,
-                Fitness.Reason.SILENT,
-                0));
+                Fitness.Reason.SILENT));
       }
     }
     return nodes;
@@ -219,7 +218,6 @@ final class Survey {
         report.gauges().slowestReadMs(),
         report.gauges().slowestPutMs(),
         report.gauges().fitness().verdict(),
-        report.gauges().fitness().reason(),
-        report.gauges().fitness().weight());
+        report.gauges().fitness().reason());
   }
 }

@@ -3,12 +3,9 @@ package org.evbuf.protocol;
 /**
  * The one verdict on a node, by the processor, disk and network that it can get. A node that is
  * merely full or busy is fit.
- *
- * @param weight its speed, where {@link #USUAL_WEIGHT} is that of a usual neighbour
  */
-public record Fitness(Reason reason, int weight) {
-  public static final int USUAL_WEIGHT = 100;
-  public static final Fitness USUAL = new Fitness(Reason.NONE, USUAL_WEIGHT);
+public record Fitness(Reason reason) {
+  public static final Fitness USUAL = new Fitness(Reason.NONE);
 
   /** The best first. */
   public enum Verdict {
@@ -24,6 +21,8 @@ public record Fitness(Reason reason, int weight) {
     NONE(Verdict.FIT, "no fault"),
     /** It keeps its groups, but is the last to be given more. */
     WARMING(Verdict.FIT, "warming up"),
+    /** It keeps its groups, as this may pass, but new ranges and payloads go elsewhere. */
+    SQUEEZED(Verdict.FIT, "short of processor time"),
     UNREACHABLE(Verdict.FOLLOW_ONLY, "most clients are cut off"),
     OVERFULL(Verdict.FOLLOW_ONLY, "half-built events have taken the last reserve"),
     STARVED(Verdict.FOLLOW_ONLY, "starved of processor time"),
@@ -55,7 +54,7 @@ public record Fitness(Reason reason, int weight) {
 
   /** This one, unless that reason is worse than its own. */
   public Fitness atBest(Reason other) {
-    return reason.worse(other) == reason ? this : new Fitness(other, weight);
+    return reason.worse(other) == reason ? this : new Fitness(other);
   }
 
   public Verdict verdict() {
@@ -72,12 +71,12 @@ public record Fitness(Reason reason, int weight) {
 
   /** Whether all of it works, but its processor, disk or network is far slower than is usual. */
   public boolean slow() {
-    return needsRelief() && reason.compareTo(Reason.SLOW_LINK) <= 0;
+    return !fit() && needsRelief() && reason.compareTo(Reason.SLOW_LINK) <= 0;
   }
 
   /** Whether any work is slow there, and not only an owner's. */
   public boolean needsRelief() {
-    return reason.compareTo(Reason.STARVED) >= 0;
+    return reason == Reason.SQUEEZED || reason.compareTo(Reason.STARVED) >= 0;
   }
 
   /** Nodes with the same verdict have nothing to gain from each other. */

@@ -12,7 +12,6 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.fitness.Observation;
 import org.evbuf.server.fitness.ProcessorMeter;
-import org.evbuf.server.fitness.Rest;
 import org.evbuf.server.fitness.Supply;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
@@ -21,7 +20,6 @@ import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.scheduler.PutDelay;
-import org.evbuf.server.scheduler.SpeedMeter;
 import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
@@ -44,13 +42,11 @@ public final class FitnessMonitor {
   private final PeerTable peers;
   private final Replicas replicas;
   private final Load load;
-  private final SpeedMeter speed;
   private final PutDelay putDelay;
   private final SyncDelay syncDelay;
   private final IntSupplier clients;
   private final ProcessorMeter processor = new ProcessorMeter(Assessor.PERIOD_MS);
   private final Assessor assessor = new Assessor();
-  private final Rest rest = new Rest();
   private final long coldUntilMs;
   private Set<Long> neighbours = Set.of();
   private List<Long> unreached = List.of();
@@ -67,7 +63,6 @@ public final class FitnessMonitor {
       PeerTable peers,
       Replicas replicas,
       Load load,
-      SpeedMeter speed,
       PutDelay putDelay,
       SyncDelay syncDelay,
       IntSupplier clients) {
@@ -76,7 +71,6 @@ public final class FitnessMonitor {
     this.peers = peers;
     this.replicas = replicas;
     this.load = load;
-    this.speed = speed;
     this.putDelay = putDelay;
     this.syncDelay = syncDelay;
     this.clients = clients;
@@ -90,11 +84,6 @@ public final class FitnessMonitor {
   /** Whether most of this node's clients are cut off from it. */
   public void setUnreachable(boolean cutOff) {
     unreachable = cutOff;
-  }
-
-  /** This node has been too slow for its groups for so long. */
-  void restAfter(int slowMs) {
-    rest.extend(clockMs.getAsLong(), slowMs);
   }
 
   /**
@@ -111,9 +100,6 @@ public final class FitnessMonitor {
     settings.processors().read().ifPresent(times -> processor.add(nowMs, times));
     Fitness before = fitness;
     fitness = assessor.assess(observe(diskBusyMs));
-    if (fitness.slow()) {
-      restAfter(Assessor.PERIOD_MS);
-    }
     if (fitness.reason() == before.reason()) {
       return false;
     } else if (!fitness.fit()) {
@@ -198,7 +184,6 @@ public final class FitnessMonitor {
     return new Supply(
         processor.leastPercent(),
         processor.mostPercent(),
-        speed.rangeMs(),
         syncDelay.longestMs(),
         roundTripMs,
         uplinkBytesPerS);
@@ -210,11 +195,10 @@ public final class FitnessMonitor {
     return new NodeLoad(
         load.waitMs(),
         putDelay.usualMs(),
-        putDelay.latestMs(),
+        (int) (100 * load.room()),
         replicas.ledGroups(),
         clients.getAsInt(),
         nowMs < coldUntilMs,
-        rest.lasts(nowMs),
         supply(),
         fitness,
         askedProbeBytes,

@@ -16,7 +16,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Fitness.Reason;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
-import org.evbuf.server.fitness.Assessor;
+import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
@@ -35,26 +35,19 @@ import org.slf4j.LoggerFactory;
  * first of these that applies counts. See journal/fitness.md.
  *
  * <ol>
- *   <li>An unfit owner gives every group to a fitter member, at once.
+ *   <li>An unfit owner gives every group to a fitter member. A starved one does so only while it
+ *       has work, and that member has time.
  *   <li>Only the owner sends entries, so a group goes to the member that reaches most of the
  *       others. No later rule gives it to one that reaches fewer.
  *   <li>An owner that the map wants gone hands over.
- *   <li>A group returns to its preferred owner, once that has rested and can bear it.
- *   <li>A slower or saturated owner lends a group to a member with less work, and room. Every group
- *       gets the same part of a run, so otherwise the slowest of hundreds of machines would set the
- *       rate.
+ *   <li>A group returns to its preferred owner, once that is fit and has time to spare.
  * </ol>
+ *
+ * <p>Load alone moves no group. Stand-ins and the choice of follower even out speed. See
+ * journal/ownership-stays-put.md.
  */
 public final class OwnershipPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipPolicy.class);
-
-  /** A handover is not free, so work or speed must differ by this factor. */
-  private static final double MARGIN = 1.2;
-
-  /** Puts that take no longer than this are no reason to move a group. */
-  private static final int QUICK_PUT_MS = 20;
-
-  private static final int SATURATED_MS = 2 * Load.FULL_MS;
 
   /** Readouts dial ahead only while they put. */
   private static final int IDLE_MS = 5_000;
@@ -85,10 +78,10 @@ public final class OwnershipPolicy {
   /**
    * Another voter of a group.
    *
-   * @param work what it would have with that group
+   * @param groups how many it owns, or is being handed
    * @param likely whether nothing suggests that it would fail to take over
    */
-  private record Member(long id, Fitness fitness, NodeLoad load, double work, boolean likely) {}
+  private record Member(long id, Fitness fitness, NodeLoad load, int groups, boolean likely) {}
 
   private record Attempt(long term, long receiver, long atMs) {}
 
@@ -97,8 +90,8 @@ public final class OwnershipPolicy {
   private final PeerTable peers;
   private final Replicas replicas;
   private final FitnessMonitor monitor;
-  private final Load load;
   private final PutDelay putDelay;
+  private final Stats stats;
   private final IntSupplier readouts;
 
   /** By group, the last handover. */
@@ -110,6 +103,8 @@ public final class OwnershipPolicy {
   private LongPredicate reachedByClients = node -> false;
   private long lastPutMs = Long.MIN_VALUE / 2;
   private int readoutCount;
+  private long lastClaimMs = Long.MIN_VALUE / 2;
+  private long claimedEvents;
 
   public OwnershipPolicy(
       LongSupplier clockMs,
@@ -117,16 +112,16 @@ public final class OwnershipPolicy {
       PeerTable peers,
       Replicas replicas,
       FitnessMonitor monitor,
-      Load load,
       PutDelay putDelay,
+      Stats stats,
       IntSupplier readouts) {
     this.clockMs = clockMs;
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.replicas = replicas;
     this.monitor = monitor;
-    this.load = load;
     this.putDelay = putDelay;
+    this.stats = stats;
     this.readouts = readouts;
   }
 
@@ -136,11 +131,13 @@ public final class OwnershipPolicy {
   }
 
   public void tick(long ticks) {
-    // A loan needs new figures, which show what the last one did.
-    boolean hadPuts = ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny();
-    if (hadPuts) {
+    if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
       lastPutMs = clockMs.getAsLong();
       readoutCount = readouts.getAsInt();
+    }
+    if (stats.claimedEvents != claimedEvents) {
+      claimedEvents = stats.claimedEvents;
+      lastClaimMs = clockMs.getAsLong();
     }
     boolean planning = ticks % 4 == 0;
     NodeLoad own = monitor.ownLoad();
@@ -166,7 +163,7 @@ public final class OwnershipPolicy {
     // One at a time. A handover waits for the entries under way, so a group with none goes first.
     groups.sort(Comparator.comparing(Owned::hasEntriesUnderWay));
     for (int i = 0; planning && i < groups.size(); i++) {
-      planning = !groups.get(i).moveByPlan(hadPuts);
+      planning = !groups.get(i).moveByPlan();
     }
   }
 
@@ -187,10 +184,7 @@ public final class OwnershipPolicy {
     }
 
     void giveUp() {
-      Predicate<Member> fitter =
-          member ->
-              member.fitness.fitterThan(own.fitness())
-                  && !(own.fitness().slow() && own.cold() && member.load.cold());
+      Predicate<Member> fitter = this::relieves;
       if (leadership.commitLagTicks() > RESIGN_MS / Ticks.TICK_MS) {
         List<Long> successors =
             members().filter(fitter.and(this::commitsSoonerAsOwner)).map(Member::id).toList();
@@ -206,8 +200,16 @@ public final class OwnershipPolicy {
       boolean stays =
           replica.group == ClusterMap.CONTROLLER && own.fitness().reason() == Reason.DISTANT;
       if (mayHandOver() && !stays) {
-        best(fitter).ifPresent(member -> lend(member, CoverageMark.GROUP_LEFT_UNFIT_OWNER));
+        best(fitter).ifPresent(this::leaveTo);
       }
+    }
+
+    boolean relieves(Member member) {
+      boolean worthwhile =
+          own.fitness().reason() != Reason.STARVED || (hasWork() && member.load.roomPercent() > 0);
+      return worthwhile
+          && member.fitness.fitterThan(own.fitness())
+          && !(own.fitness().slow() && own.cold() && member.load.cold());
     }
 
     /** If only this node's uplink is slow, it still serves as a follower, which mostly receives. */
@@ -227,7 +229,7 @@ public final class OwnershipPolicy {
     }
 
     /** Says whether a handover has begun. */
-    boolean moveByPlan(boolean mayLend) {
+    boolean moveByPlan() {
       ClusterMap.Group record = cachedMap.group(replica.group);
       if (record == null
           || !mayHandOver()
@@ -248,59 +250,15 @@ public final class OwnershipPolicy {
       } else if (replica.group == ClusterMap.CONTROLLER) {
         return false;
       }
-      long preferred = target.get(0);
-      // A return can wait until a burst is over.
-      if (preferred != peers.selfId() && load.hasRoomToSpare()) {
-        Optional<Member> home = best(member -> member.id == preferred && takesBack(member));
-        if (home.isPresent()) {
-          return handOverIfSteady(home.get());
-        }
-      }
-      if (!record.settled() || !mayLend || Math.max(own.putMs(), own.waitMs()) <= QUICK_PUT_MS) {
-        return false;
-      }
-      Optional<Member> borrower = best(this::borrows);
-      borrower.ifPresent(
-          member -> {
-            monitor.restAfter(MAX_DRAIN_MS);
-            lend(member, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
-          });
-      return borrower.isPresent();
+      return best(member -> member.id == target.get(0) && takesBack(member))
+          .filter(this::handOverIfSteady)
+          .isPresent();
     }
 
-    /** A slower node gets back only what it would not lend again. */
     boolean takesBack(Member member) {
-      return isReady(member)
-          && Math.max(member.load.waitMs(), member.load.latestPutMs()) < SATURATED_MS
-          && !member.load.resting()
-          && (MARGIN * member.fitness.weight() >= own.fitness().weight()
-              || member.work <= ownWork());
-    }
-
-    /** After a restart of all, every owner looks slow beside one that has had no puts yet. */
-    boolean borrows(Member member) {
-      boolean slower = MARGIN * own.fitness().weight() < Fitness.USUAL_WEIGHT;
-      // All its neighbours would lend to a resting node at once, just before it slows again.
-      boolean needed =
-          member.load.resting()
-              ? isSaturated(own) && 2 * own.groups() > 3 * cachedMap.map().shape().groupsPerNode()
-              : isSaturated(own) || slower;
-      return isReady(member)
-          && !member.load.cold()
-          && (putsAreFarQuickerAt(member.load)
-              || (needed && hasRoom(member.load) && MARGIN * member.work < ownWork()));
-    }
-
-    /** A weight shows nothing of a disk or a network that is only somewhat too slow. */
-    boolean putsAreFarQuickerAt(NodeLoad there) {
-      return there.latestPutMs() > 0
-          && isSaturated(own)
-          && lastingPutMs(own) > Assessor.SLOW_FACTOR * worstPutMs(there);
-    }
-
-    boolean isReady(Member member) {
       return member.likely
           && member.fitness.reason() == Reason.NONE
+          && member.load.roomPercent() > 100 * Load.ROOM_TO_SPARE
           && isConnected(member.load)
           && reachesAsMany(member);
     }
@@ -325,10 +283,6 @@ public final class OwnershipPolicy {
       return node.unreached().stream().filter(replica.members()::includes).count();
     }
 
-    double ownWork() {
-      return workOf(own.groups() - handoversUnderWay(receiver -> true), own.fitness());
-    }
-
     /** Not every reason for which a member doesn't stand shows here, so all get their turn. */
     Optional<Member> best(Predicate<Member> eligible) {
       return members()
@@ -339,9 +293,8 @@ public final class OwnershipPolicy {
                   .thenComparingLong(member -> unreachedBy(member.load))
                   .thenComparing(member -> !member.likely || !isConnected(member.load))
                   .thenComparing(member -> !reachedByClients.test(member.id))
-                  .thenComparing(member -> member.load.resting())
                   .thenComparing(member -> !leadership.holders().filled(member.id))
-                  .thenComparingDouble(Member::work));
+                  .thenComparingInt(Member::groups));
     }
 
     Stream<Member> members() {
@@ -361,7 +314,7 @@ public final class OwnershipPolicy {
           voter,
           fitness,
           there,
-          workOf(there.groups() + handoversUnderWay(receiver -> receiver == voter) + 1, fitness),
+          there.groups() + handoversUnderWayTo(voter),
           leadership.roundTripTicks(voter) <= MAX_ROUND_TRIP_TICKS);
     }
 
@@ -373,15 +326,13 @@ public final class OwnershipPolicy {
       return steady;
     }
 
-    void lend(Member member, CoverageMark mark) {
-      mark.reached();
+    void leaveTo(Member member) {
+      CoverageMark.GROUP_LEFT_UNFIT_OWNER.reached();
       LOG.info(
-          "Lending group {} to {}, of weight {} against {} here: {}",
+          "Handing group {} to {}: {}",
           replica.group,
           peers.addressOf(member.id),
-          member.fitness.weight(),
-          own.fitness().weight(),
-          own.fitness().fit() ? "it has less work" : own.fitness().reason().text());
+          own.fitness().reason().text());
       OwnerState owner = replicas.ownerState(replica);
       if (owner != null && owner.takesCommand()) {
         // The next owner resumes log time at the last entry, so record the present time.
@@ -396,40 +347,20 @@ public final class OwnershipPolicy {
     }
   }
 
-  /** Neither end's count of groups shows these yet. */
-  private int handoversUnderWay(LongPredicate to) {
+  /** The receiver's count of groups doesn't show these yet. */
+  private int handoversUnderWayTo(long node) {
     int count = 0;
     for (Map.Entry<Integer, Attempt> each : attempts.entrySet()) {
       Replica replica = replicas.get(each.getKey());
       if (replica != null && replica.leads() && !replica.serving()) {
-        count += to.test(each.getValue().receiver) ? 1 : 0;
+        count += each.getValue().receiver == node ? 1 : 0;
       }
     }
     return count;
   }
 
-  private static double workOf(int groups, Fitness fitness) {
-    return (double) groups / fitness.weight();
-  }
-
-  private static int lastingPutMs(NodeLoad node) {
-    return Math.min(node.putMs(), node.latestPutMs());
-  }
-
-  /** Its wait alone falls to nothing between two ranges, even if it is saturated. */
-  private static int worstPutMs(NodeLoad node) {
-    int putMs = node.groups() == 0 ? 0 : Math.max(node.putMs(), node.latestPutMs());
-    return Math.max(putMs, node.syncMs());
-  }
-
-  /** The put window bounds a put's time in the node, so the rest of a queue shows as its wait. */
-  private static boolean isSaturated(NodeLoad node) {
-    int putMs = lastingPutMs(node);
-    return putMs > Load.FULL_MS && Math.max(putMs, node.waitMs()) > SATURATED_MS;
-  }
-
-  private static boolean hasRoom(NodeLoad node) {
-    return Math.max(node.waitMs(), worstPutMs(node)) < Load.FULL_MS;
+  private boolean hasWork() {
+    return clockMs.getAsLong() - Math.max(lastPutMs, lastClaimMs) <= IDLE_MS;
   }
 
   private boolean isIdle() {

@@ -177,18 +177,10 @@ final class ActiveNode implements NodeState {
     replicas.rulingRouter.announceTo(announcer::announceHolder);
     fitness =
         new FitnessMonitor(
-            settings,
-            clockMs,
-            peers,
-            replicas,
-            load,
-            environment.scheduler().speed,
-            putDelay,
-            syncDelay,
-            announcer::listeners);
+            settings, clockMs, peers, replicas, load, putDelay, syncDelay, announcer::listeners);
     ownership =
         new OwnershipPolicy(
-            clockMs, cachedMap, peers, replicas, fitness, load, putDelay, announcer::readouts);
+            clockMs, cachedMap, peers, replicas, fitness, putDelay, stats, announcer::readouts);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     capacity =
         new CapacityMonitor(

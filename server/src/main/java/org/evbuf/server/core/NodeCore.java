@@ -60,7 +60,7 @@ public final class NodeCore implements Link.Listener {
       LongSupplier clockMs,
       RandomGenerator random) {
     address = settings.address();
-    scheduler = new Scheduler(clockMs, settings.limits());
+    scheduler = new Scheduler(clockMs);
     state =
         recover(
             new NodeEnvironment(
@@ -140,10 +140,7 @@ public final class NodeCore implements Link.Listener {
   }
 
   private void onCall(Link link, Call call) {
-    if (call.request() instanceof Request.Put put) {
-      scheduler.classify(link, Priority.PUTS);
-      scheduler.onPut(put.fragments().values().readableBytes());
-    } else if (Request.FetchMap.GREETING.equals(call.request())) {
+    if (call.request() instanceof Request.Put || Request.FetchMap.GREETING.equals(call.request())) {
       scheduler.classify(link, Priority.PUTS);
     } else if (call.request() instanceof Request.Claim || call.request() instanceof Request.Act) {
       scheduler.classify(link, Priority.CLIENT_CONTROL);

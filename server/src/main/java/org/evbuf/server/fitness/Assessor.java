@@ -19,11 +19,10 @@ public final class Assessor {
   /** A disk that has been at one sync or read for this long has stalled. */
   public static final int STALLED_MS = 1000;
 
-  private static final int HUNG_MS = 5000;
+  /** By then the puts that wait for it have missed their usual deadline. */
+  public static final int HUNG_MS = 5000;
 
-  /**
-   * A node is starved below this share of its neighbours' processor, until it is above the next.
-   */
+  /** A node is short below this share of its neighbours' processor, until it is above the next. */
   private static final double STARVED_SHARE = 0.55;
 
   private static final double FED_SHARE = 0.75;
@@ -31,25 +30,24 @@ public final class Assessor {
   /** Added to both sides of a share, so that the noise in two small figures makes none. */
   private static final int CORE_SLACK_PERCENT = 20;
 
-  private static final int RANGE_SLACK_MS = 10;
   private static final int ROUND_TRIP_SLACK_MS = 50;
 
   /** A disk or a link is slow if the usual one is this many times as quick. */
-  public static final int SLOW_FACTOR = 4;
+  private static final int SLOW_FACTOR = 4;
 
   /** One pause shows in two observations of the processor. */
-  private static final int LASTING_SHORTAGE_MS = 3 * PERIOD_MS;
+  private static final int SQUEEZE_MS = 3 * PERIOD_MS;
 
-  /** When all links get slower at once, some nodes say so this much later than others. */
-  private static final int LASTING_LAG_MS = 1600;
+  /**
+   * A shorter trouble is not worth two handovers of each group. And when all links get slower at
+   * once, some nodes say so this much later than others.
+   */
+  private static final int LASTING_MS = 1600;
 
   /** One stall stays in the figures of a disk for up to 2 s. */
   private static final int LASTING_DELAY_MS = 2500;
 
   private static final int RECOVERY_MS = 1000;
-
-  /** The weight follows the processor of the last half second. */
-  private static final double SMOOTHING = 0.1;
 
   /** Begins once its sign has lasted, and ends once the sign of recovery has. */
   private static final class Symptom {
@@ -70,11 +68,11 @@ public final class Assessor {
     }
   }
 
-  private final Symptom starved = new Symptom(LASTING_SHORTAGE_MS);
+  private final Symptom squeezed = new Symptom(SQUEEZE_MS);
   private final Symptom slowDisk = new Symptom(LASTING_DELAY_MS);
-  private final Symptom distant = new Symptom(LASTING_LAG_MS);
-  private final Symptom narrowUplink = new Symptom(LASTING_LAG_MS);
-  private double meanCoreShare = 1;
+  private final Symptom distant = new Symptom(LASTING_MS);
+  private final Symptom narrowUplink = new Symptom(LASTING_MS);
+  private int shortMs;
   private long congestedBytesPerS;
   private boolean congested;
 
@@ -91,25 +89,17 @@ public final class Assessor {
       found = Reason.HUNG_DISK;
     } else if (narrowUplink.present) {
       found = Reason.SLOW_LINK;
-    } else if (starved.present) {
+    } else if (shortMs >= LASTING_MS) {
       // Its syncs are timed by threads that are starved too.
       found = Reason.STARVED;
     } else if (slowDisk.present || (syncsLate && seen.diskBusyMs() >= STALLED_MS)) {
       found = Reason.SLOW_DISK;
     } else if (distant.present) {
       found = Reason.DISTANT;
+    } else if (squeezed.present) {
+      found = Reason.SQUEEZED;
     }
-    double speed = speedOf(own, seen.neighbours());
-    // The time for a range shows a shortage of processor too, but later.
-    double weight = Math.min(speed, Math.max(1, speed) * meanCoreShare);
-    return new Fitness(
-        found.worse(seen.fault()), (int) Math.max(1, Math.round(Fitness.USUAL_WEIGHT * weight)));
-  }
-
-  private static double speedOf(Supply own, List<Supply> neighbours) {
-    List<Supply> timed = neighbours.stream().filter(node -> node.rangeMs() > 0).toList();
-    double usualMs = (double) -usual(own, timed, node -> -node.rangeMs());
-    return own.rangeMs() == 0 ? 1 : (usualMs + RANGE_SLACK_MS) / (own.rangeMs() + RANGE_SLACK_MS);
+    return new Fitness(found.worse(seen.fault()));
   }
 
   /** Its best case against the others' worst: on processors that they share, it is never behind. */
@@ -119,8 +109,9 @@ public final class Assessor {
       return;
     }
     double share = coreShare(seen, Supply::leastCorePercent);
-    starved.observe(share < STARVED_SHARE, coreShare(seen, Supply::mostCorePercent) > FED_SHARE);
-    meanCoreShare += SMOOTHING * (Math.min(1, share) - meanCoreShare);
+    boolean fed = coreShare(seen, Supply::mostCorePercent) > FED_SHARE;
+    squeezed.observe(share < STARVED_SHARE, fed);
+    shortMs = squeezed.present ? Math.min(shortMs + (fed ? 0 : PERIOD_MS), LASTING_MS) : 0;
   }
 
   private static double coreShare(Observation seen, ToIntFunction<Supply> ofOthers) {

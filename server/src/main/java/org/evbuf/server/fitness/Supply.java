@@ -5,18 +5,11 @@ package org.evbuf.server.fitness;
  *
  * @param leastCorePercent how much of a core its loop is sure to get
  * @param mostCorePercent how much it may get at best
- * @param rangeMs how long it takes to read a range, which shows how quick a machine it is; 0 if it
- *     has had no puts lately
  * @param syncMs its slowest recent sync or read
  * @param roundTripMs the shortest recent one, to its nearest neighbour
  * @param uplinkBytesPerS the rate that its best data link has lately been seen to carry
  */
 public record Supply(
-    int leastCorePercent,
-    int mostCorePercent,
-    int rangeMs,
-    int syncMs,
-    int roundTripMs,
-    int uplinkBytesPerS) {
-  public static final Supply UNKNOWN = new Supply(100, 100, 0, 0, 0, 0);
+    int leastCorePercent, int mostCorePercent, int syncMs, int roundTripMs, int uplinkBytesPerS) {
+  public static final Supply UNKNOWN = new Supply(100, 100, 0, 0, 0);
 }

@@ -12,7 +12,7 @@ public final class PutDelay {
   /** The usual delay is the median of so many periods, so that one stall doesn't raise it. */
   private static final int PERIODS = 5;
 
-  /** Without puts it halves in 35 s, so a node that gave up all its groups is tried again. */
+  /** Without puts it halves in 35 s, so one bad spell is not held against a node for good. */
   private static final double FADING = 1 - 1.0 / 128;
 
   private final WaitHistogram histogram = new WaitHistogram();
@@ -27,7 +27,6 @@ public final class PutDelay {
   private int count;
   private int usualMs;
   private boolean savedAny;
-  private int latestMs;
 
   /** {@code inClientMs} counts for the gauges, but says nothing of this node's speed. */
   public void onPut(long tookMs, long inClientMs) {
@@ -66,7 +65,6 @@ public final class PutDelay {
     double[] sorted = meansMs.clone();
     Arrays.sort(sorted);
     usualMs = (int) sorted[PERIODS / 2];
-    latestMs = count == 0 ? 0 : (int) Math.max(1, sumMs / count);
     sumMs = 0;
     count = 0;
   }
@@ -74,11 +72,6 @@ public final class PutDelay {
   /** Every range is a probe of the machine's capacity, so this is known before a burst. */
   public int usualMs() {
     return usualMs;
-  }
-
-  /** Of the last period, as the usual figure lags. 0 if that had no puts. */
-  public int latestMs() {
-    return latestMs;
   }
 
   /** Of this second and the last. */

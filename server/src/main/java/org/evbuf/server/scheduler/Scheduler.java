@@ -11,7 +11,6 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
-import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 
 /**
@@ -61,27 +60,24 @@ public final class Scheduler {
   }
 
   public final TurnMeter turns = new TurnMeter();
-  public final SpeedMeter speed;
 
   private final LongSupplier clockMs;
   private final Map<Link, Input> inputs = new HashMap<>();
   private final Map<Priority, Deque<Input>> waiting = new EnumMap<>(Priority.class);
   private int waitingLinks;
-  private boolean reading;
   private long turnStartMs;
   private long sliceStartMs;
   private long lastTurnEndMs;
   private long othersReportedThroughMs = Long.MAX_VALUE;
   private long nextTick;
 
-  public Scheduler(LongSupplier clockMs, ByteLimits limits) {
+  public Scheduler(LongSupplier clockMs) {
     this.clockMs = clockMs;
     for (Priority priority : Priority.values()) {
       waiting.put(priority, new ArrayDeque<>());
     }
     lastTurnEndMs = clockMs.getAsLong();
     nextTick = Math.floorDiv(lastTurnEndMs, Ticks.TICK_MS);
-    speed = new SpeedMeter(limits);
   }
 
   public void onReadable(Link link) {
@@ -122,13 +118,6 @@ public final class Scheduler {
     inputOf(link).priority = priority;
   }
 
-  /** A put that comes unasked, as all do without epoll, is not timed, and so shows no speed. */
-  public void onPut(int bytes) {
-    if (reading) {
-      speed.onPut(bytes);
-    }
-  }
-
   public void forget(Link link) {
     inputs.remove(link);
   }
@@ -154,7 +143,6 @@ public final class Scheduler {
   public void runTicks(LongConsumer tick) {
     long last = Math.floorDiv(turnStartMs, Ticks.TICK_MS);
     for (nextTick = Math.max(nextTick, last + 1 - MAX_TICKS_PER_TURN); nextTick <= last; ) {
-      speed.tick();
       tick.accept(nextTick++);
     }
   }
@@ -168,7 +156,6 @@ public final class Scheduler {
       sliceStartMs = clockMs.getAsLong();
     }
     read(Priority.PUTS);
-    speed.onPutsRead(clockMs.getAsLong() - sliceStartMs);
     // No event is complete until every readout is through, so these don't wait for puts.
     sliceStartMs = clockMs.getAsLong();
     read(Priority.READOUT_HANDSHAKES);
@@ -186,9 +173,7 @@ public final class Scheduler {
     Input input = queue.remove();
     input.waits = false;
     waitingLinks--;
-    reading = true;
     boolean more = input.link.read();
-    reading = false;
     if (more && inputs.containsKey(input.link)) {
       enqueue(input);
     }

@@ -12,7 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AssessorTest {
   @Test
   void aFifthOfACoreIsStarvationBesideIdleMachines() {
-    assertThat(verdictOnAFifthOfACoreBeside(new Supply(100, 100, 0, 0, 0, 0)))
+    assertThat(verdictOnAFifthOfACoreBeside(new Supply(100, 100, 0, 0, 0)))
         .isEqualTo(Reason.STARVED);
   }
 
@@ -21,14 +21,14 @@ class AssessorTest {
       value = "A neighbour without idle time counts as getting only what it uses",
       withExceptions = AssertionError.class)
   void soItIsBesideMachinesWhoseSpareTimeGoesToBackgroundJobs() {
-    assertThat(verdictOnAFifthOfACoreBeside(new Supply(30, 100, 0, 0, 0, 0)))
+    assertThat(verdictOnAFifthOfACoreBeside(new Supply(30, 100, 0, 0, 0)))
         .isEqualTo(Reason.STARVED);
   }
 
   @Test
   void aStarvedNodeStaysSoThoughItsSyncsSeemSlowOrItHearsNobody() {
-    List<Supply> others = Collections.nCopies(8, new Supply(100, 100, 0, 0, 0, 0));
-    Supply own = new Supply(5, 5, 0, 600, 0, 0);
+    List<Supply> others = Collections.nCopies(8, new Supply(100, 100, 0, 0, 0));
+    Supply own = new Supply(5, 5, 600, 0, 0);
     Assessor assessor = new Assessor();
     for (List<Supply> heard : List.of(others, List.<Supply>of())) {
       Observation seen = new Observation(own, heard, heard, 0, OptionalLong.empty(), Reason.NONE);
@@ -41,7 +41,7 @@ class AssessorTest {
 
   private static Reason verdictOnAFifthOfACoreBeside(Supply neighbour) {
     List<Supply> others = Collections.nCopies(8, neighbour);
-    Supply own = new Supply(20, 20, 0, 0, 0, 0);
+    Supply own = new Supply(20, 20, 0, 0, 0);
     Observation seen = new Observation(own, others, others, 0, OptionalLong.empty(), Reason.NONE);
     Assessor assessor = new Assessor();
     for (int ms = 0; ms < 5000; ms += Assessor.PERIOD_MS) {

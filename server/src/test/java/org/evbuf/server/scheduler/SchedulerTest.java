@@ -7,13 +7,12 @@ import java.util.List;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
-import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
   private long nowMs;
-  private final Scheduler scheduler = new Scheduler(() -> nowMs, ByteLimits.DEFAULT);
+  private final Scheduler scheduler = new Scheduler(() -> nowMs);
   private final List<String> read = new ArrayList<>();
 
   /** Each read takes a millisecond. */
@@ -190,31 +189,13 @@ class SchedulerTest {
   @Test
   void ticksFollowTheTimeOfDayWheneverTheNodeStarted() {
     nowMs = 7_510;
-    Scheduler started = new Scheduler(() -> nowMs, ByteLimits.DEFAULT);
+    Scheduler started = new Scheduler(() -> nowMs);
     List<Long> numbers = new ArrayList<>();
     started.readControl();
     started.runTicks(numbers::add);
 
     assertThat(numbers).containsExactly(300L);
     assertThat(started.dueMs()).isEqualTo(7_525);
-  }
-
-  @Test
-  void putsThatComeUnaskedDoNotPassForAQuickMachine() {
-    receiveRange();
-    turn();
-    assertThat(scheduler.speed.rangeMs()).as("unknown").isZero();
-
-    arrive("readout", Role.READOUT, Priority.PUTS).onRead = this::receiveRange;
-    turn();
-    assertThat(scheduler.speed.rangeMs()).isEqualTo(401);
-  }
-
-  private void receiveRange() {
-    for (int put = 0; put < 400; put++) {
-      nowMs++;
-      scheduler.onPut(ByteLimits.DEFAULT.usualPut());
-    }
   }
 
   private List<Long> takeTicks() {

@@ -34,7 +34,7 @@ class SlowNodeScenarioTest {
   private long nextEvent = 1;
 
   @Test
-  void itLendsItsGroupWithTheLeasesAndGetsItBackNoSoonerThanAMinuteLater() {
+  void itHandsItsGroupOverWithTheLeasesAndGetsItBackOnceItHasRecovered() {
     scenario.save(0);
     Claim claim =
         scenario.claim(Scenario.options(Queue.READY).withLease(Duration.ofSeconds(30))).get(0);
@@ -44,28 +44,24 @@ class SlowNodeScenarioTest {
     assertThat(groupsOwnedBy(slow)).isZero();
     assertThat(scenario.act(claim, Action.Kind.DELETE)).isEqualTo(Answer.OK);
 
-    // Trouble that lasts this long earns the longest rest.
-    scenario.pass(40_000);
-    recover.run();
     scenario.drain();
-    scenario.pass(50_000);
+    scenario.pass(40_000);
     assertThat(groupsOwnedBy(slow)).isZero();
-    scenario.pass(250_000);
+    recover.run();
+    scenario.pass(5_000);
     assertThat(groupsOwnedBy(slow)).isOne();
   }
 
   @Test
-  void aBriefShortageEarnsABriefRest() {
+  void aShortageOfASecondMovesNothing() {
     putFor(2_000);
+    long elections = scenario.electionsWon();
     Runnable recover = Sickness.STARVED.afflict(slow, scenario.simulation.network());
-    putFor(3_000);
+    putFor(1_000);
     recover.run();
     putFor(4_000);
-    assertThat(groupsOwnedBy(slow)).isZero();
 
-    scenario.drain();
-    scenario.pass(15_000);
-    assertThat(groupsOwnedBy(slow)).isOne();
+    assertThat(scenario.electionsWon()).isEqualTo(elections);
   }
 
   @Test
@@ -79,43 +75,38 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void aLenderThatHasRecoveredRelievesItsBorrowerInTurn() {
+  void aNodeThatHasRecoveredRelievesItsSuccessorInTurn() {
     Runnable recover = scenario.simulation.network().lag(slow.host(), 40);
     putFor(5_000);
     recover.run();
-    SimNode borrower = scenario.ownerOf(0);
-    scenario.simulation.network().lag(borrower.host(), 40);
-    for (int second = 0; second < 90; second++) {
+    SimNode successor = scenario.ownerOf(0);
+    scenario.simulation.network().lag(successor.host(), 40);
+    for (int second = 0; second < 10; second++) {
       putFor(1_000);
       deleteWithoutWaiting();
     }
 
-    assertThat(groupsOwnedBy(borrower)).isZero();
+    assertThat(groupsOwnedBy(successor)).isZero();
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) <= 2);
   }
 
   @Test
-  void aBorrowerPassesOnWhatItCannotBearBeforeTheLendersHaveRested() {
+  void groupsReturnUnderLoadOnceTheirOwnersHaveRecovered() {
     putFor(2_000);
-    SimNode borrower = scenario.ownerOf(0);
     List<Runnable> recoveries =
         scenario.followersOf(0).stream()
-            .map(lender -> Sickness.STARVED.afflict(lender, scenario.simulation.network()))
+            .map(node -> Sickness.STARVED.afflict(node, scenario.simulation.network()))
             .toList();
     putFor(3_000);
-    assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
+    assertThat(groupsOwnedBy(slow)).isEqualTo(3);
 
-    // The lenders' rest must outlast the test.
-    scenario.pass(10_000);
     recoveries.forEach(Runnable::run);
-    // Puts then take long enough to saturate it, and no member is too distant to take over.
-    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 55));
-    putFor(10_000);
+    putFor(3_000);
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) == 1);
   }
 
   @Test
-  void anOverwhelmedNodeLendsMoreThanItsFollowersWouldOtherwiseTakeAndGetsNoneBack() {
+  void anOverwhelmedNodeHandsOverAllItsGroupsAndGetsNoneBack() {
     Scenario wide =
         new Scenario(new Simulation(1, Layout.of(4, 8), null), RunSettings.of(1).withRangeWidth(1));
     SimNode starved = wide.ownerOf(0);
@@ -131,7 +122,7 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void nothingIsLentToNodesThatHaveJustRestarted() {
+  void nothingIsHandedToNodesThatHaveJustRestarted() {
     scenario.cluster.nodes().forEach(SimNode::kill);
     scenario.cluster.nodes().forEach(SimNode::start);
     scenario.pass(4_000);
@@ -146,7 +137,7 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void theControllersOwnerLendsThoughManyMoreClientsListenToIt() {
+  void theControllersOwnerHandsOverThoughManyMoreClientsListenToIt() {
     // Clients greet only the nodes of a large cluster.
     Scenario large = new Scenario(18, RunSettings.of(1).withRangeWidth(1));
     SimNode controller = large.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
@@ -166,7 +157,7 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void nothingIsLentWhenAllAreSlow() {
+  void nothingMovesWhenAllAreSlow() {
     scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 20));
     putFor(5_000);
 
@@ -174,10 +165,9 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void aSlowProcessorIsNoReasonToLendWhilePutsAreQuick() {
+  void aSlowProcessorIsNoReasonToHandOver() {
     slow.setCost(new CpuCost(600, 0.05));
-    // Its speed is known only after some hundred puts.
-    for (int passedMs = 0; passedMs < 24_000; passedMs += 5) {
+    for (int passedMs = 0; passedMs < 8_000; passedMs += 5) {
       scenario.readout.put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
       scenario.pass(5);
       if (passedMs % 500 == 0) {
@@ -211,7 +201,7 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void oneStallIsNoReasonToLend() {
+  void oneStallIsNoReasonToHandOver() {
     putFor(2_000);
     Runnable recover = scenario.simulation.network().lag(slow.host(), 90);
     putFor(200);

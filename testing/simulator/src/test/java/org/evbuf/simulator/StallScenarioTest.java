@@ -34,7 +34,7 @@ class StallScenarioTest {
   /** On steady machines this burst's longest put takes 0.6 s. */
   @Test
   @ExpectedToFail(
-      value = "A node at half speed lends its groups only one by one",
+      value = "A node at half speed is fit, and keeps its groups",
       withExceptions = AssertionError.class)
   void nodesThatLoseHalfTheirCpuDoNotStallABurst() {
     assertThat(

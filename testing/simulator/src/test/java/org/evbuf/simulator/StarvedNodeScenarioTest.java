@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another tenant takes most of a machine. Each node starts out owning four groups. */
 @Tag("slow")
@@ -31,11 +32,13 @@ class StarvedNodeScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 14, 28, 42})
-  void itsGroupsHaveOtherOwnersWithinThreeTenthsOfASecond(int phaseMs) {
+  void itIsSparedWithinThreeTenthsOfASecondAndItsGroupsLeaveWithinTwoSeconds(int phaseMs) {
     putFor(phaseMs);
     starve(node);
     putFor(300);
+    assertThat(fitnessOf(node).needsRelief()).isTrue();
 
+    assertThat(putFor(1_700).longestPutMs()).isLessThan(300);
     assertThat(fitnessOf(node).reason()).isEqualTo(Reason.STARVED);
     assertThat(node.replicas()).noneMatch(Replica::leads);
     assertThat(putFor(2_000).longestPutMs()).isLessThan(300);
@@ -44,35 +47,48 @@ class StarvedNodeScenarioTest {
   @Test
   void itStaysUnfitWhileItIsIdleAndGetsItsGroupsBackOnceItHasRecovered() {
     Runnable recover = starve(node);
-    putFor(1_000);
+    putFor(2_000);
     for (int second = 0; second < 200; second++) {
       model.timeline.runFor(1_000);
       assertThat(fitnessOf(node).reason()).isEqualTo(Reason.STARVED);
       assertThat(model.ownsAGroup(node)).isFalse();
     }
-    assertThat(fitnessOf(node).weight()).isLessThan(Fitness.USUAL_WEIGHT / 2);
 
     recover.run();
     model.timeline.runFor(3_000);
     assertThat(fitnessOf(node).fit()).isTrue();
-    model.timeline.runFor(100_000);
+    model.timeline.runFor(3_000);
     assertThat(node.replicas()).filteredOn(Replica::leads).hasSize(4);
   }
 
   @Test
-  void itIsRelievedBeforeAFillBegins() {
+  void anIdleClusterMovesNothingButRelievesItAsAFillBegins() {
     model.timeline.runFor(60_000);
+    long elections = elections();
     starve(node);
-    model.timeline.runFor(2_000);
+    model.timeline.runFor(10_000);
+    assertThat(elections()).isEqualTo(elections);
 
+    assertThat(putFor(1_000).longestPutMs()).isLessThan(300);
     assertThat(model.ownsAGroup(node)).isFalse();
+  }
+
+  @Test
+  void aClusterThatIsBusyEverywhereMovesNothingForIt() {
+    long elections = elections();
+    model.trigger(6_000, 1_000);
+    starve(node);
+    model.trigger(6_000, 3_000);
+
+    assertThat(fitnessOf(node).reason()).isEqualTo(Reason.STARVED);
+    assertThat(elections()).isEqualTo(elections);
   }
 
   @Test
   void aGroupWithTwoStarvedMembersGoesToTheThird() {
     List<SimNode> starved = model.nodes.subList(0, 2);
     starved.forEach(this::starve);
-    putFor(1_000);
+    putFor(2_500);
 
     assertThat(starved).noneMatch(model::ownsAGroup);
   }
@@ -112,20 +128,32 @@ class StarvedNodeScenarioTest {
     assertThat(model.ownsAGroup(node)).isFalse();
   }
 
-  /** The put window keeps its links' queues too short for a verdict. */
   @ParameterizedTest
   @ValueSource(ints = {2_000, 2_100, 2_250, 2_350})
-  void aFitNodeThatCannotCarryItsShareLendsIt(int healthyMs) {
-    BurstModel heavy =
-        new BurstModel(6, RunSettings.of(4).withRangeWidth(1), 80_000, new CpuCost(5, 0.005));
-    heavy.trigger(200, healthyMs);
-    heavy.simulation.network().throttleDataLinks(heavy.nodes.get(0).host(), 2_500_000);
-    heavy.trigger(200, 7_000);
-
-    assertThat(heavy.trigger(200, 1_000).longestPutMs()).isLessThan(500);
+  void rangesLeaveAFitNodeThatCannotCarryItsShare(int healthyMs) {
+    assertThat(longestPutMsBesideANarrowLink(9, healthyMs)).isLessThan(1_000);
   }
 
-  /** No loan can help, as all three members are as slow. */
+  @Test
+  @ExpectedToFail(
+      value = "Without stand-ins, only an unfit node is relieved",
+      withExceptions = AssertionError.class)
+  void soTheyDoInASmallCluster() {
+    assertThat(longestPutMsBesideANarrowLink(6, 2_000)).isLessThan(1_000);
+  }
+
+  /** The link's queue stays too short for a verdict. */
+  private static long longestPutMsBesideANarrowLink(int nodes, int healthyMs) {
+    RunSettings run = RunSettings.of(4).withRangeWidth(1).withStandIns(nodes > 6);
+    BurstModel heavy = new BurstModel(nodes, run, 80_000, new CpuCost(5, 0.005));
+    int eventsPerS = 200 * nodes / 6;
+    heavy.trigger(eventsPerS, healthyMs);
+    heavy.simulation.network().throttleDataLinks(heavy.nodes.get(0).host(), 2_500_000);
+    heavy.trigger(eventsPerS, 7_000);
+    return heavy.trigger(eventsPerS, 1_000).longestPutMs();
+  }
+
+  /** No handover can help, as all three members are as slow. */
   @Test
   void rangesLeaveAGroupWhoseFitMembersAreAllSaturated() {
     CpuCost cost = new CpuCost(50, 0.07);

@@ -132,7 +132,7 @@ class UnreachableOwnerScenarioTest {
     putFor(8_000, readouts.subList(0, 1));
 
     assertAllSaved();
-    assertNothingLent();
+    assertNothingHandedOver();
   }
 
   @Test
@@ -181,7 +181,7 @@ class UnreachableOwnerScenarioTest {
     putFor(10_000, readouts.subList(0, 1));
 
     assertThat(forwardedPuts).isPositive();
-    assertNothingLent();
+    assertNothingHandedOver();
   }
 
   @Test
@@ -251,7 +251,7 @@ class UnreachableOwnerScenarioTest {
     putFor(8_000, readouts);
 
     assertAllSaved();
-    assertNothingLent();
+    assertNothingHandedOver();
   }
 
   @Test
@@ -263,11 +263,11 @@ class UnreachableOwnerScenarioTest {
     putFor(4_000, readouts);
 
     assertAllSaved();
-    assertNothingLent();
+    assertNothingHandedOver();
   }
 
   @Test
-  void aFailoverAndTheNodesReturnMakeNoLoan() {
+  void aFailoverAndTheNodesReturnMakeNoOwnerUnfit() {
     putFor(2_000, readouts);
     node.cutPower();
     putFor(5_000, readouts);
@@ -275,7 +275,7 @@ class UnreachableOwnerScenarioTest {
     putFor(8_000, readouts);
 
     assertAllSaved();
-    assertNothingLent();
+    assertNothingHandedOver();
     assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
   }
 
@@ -300,11 +300,9 @@ class UnreachableOwnerScenarioTest {
     }
   }
 
-  private void assertNothingLent() {
+  private void assertNothingHandedOver() {
     assertThat(unreachableReports).isZero();
-    assertThat(simulation.coverage().reached())
-        .doesNotContain(
-            CoverageMark.GROUP_LEFT_UNFIT_OWNER, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
+    assertThat(simulation.coverage().reached()).doesNotContain(CoverageMark.GROUP_LEFT_UNFIT_OWNER);
   }
 
   private void assertAllSaved() {

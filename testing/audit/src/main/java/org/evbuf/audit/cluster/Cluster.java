@@ -27,7 +27,7 @@ public final class Cluster implements AutoCloseable {
   private static final int GROUPS_PER_NODE = 2;
   private static final List<String> SMALL_JVM =
       List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
-  private static final Pattern LOAN = Pattern.compile("Lending group \\d+ to (\\S+),");
+  private static final Pattern HANDOVER = Pattern.compile("Handing group \\d+ to (\\S+): ");
 
   final Network network = new Network();
 
@@ -270,11 +270,12 @@ public final class Cluster implements AutoCloseable {
     return lines.stream().filter(line -> line.contains(" damaged on ")).findFirst();
   }
 
-  /** The borrower of each loan that the node has ever logged. */
-  List<Integer> borrowersFrom(int node) throws IOException {
-    return LOAN.matcher(Files.readString(nodes.get(node).log()))
+  /** The successor in each handover that the node has ever logged as unfit. */
+  List<Integer> successorsOf(int node) throws IOException {
+    return HANDOVER
+        .matcher(Files.readString(nodes.get(node).log()))
         .results()
-        .map(loan -> addresses.indexOf(loan.group(1)))
+        .map(handover -> addresses.indexOf(handover.group(1)))
         .toList();
   }
 

@@ -29,7 +29,7 @@ public enum Fault {
   CUT_PAIR,
   /** One node can't hear its peers, or they can't hear it. */
   CUT_ONE_WAY,
-  /** A node's links lag until it lends a group. It or the borrower may then die, pause or drain. */
+  /** A node's links lag until it hands over. It or its successor may then die, pause or drain. */
   LAG_NODE,
   /** The clients' links lag, so that they hold small batches back. A node may then die or pause. */
   LAG_CLIENTS,

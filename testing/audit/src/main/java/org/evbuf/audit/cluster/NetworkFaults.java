@@ -7,8 +7,8 @@ import org.evbuf.audit.clients.Traffic;
 
 /** Links that are cut or lag. */
 record NetworkFaults(Testbed bed) {
-  /** A loan takes under 2 s. None comes if the node owns nothing, or its followers own enough. */
-  private static final long LOAN_PATIENCE_US = 5_000_000;
+  /** None comes if the node owns nothing, or lags too little to be unfit. */
+  private static final long HANDOVER_PATIENCE_US = 5_000_000;
 
   void partition(Fault fault, int node) {
     Network network = bed.cluster().network;
@@ -28,11 +28,11 @@ record NetworkFaults(Testbed bed) {
     }
   }
 
-  /** Returns the node or, while a handover is under way, perhaps its borrower. */
+  /** Returns the node or, while a handover is under way, perhaps its successor. */
   int lagNode(int node) throws IOException, InterruptedException {
     lag(node, bed.random().nextInt(30, 100));
-    int borrower = awaitLoan(node);
-    return bed.random().nextBoolean() && borrower >= bed.spared() ? borrower : node;
+    int successor = awaitHandover(node);
+    return bed.random().nextBoolean() && successor >= bed.spared() ? successor : node;
   }
 
   void lagClients(int holdMs) throws InterruptedException {
@@ -53,19 +53,19 @@ record NetworkFaults(Testbed bed) {
     bed.cluster().network.lag(party, lagMs);
   }
 
-  /** Returns the borrower, or the node itself if no handover begins. */
-  private int awaitLoan(int node) throws IOException, InterruptedException {
-    int earlier = bed.cluster().borrowersFrom(node).size();
-    long endUs = bed.history().nowUs() + LOAN_PATIENCE_US;
+  /** Returns the successor, or the node itself if no handover begins. */
+  private int awaitHandover(int node) throws IOException, InterruptedException {
+    int earlier = bed.cluster().successorsOf(node).size();
+    long endUs = bed.history().nowUs() + HANDOVER_PATIENCE_US;
     while (bed.history().nowUs() < endUs) {
-      List<Integer> borrowers = bed.cluster().borrowersFrom(node);
-      if (borrowers.size() > earlier) {
-        bed.note("  it lends a group to node " + borrowers.get(earlier));
-        return borrowers.get(earlier);
+      List<Integer> successors = bed.cluster().successorsOf(node);
+      if (successors.size() > earlier) {
+        bed.note("  it hands a group to node " + successors.get(earlier));
+        return successors.get(earlier);
       }
       Thread.sleep(10);
     }
-    bed.note("  it lends nothing");
+    bed.note("  it hands nothing over");
     return node;
   }
 }

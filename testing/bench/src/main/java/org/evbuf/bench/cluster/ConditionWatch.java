@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import org.evbuf.bench.record.Conditions;
 import org.evbuf.bench.record.Conditions.Change;
 import org.evbuf.protocol.ClusterMap;
@@ -15,10 +14,7 @@ import org.evbuf.protocol.NodeReport;
 
 /** Notes the changes from one survey to the next. */
 final class ConditionWatch {
-  private static final Fitness SILENT = new Fitness(Fitness.Reason.SILENT, 0);
-
-  /** A weight that has changed by less is not noted. */
-  private static final int WEIGHT_STEP = 10;
+  private static final Fitness SILENT = new Fitness(Fitness.Reason.SILENT);
 
   private final Map<String, List<Change<Fitness>>> fitness = new TreeMap<>();
   private final Map<Integer, List<Change<List<String>>>> voters = new TreeMap<>();
@@ -39,21 +35,14 @@ final class ConditionWatch {
       if (report == null) {
         silent.add(address);
       }
-      note(fitness, address, new Change<>(back ? endMs : atMs, now), ConditionWatch::alike);
+      note(fitness, address, new Change<>(back ? endMs : atMs, now));
     }
-    survey
-        .voters()
-        .forEach((group, now) -> note(voters, group, new Change<>(atMs, now), List::equals));
+    survey.voters().forEach((group, now) -> note(voters, group, new Change<>(atMs, now)));
   }
 
-  private static boolean alike(Fitness one, Fitness other) {
-    return one.reason() == other.reason() && Math.abs(one.weight() - other.weight()) < WEIGHT_STEP;
-  }
-
-  static <K, T> void note(
-      Map<K, List<Change<T>>> all, K key, Change<T> seen, BiPredicate<T, T> same) {
+  static <K, T> void note(Map<K, List<Change<T>>> all, K key, Change<T> seen) {
     List<Change<T>> changes = all.computeIfAbsent(key, unused -> new ArrayList<>());
-    if (changes.isEmpty() || !same.test(changes.get(changes.size() - 1).value(), seen.value())) {
+    if (changes.isEmpty() || !changes.get(changes.size() - 1).value().equals(seen.value())) {
       changes.add(seen);
     }
   }

@@ -34,7 +34,7 @@ final class MilestoneWatch {
     for (ClusterMap.Group group : survey.map().groups()) {
       var now =
           new Copies(lacking.contains(group.id()), voters.getOrDefault(group.id(), List.of()));
-      ConditionWatch.note(copies, group.id(), new Change<>(atMs, now), Copies::equals);
+      ConditionWatch.note(copies, group.id(), new Change<>(atMs, now));
     }
     survey
         .reports()
@@ -45,7 +45,7 @@ final class MilestoneWatch {
                 formed.add(address);
               }
               Holding now = formed.contains(address) ? holdingOf(report) : Holding.FORMING;
-              ConditionWatch.note(holdings, address, new Change<>(atMs, now), Holding::equals);
+              ConditionWatch.note(holdings, address, new Change<>(atMs, now));
             });
   }
 

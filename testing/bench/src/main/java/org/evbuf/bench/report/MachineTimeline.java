@@ -14,17 +14,13 @@ import org.evbuf.bench.record.UsageLog;
 import org.evbuf.protocol.Fitness;
 
 /**
- * One node or share through the run. A share has no fitness or weight.
+ * One node or share through the run. A share has no fitness.
  *
  * @param fitness by the time in seconds at which it changed
- * @param weight the least of each second
  * @param stolenPercent of one core, for each second; -1 where it wasn't sampled
  */
 public record MachineTimeline(
-    String name,
-    Map<Double, Fitness.Reason> fitness,
-    List<Integer> weight,
-    List<Integer> stolenPercent) {
+    String name, Map<Double, Fitness.Reason> fitness, List<Integer> stolenPercent) {
 
   static List<MachineTimeline> of(History history, int seconds) {
     Conditions conditions =
@@ -39,7 +35,6 @@ public record MachineTimeline(
                     new MachineTimeline(
                         node.getKey(),
                         reasons(node.getValue()),
-                        weights(conditions, node.getKey(), seconds),
                         stolen(usage.getOrDefault(node.getKey(), List.of()), startMs, seconds)));
     Stream<MachineTimeline> shares =
         history.shares().stream()
@@ -48,7 +43,6 @@ public record MachineTimeline(
                     new MachineTimeline(
                         "share" + share.share().index(),
                         Map.of(),
-                        List.of(),
                         stolen(List.of(share.usage()), startMs, seconds)));
     return Stream.concat(nodes, shares).toList();
   }
@@ -61,13 +55,6 @@ public record MachineTimeline(
       }
     }
     return reasons;
-  }
-
-  private static List<Integer> weights(Conditions conditions, String address, int seconds) {
-    return IntStream.range(0, seconds)
-        .mapToObj(second -> conditions.fitnessOf(address, 1000L * second, 1000L * (second + 1)))
-        .map(all -> all.mapToInt(Fitness::weight).min().orElse(0))
-        .toList();
   }
 
   /** A second takes the figure of the two samples around its middle. */

@@ -57,7 +57,7 @@ class PutCausesTest {
   }
 
   private void starve(String node, int fromS, int toS) {
-    Fitness starved = new Fitness(Fitness.Reason.STARVED, 20);
+    Fitness starved = new Fitness(Fitness.Reason.STARVED);
     fitness.put(
         node,
         List.of(new Change<>(1000 * fromS, starved), new Change<>(1000 * toS, Fitness.USUAL)));
