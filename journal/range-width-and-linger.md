@@ -40,6 +40,6 @@ had no owner for 3 s. `slowPuts()` says [where the time went](../docs/monitoring
 A program that puts for others, as the gateway does, uses `relay()`, and gives each put its readout's name.
 
 A retry of a saved fragment needs no room. So if a queue is full, or a batch is unanswered at 60% of its deadline, the client asks the
-owner to compare keys, lengths and hashes. `putIfSaved` is that call, for a program that has no room for the value itself.
+owner to compare keys, lengths and hashes. `putIfSaved` is that call, for a program that has no room for the value itself. Since 0.17.0 it [proves only the repeat of a large put in doubt](fingerprints.md#the-design).
 It also asks before it repeats a put of 256 KiB or more that ended `UNKNOWN`, since on a slow link that may have been saved late.
 While a node [sheds events](../docs/architecture.md#overload), the client asks ever sooner, down to 10% of the deadline.

@@ -1,10 +1,6 @@
 # A value that was made to collide with the saved one gets `SAVED` if that is deleted or damaged, or in an overload
 
-Status: open
-
-Harm: wrong answer
-
-Meanwhile: Give readouts' credentials only to programs that you trust.
+Status: fixed
 
 **Found by** an audit of the journal, a model.
 
@@ -16,13 +12,12 @@ Meanwhile: Give readouts' credentials only to programs that you trust.
 
 **Cause.** In each, the node has only the length and the 64-bit hash of one of the two values.
 
-**What was tried.** [Comparing bytes](owner-compares-only-hashes.md) was built, and serves wherever the owner has both values or can fetch the saved one. It can't reach the rest:
+**What was tried.** [Comparing bytes](owner-compares-only-hashes.md) was built first, and served wherever the owner had both values or could fetch the saved one. It can't reach the rest:
 
 - A delete must free the bytes, or a full buffer would never drain.
 - `RETRY` promises `SAVED` however full the way is, which is why those clients send no bytes.
 - A mend could wait for a peer's copy, but a readout may have the last good one, and then nothing is left to compare with.
 
-**Why it is no limit.** Any digest that is shorter than the values has collisions, but a cryptographic one has none that anybody can find. It would serve in all three cases. It needs wider entries in the log, the index and the retry window, so a new format on disk, and a slower pass over every fragment in clients and nodes. That was not built.
-A secret seed doesn't stop readouts, which must know it.
+**Fix.** The log and the index keep a [keyed fingerprint](../fingerprints.md) of each value, which a readout can't forge. It outlasts a delete and a damaged copy. Length and hash alone no longer earn `SAVED`. Events that began before 0.17.0 have no fingerprints, so the first and the last case remain for them until they are gone.
 
-**Tests.** `aForgedValueOfADeletedEventConflicts` and `aForgedValueDoesNotMendADamagedCopy` in `ForgedValueTest` are expected to fail.
+**Tests.** `ForgedValueTest`, `FingerprintsTest` and `UnprovenRepeatTest`. The simulator's readouts forge values, and `PlantedBugTest` has `JUDGING_A_REPEAT_BY_ITS_HASH`.

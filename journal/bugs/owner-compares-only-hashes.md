@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Those now only rule a repeat out. If they agree, the owner reads its copy, and holds the reply until it has compared the bytes. A copy that it lacks, or finds damaged, is fetched from a peer, and the client is asked to send again.
 A repeat that entered the log beside the first is compared in memory as it is applied. Unless the two are equal there, it is sent again too. All four cases now give `CONFLICT`.
-Where one of the values is not at hand, [the hash still decides](forged-values-pass-as-identical.md).
+Where one of the values was not at hand, [the hash still decided](forged-values-pass-as-identical.md). Since 0.17.0, [fingerprints](../fingerprints.md) have replaced all this, but for older events.
 
 Verdicts need nothing: a repeat is known by its token. A replay makes ordinary puts.
 
@@ -35,4 +35,4 @@ These are three runs of each, in turn, on four cores of a crowded machine. They 
 With the final code, and in the other order, first puts took 2.0, 1.8 and 1.8 s before, and 1.6, 1.9 and 2.3 s after. The resends at a kill took 0.9, 1.0 and 1.1 s before, and 3.4, 3.5 and 2.6 s after.
 Each resend through the gateway got `SAVED`, and the bench had no refused first put and no violation.
 
-**Tests.** `ForgedValueTest`, and `LateCopyScenarioTest.anOwnerThatLacksAPayloadFetchesItToJudgeARepeat`.
+**Tests.** `ForgedValueTest`, and `LateCopyScenarioTest.anOwnerThatLacksAPayloadStillJudgesARepeat`.

@@ -9,7 +9,6 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SlowPut;
-import org.evbuf.protocol.ValueDigest;
 
 /**
  * A readout's, worker's or operator's connection to a cluster. It routes, batches and retries.
@@ -54,12 +53,12 @@ public interface EvbufClient extends AutoCloseable {
   void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
 
   /**
-   * The put of a caller that has no room for the value, and so gives only its digest. A new
-   * fragment gets {@code FULL}. A retry gets its usual answer if the digest settles that, and
-   * otherwise {@code UNKNOWN}.
+   * The put of a caller that has no room for the value, and so gives only its length and its {@link
+   * org.evbuf.protocol.FragmentHasher hash}. A new fragment gets {@code FULL}. A retry gets {@code
+   * UNKNOWN} unless these show a conflict, as only its bytes could prove it identical.
    */
   void putIfSaved(
-      long run, long event, int subdetector, ValueDigest digest, Consumer<PutResult> onResult);
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
 
   /**
    * Whether the trigger should pause, and how full the cluster is. Any role may ask, and as often

@@ -2,7 +2,6 @@ package org.evbuf.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.evbuf.protocol.ValueDigest;
 import org.evbuf.protocol.WriterNews;
 
 /**
@@ -26,7 +25,8 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
-      ValueDigest digest,
+      int length,
+      long hash,
       Consumer<PutResult> onResult);
 
   /**
@@ -47,7 +47,8 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
-      ValueDigest digest,
+      int length,
+      long hash,
       Consumer<PutResult> onResult);
 
   /** Adds to the run's summary the offered fragments that their writer has given up. */

@@ -10,7 +10,6 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.Spelling;
-import org.evbuf.protocol.ValueDigest;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
@@ -24,7 +23,7 @@ final class Arguments {
   private static final int PLAIN_DIGITS = 18;
 
   private final List<byte[]> words;
-  private final Map<Integer, ValueDigest> digests;
+  private final Map<Integer, Command.Digest> digests;
   private String usage;
   private int next = 1;
 
@@ -51,8 +50,11 @@ final class Arguments {
     return words.get(next++);
   }
 
-  /** The digest of the word last read, if it is a value that was dropped for lack of memory. */
-  @Nullable ValueDigest digestOfLast() {
+  /**
+   * The length and hash of the word last read, if it is a value that was dropped for lack of
+   * memory.
+   */
+  Command.@Nullable Digest digestOfLast() {
     return digests.isEmpty() ? null : digests.get(next - 1);
   }
 

@@ -2,7 +2,6 @@ package org.evbuf.gateway;
 
 import java.util.List;
 import java.util.Map;
-import org.evbuf.protocol.ValueDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 record Command(
     @Nullable Verb verb,
     List<byte[]> words,
-    Map<Integer, ValueDigest> digests,
+    Map<Integer, Digest> digests,
     long bytes,
     @Nullable Result refusal) {
+  /** Enough of a value to tell whether it is saved already. */
+  record Digest(int length, long hash) {}
+
   Verb.Overlap overlap() {
     return verb == null ? Verb.Overlap.NONE : verb.overlap();
   }

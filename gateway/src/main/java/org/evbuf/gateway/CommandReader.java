@@ -1,5 +1,6 @@
 package org.evbuf.gateway;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
@@ -8,8 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
-import org.evbuf.protocol.ValueDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,10 +82,10 @@ final class CommandReader implements RespParser.Listener {
   /** What has yet to come of a word that is kept. */
   private int unfilled;
 
-  private Map<Integer, ValueDigest> digests = Map.of();
+  private Map<Integer, Command.Digest> digests = Map.of();
 
   /** Stands in for {@link #word} while a value that can't be kept streams past. */
-  private ValueDigest.@Nullable Builder hasher;
+  private @Nullable HashStream64 hasher;
 
   CommandReader(MemoryBudget memory, Session session) {
     this.memory = memory;
@@ -193,7 +194,7 @@ final class CommandReader implements RespParser.Listener {
     } else if (!session.isAuthenticated()) {
       refuse(Session.NOT_AUTHENTICATED);
     } else if (isAtFragmentsValue()) {
-      hasher = new ValueDigest.Builder(length);
+      hasher = FragmentHasher.stream();
       word = EMPTY;
     } else {
       refuse(MemoryBudget.FULL);
@@ -266,7 +267,7 @@ final class CommandReader implements RespParser.Listener {
   @Override
   public void fill(ByteBuf in, int length) {
     if (hasher != null) {
-      hasher.add(ByteBufUtil.getBytes(in.readSlice(length)));
+      hasher.putBytes(ByteBufUtil.getBytes(in.readSlice(length)));
     } else if (refusal == null) {
       in.readBytes(word, filled, length);
       unfilled -= length;
@@ -280,7 +281,7 @@ final class CommandReader implements RespParser.Listener {
   public boolean endWord() {
     if (hasher != null) {
       digests = digests.isEmpty() ? new HashMap<>() : digests;
-      digests.put(words.size(), hasher.build());
+      digests.put(words.size(), new Command.Digest(filled, hasher.getAsLong()));
       hasher = null;
     }
     if (refusal == null) {

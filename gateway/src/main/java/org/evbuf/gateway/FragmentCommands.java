@@ -16,13 +16,12 @@ import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
-import org.evbuf.protocol.ValueDigest;
 import org.jspecify.annotations.Nullable;
 
 /** Puts, and reads by key. */
 final class FragmentCommands {
   /** A fragment to put, with its value or only that value's digest. */
-  private record Item(long event, int subdetector, byte[] value, @Nullable ValueDigest digest) {
+  private record Item(long event, int subdetector, byte[] value, Command.@Nullable Digest digest) {
     static Item read(Arguments arguments) {
       return new Item(
           arguments.event("event"),
@@ -36,7 +35,8 @@ final class FragmentCommands {
       if (digest == null) {
         relay.put(session.name(), run, event, subdetector, value, onResult);
       } else {
-        relay.putIfSaved(session.name(), run, event, subdetector, digest, onResult);
+        relay.putIfSaved(
+            session.name(), run, event, subdetector, digest.length(), digest.hash(), onResult);
       }
     }
 
@@ -45,7 +45,8 @@ final class FragmentCommands {
       if (digest == null) {
         relay.offer(session.name(), run, event, subdetector, value, onResult);
       } else {
-        relay.offerIfSaved(session.name(), run, event, subdetector, digest, onResult);
+        relay.offerIfSaved(
+            session.name(), run, event, subdetector, digest.length(), digest.hash(), onResult);
       }
     }
   }

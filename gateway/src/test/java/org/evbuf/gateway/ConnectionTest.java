@@ -31,7 +31,7 @@ import org.evbuf.gateway.Script.Call;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
-import org.evbuf.protocol.ValueDigest;
+import org.evbuf.protocol.FragmentHasher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -292,11 +292,9 @@ class ConnectionTest {
     }
     Wire other = connect();
     other.send("EV.MPUT", 1, 8, 0, FOUR_MIB, 9, 0, FOUR_MIB);
+    long hash = FragmentHasher.hash(FOUR_MIB.getBytes(StandardCharsets.UTF_8), 0, 4 << 20);
     Call retry = script.next("putIfSaved");
-    assertThat(retry.arguments()).startsWith("127.0.0.1", 1L, 8L, 0);
-    assertThat(retry.arguments()[4])
-        .usingRecursiveComparison()
-        .isEqualTo(ValueDigest.of(FOUR_MIB.getBytes(StandardCharsets.UTF_8)));
+    assertThat(retry.arguments()).startsWith("127.0.0.1", 1L, 8L, 0, 4 << 20, hash);
     retry.result().complete(SAVED);
     script.next("putIfSaved").result().complete(new PutResult(Answer.FULL, 250, "Wait."));
     assertThat(other.read())

@@ -217,10 +217,21 @@ public sealed interface Request {
     }
   }
 
-  /** Saves fragments whose keys all lie in the group: {@link Reply.Answers}, one a fragment. */
+  /**
+   * Saves fragments whose keys all lie in the group: {@link Reply.Answers}, one a fragment.
+   *
+   * @param label a secret random name for the value of its only fragment, by which a {@link
+   *     Compare} can stand for that
+   */
   @Tag(8)
-  record Put(int group, long run, Fragments fragments, Age age, List<Sender> senders)
+  record Put(int group, long run, Fragments fragments, long label, Age age, List<Sender> senders)
       implements ToOwner {
+    public static final long NO_LABEL = 0;
+
+    public Put(int group, long run, Fragments fragments, Age age, List<Sender> senders) {
+      this(group, run, fragments, NO_LABEL, age, senders);
+    }
+
     public Put {
       Sender.check(senders, fragments.table());
     }
@@ -231,7 +242,7 @@ public sealed interface Request {
 
     /** With the same values in another buffer. */
     public Put withValues(ByteBuf values) {
-      return new Put(group, run, new Fragments(fragments.table(), values), age, senders);
+      return new Put(group, run, new Fragments(fragments.table(), values), label, age, senders);
     }
   }
 
@@ -444,24 +455,24 @@ public sealed interface Request {
   record ListReadouts(List<Long> runs) implements Request {}
 
   /**
-   * Asks what a put of these fragments would be answered, going by their keys and digests. It needs
-   * no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each fragment that
-   * the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds the events
-   * that have not begun, if it is asked when over half of their time has passed. A group that
-   * doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
+   * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
+   * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
+   * fragment that the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds
+   * the events that have not begun, if it is asked when over half of their time has passed. A group
+   * that doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
    *
    * @param table the rows of {@link Fragments}
-   * @param sha256s each row's {@link ValueDigest#sha256}, end to end, or none at all. Without its
-   *     own, a repeat of any bytes gets {@code ALIKE}.
+   * @param label that of a {@link Put} of this one fragment's very bytes. If the node has not seen
+   *     it lately, a repeat of any bytes gets {@code ALIKE}.
    * @param idleMs how long ago the client took its newest put, for any group. That shows whether it
    *     obeys the busy signal.
    */
   @Tag(20)
   record Compare(
-      int group, long run, byte[] table, byte[] sha256s, Age age, long idleMs, List<Sender> senders)
+      int group, long run, byte[] table, long label, Age age, long idleMs, List<Sender> senders)
       implements ToOwner {
     public Compare(int group, long run, byte[] table, Age age, long idleMs, List<Sender> senders) {
-      this(group, run, table, new byte[0], age, idleMs, senders);
+      this(group, run, table, Put.NO_LABEL, age, idleMs, senders);
     }
 
     public Compare {

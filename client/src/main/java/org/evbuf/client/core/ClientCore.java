@@ -52,7 +52,6 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SlowPut;
-import org.evbuf.protocol.ValueDigest;
 import org.evbuf.protocol.net.Link;
 
 /**
@@ -141,8 +140,8 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public void putIfSaved(
-      long run, long event, int subdetector, ValueDigest digest, Consumer<PutResult> onResult) {
-    puts.putIfSaved(context.options.name(), run, event, subdetector, digest, onResult);
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
+    puts.putIfSaved(context.options.name(), run, event, subdetector, length, hash, onResult);
   }
 
   @Override

@@ -29,7 +29,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.Tokens;
-import org.evbuf.protocol.ValueDigest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -229,7 +228,7 @@ class StandInsTest {
 
   private Answer compare() {
     CompletableFuture<PutResult> result = new CompletableFuture<>();
-    client.putIfSaved(RUN, events[0], 0, ValueDigest.of(new byte[1]), result::complete);
+    client.putIfSaved(RUN, events[0], 0, 1, 0, result::complete);
     return loop.await(result).answer();
   }
 

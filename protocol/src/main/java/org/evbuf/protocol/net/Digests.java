@@ -6,25 +6,21 @@ import java.security.SecureRandom;
 
 /** SHA-256, and random values of the same size. */
 public final class Digests {
-  public static final int BYTES = 32;
+  static final int BYTES = 32;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private Digests() {}
 
-  static byte[] random() {
+  public static byte[] random() {
     byte[] bytes = new byte[BYTES];
     RANDOM.nextBytes(bytes);
     return bytes;
   }
 
-  static byte[] hash(byte[] bytes) {
-    return newSha256().digest(bytes);
-  }
-
-  public static MessageDigest newSha256() {
+  public static byte[] hash(byte[] bytes) {
     try {
-      return MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every Java runtime has SHA-256", e);
     }

@@ -72,6 +72,7 @@ public final class PutHandler {
   private final LateReadouts lateReadouts;
 
   private final FragmentHasher hasher = new FragmentHasher();
+  private final LabelledValues labelled = new LabelledValues();
 
   public PutHandler(
       LongSupplier clockMs,
@@ -116,6 +117,7 @@ public final class PutHandler {
     boolean keyLogged = owner.logFingerprintKey();
     long[] fingerprints = fingerprintsOf(put.fragments(), owner.fingerprinter);
     rows = rows.withFingerprints(fingerprints);
+    labelled.onPut(put, fingerprints, owner.fingerprinter);
     byte[] codes = new byte[rows.count()];
     PutRoom room = roomFor(queue, health, config, put);
     String problem =
@@ -244,8 +246,7 @@ public final class PutHandler {
       return;
     }
     Queries state = owner.queries();
-    FragmentTable rows = new FragmentTable(request.table());
-    rows = rows.withFingerprints(owner.fingerprinter.ofDigests(rows, request.sha256s()));
+    FragmentTable rows = labelled.rowsOf(request, owner.fingerprinter);
     byte[] codes = new byte[rows.count()];
     RowHolders holders = RowHolders.of(owner, request.run(), rows);
     for (int row = 0; row < codes.length; row++) {

@@ -247,14 +247,27 @@ public final class Queries {
     return new Page(page, false, 0);
   }
 
-  /** Those of a peer's wanted payloads that this replica has. */
-  public FragmentSet select(Payloads.Wanted wanted) {
-    FragmentSet found = new FragmentSet(index.payloads);
+  /** One for each of the payloads that this replica wants. */
+  public long[] fingerprintsOf(Payloads.Wanted wanted) {
     FragmentTable rows = new FragmentTable(wanted.table());
-    for (int row = 0; row < rows.count(); row++) {
+    long[] column = new long[rows.count()];
+    for (int row = 0; row < column.length; row++) {
       Event event = index.find(wanted.run(), rows.event(row));
+      column[row] =
+          event == null ? FragmentTable.NO_FINGERPRINT : event.fingerprint(rows.subdetector(row));
+    }
+    return column;
+  }
+
+  /** Those of a peer's wanted payloads that this replica has. */
+  public FragmentSet select(long run, FragmentTable rows) {
+    FragmentSet found = new FragmentSet(index.payloads);
+    for (int row = 0; row < rows.count(); row++) {
+      Event event = index.find(run, rows.event(row));
       int subdetector = rows.subdetector(row);
-      if (event != null && event.stores(subdetector) && event.hash(subdetector) == rows.hash(row)) {
+      if (event != null
+          && event.stores(subdetector)
+          && event.compare(rows, row) != Likeness.OTHER) {
         found.add(event, subdetector, Limits.MAX_BATCH_BYTES);
       }
     }

@@ -65,7 +65,7 @@ public final class PayloadRepair {
   private static final long SEARCH_GAP_MS = 1000;
 
   /** A request this short fits one Ethernet frame, and holds up no heartbeat. */
-  private static final int MAX_KEYS_ON_CONTROL_LINK = 48;
+  private static final int MAX_KEYS_ON_CONTROL_LINK = 35;
 
   /** The order in which a node's groups get to fetch. */
   private enum Need {
@@ -353,7 +353,9 @@ public final class PayloadRepair {
     boolean bulk = !peers.dataLinkStalled(source);
     Payloads.Wanted wanted = bulk ? all : all.first(MAX_KEYS_ON_CONTROL_LINK);
     fetch.requests.put(++lastRequest, new Request(wanted, sources.subList(1, sources.size())));
-    PeerMessage request = new PeerMessage.WantPayloads(replica.group, lastRequest, wanted);
+    PeerMessage request =
+        new PeerMessage.WantPayloads(
+            replica.group, lastRequest, wanted, replica.queries().fingerprintsOf(wanted));
     peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
   }
 
@@ -425,7 +427,7 @@ public final class PayloadRepair {
       answer.accept(Fragments.NONE);
       return;
     }
-    FragmentSet stored = replica.queries().select(want.wanted());
+    FragmentSet stored = replica.queries().select(want.wanted().run(), want.rows());
     if (stored.count() > 0 ? store.reader().congested() : mayHaveUnapplied(replica, want)) {
       answer.accept(null);
     } else {

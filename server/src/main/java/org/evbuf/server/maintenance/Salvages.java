@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.config.DumpReceipt;
@@ -147,7 +146,7 @@ public final class Salvages {
   public void onAsk(long heir, Replica replica, PeerMessage.AskIfHeld ask) {
     if (replica instanceof EventReplica survivor) {
       List<Holding> holdings =
-          PayloadKey.ofRows(ask.wanted().run(), new FragmentTable(ask.wanted().table())).stream()
+          PayloadKey.ofRows(ask.wanted().run(), ask.rows()).stream()
               .map(survivor.queries()::holding)
               .toList();
       peers.sendBulk(heir, new PeerMessage.Held(ask.group(), ask.request(), holdings));

@@ -70,7 +70,12 @@ final class SurvivorPoll {
       settle();
     } else if (waitedTicks++ % RESEND_TICKS == 0) {
       PeerMessage question =
-          new PeerMessage.AskIfHeld(heir.group, heir.term(), request, wanted(asked));
+          new PeerMessage.AskIfHeld(
+              heir.group,
+              heir.term(),
+              request,
+              wanted(asked),
+              asked.stream().mapToLong(PayloadKey::fingerprint).toArray());
       awaited().stream().filter(peers::canSendBulk).forEach(node -> peers.sendBulk(node, question));
     }
   }

@@ -21,8 +21,8 @@ public final class JvmFlags {
   private static final long MIN_HEAP_MIB = 320;
   private static final long BASE_HEAP_MIB = 192;
 
-  /** A 2 KB fragment takes 28 bytes of index. The rest is for deleted events and the collector. */
-  private static final long CAPACITY_PER_HEAP_BYTE = 48;
+  /** A 2 KB fragment takes 36 bytes of index. The rest is for deleted events and the collector. */
+  private static final long CAPACITY_PER_HEAP_BYTE = 37;
 
   /**
    * Deleted events stay for 15 s at least, so a small node's heap must follow its rate. This holds

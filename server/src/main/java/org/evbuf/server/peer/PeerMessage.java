@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
@@ -79,9 +80,18 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** Its answer names the same {@code request}. */
+  /**
+   * Its answer names the same {@code request}.
+   *
+   * @param fingerprints one for each row, since a survivor of a salvage may hold another value
+   */
   @Tag(4)
-  record WantPayloads(int group, long request, Payloads.Wanted wanted) implements PeerMessage {}
+  record WantPayloads(int group, long request, Payloads.Wanted wanted, long[] fingerprints)
+      implements PeerMessage {
+    public FragmentTable rows() {
+      return new FragmentTable(wanted.table()).withFingerprints(fingerprints);
+    }
+  }
 
   /** Those of the wanted payloads that the sender has. */
   @Tag(5)
@@ -94,7 +104,12 @@ public sealed interface PeerMessage {
 
   /** An heir asks another survivor of its salvage what it has of these payloads. */
   @Tag(46)
-  record AskIfHeld(int group, long term, long request, Payloads.Wanted wanted) implements OfGroup {}
+  record AskIfHeld(int group, long term, long request, Payloads.Wanted wanted, long[] fingerprints)
+      implements OfGroup {
+    public FragmentTable rows() {
+      return new FragmentTable(wanted.table()).withFingerprints(fingerprints);
+    }
+  }
 
   /** The answer, for each payload in turn. */
   @Tag(47)

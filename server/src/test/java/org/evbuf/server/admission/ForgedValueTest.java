@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,7 +23,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
-import org.evbuf.protocol.ValueDigest;
 import org.evbuf.server.fuzz.LoneNode;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
@@ -126,17 +123,15 @@ class ForgedValueTest {
   }
 
   @Test
-  void aLargeValueIsJudgedByItsSha256() {
-    node = LoneNode.formed(1 << 20, RunSettings.of(1).withRangeWidth(1 << 20));
-    byte[] first = largeColliding(0);
-    byte[] forged = largeColliding(1);
-    assertThat(put(first).fragments().table()).isEqualTo(put(forged).fragments().table());
-    assertThat(call(put(first))).containsExactly(SAVED);
-
-    assertThat(call(compare(forged, FIRST, first))).containsExactly(CONFLICT, CONFLICT, SAVED);
+  void aLabelStandsForTheValueThatCameWithIt() {
+    assertThat(call(labelled(put(FIRST), 11))).containsExactly(SAVED);
+    assertThat(call(labelled(put(FORGED), 22))).containsExactly(CONFLICT);
     deleteTheEvent();
-    assertThat(call(compare(forged, first))).containsExactly(CONFLICT, SAVED);
-    assertThat(call(put(forged, first))).containsExactly(CONFLICT, SAVED);
+
+    assertThat(call(compare(11, FIRST))).containsExactly(SAVED);
+    assertThat(call(compare(22, FORGED))).containsExactly(CONFLICT);
+    assertThat(call(compare(33, FIRST))).containsExactly(ALIKE);
+    assertThat(call(compare(11, FORGED, FIRST))).containsExactly(ALIKE, ALIKE);
   }
 
   @Test
@@ -172,31 +167,23 @@ class ForgedValueTest {
     assertThat(call(node.put(61, 1, 1))).containsExactly(SAVED);
   }
 
-  /**
-   * A word whose low half is the secret's adds only itself to a sum, so two such words in one lane
-   * can trade their high halves.
-   */
-  private static byte[] largeColliding(int variant) {
-    byte[] value = new byte[ValueDigest.LARGE_BYTES];
-    ByteBuffer.wrap(value)
-        .putInt(0, 0xb8fe6c39)
-        .putInt(64, 0x7c01812c)
-        .put(variant == 0 ? 4 : 68, (byte) 1);
-    return value;
-  }
-
   private void deleteTheEvent() {
     Request claim = new Request.Claim(Queue.READY, 1, 10_000, 1, Selection.of());
     long token = ((Reply.Claimed) node.call(claim)).grants().get(0).token();
     call(new Request.Act(group, List.of(new Action(Action.Kind.DELETE, 1, 0, token, ""))));
   }
 
+  private static Request labelled(Request.Put put, long label) {
+    return new Request.Put(put.group(), put.run(), put.fragments(), label, put.age(), List.of());
+  }
+
   private Request compare(byte[]... values) {
-    ByteArrayOutputStream sha256s = new ByteArrayOutputStream();
-    Arrays.stream(values).map(ValueDigest::sha256Of).forEach(sha256s::writeBytes);
+    return compare(Request.Put.NO_LABEL, values);
+  }
+
+  private Request compare(long label, byte[]... values) {
     byte[] table = put(values).fragments().table();
-    return new Request.Compare(
-        group, 1, table, sha256s.toByteArray(), Request.Age.NEW, 0, List.of());
+    return new Request.Compare(group, 1, table, label, Request.Age.NEW, 0, List.of());
   }
 
   /** Later puts take its place in the node's memory. */

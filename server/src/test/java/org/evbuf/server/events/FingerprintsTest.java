@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
@@ -41,6 +42,22 @@ class FingerprintsTest extends GroupFixture {
 
     machine.keepPayloadsOf(encoded(FIRST), stored());
     assertThat(event(0).stores(0)).isTrue();
+  }
+
+  @Test
+  void aPeerIsGivenOnlyTheValueThatItLacks() {
+    apply(FIRST, stored());
+    Queries state = machine.queries();
+    FragmentTable first =
+        VALUE
+            .rows()
+            .withFingerprints(state.fingerprintsOf(new Payloads.Wanted(RUN, VALUE.table())));
+    FragmentTable forged = VALUE.rows().withFingerprints(new long[] {2});
+
+    assertThat(state.select(RUN, first).count()).isOne();
+    assertThat(state.select(RUN, forged).count()).isZero();
+    assertThat(state.holding(PayloadKey.ofRows(RUN, first).get(0))).isEqualTo(Holding.STORED);
+    assertThat(state.holding(PayloadKey.ofRows(RUN, forged).get(0))).isEqualTo(Holding.NOTHING);
   }
 
   @Test

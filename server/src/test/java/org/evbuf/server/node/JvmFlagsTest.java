@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JvmFlagsTest {
   @ParameterizedTest
-  @CsvSource({"2, 32, 512", "8, 32, 2048", "8, 4, 1024", "8, 1, 512", "480, 32, 10432"})
+  @CsvSource({"2, 32, 512", "8, 32, 2048", "8, 4, 1024", "8, 1, 512", "480, 32, 13476"})
   void theHeapHasRoomForSmallFragmentsIfMemoryIsSpare(
       long capacityGib, long memoryGib, long heapMib) {
     assertThat(JvmFlags.heapMib(capacityGib << 30, memoryGib << 30)).isEqualTo(heapMib);

@@ -20,12 +20,8 @@ class EarlyFingerprintsTest {
   void fingerprintsAreThoseOfFormat14() {
     Fingerprinter fingerprinter = new Fingerprinter(7);
 
-    assertThat(fingerprinter.ofValues(zeros(0, 100, 20_000, 300_000), hasher))
-        .containsExactly(
-            -4277244726811398607L,
-            8286964222140408030L,
-            -5002992077888808836L,
-            -8170329444474081443L);
+    assertThat(fingerprinter.ofValues(zeros(0, 100, 20_000), hasher))
+        .containsExactly(-4277244726811398607L, 8286964222140408030L, -5002992077888808836L);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.evbuf.client.core.put;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Sender;
 import org.evbuf.protocol.SlowPut;
-import org.evbuf.protocol.ValueDigest;
 import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +42,6 @@ final class PendingPut {
 
   /** Null if there is no room for it, so that it can only be compared with what is saved. */
   byte @Nullable [] value;
-
-  /** As in {@link ValueDigest}. It is taken when it is first needed, or the value is dropped. */
-  byte @Nullable [] sha256;
 
   /** Whether an owner has said {@link Reply.Answers#ALIKE}, after which a refusal may mislead. */
   boolean alike;
@@ -117,20 +112,6 @@ final class PendingPut {
     return Unpooled.wrappedBuffer(joined.array());
   }
 
-  /** The SHA-256 of the large values among the rows of {@link #table}, end to end. */
-  static byte[] sha256s(List<PendingPut> puts) {
-    ByteArrayOutputStream all = new ByteArrayOutputStream(0);
-    puts.forEach(put -> all.writeBytes(put.sha256()));
-    return all.toByteArray();
-  }
-
-  private byte[] sha256() {
-    if (sha256 == null) {
-      sha256 = ValueDigest.sha256Of(Objects.requireNonNull(value));
-    }
-    return sha256;
-  }
-
   /** Who made the rows of {@link #table}. */
   static List<Sender> senders(List<PendingPut> puts) {
     List<Sender> senders = new ArrayList<>(1);
@@ -152,7 +133,6 @@ final class PendingPut {
   /** Drops the value if a queue has no room for it. Returns false if even the rest doesn't fit. */
   boolean fitInto(long queuedBytes, long boundBytes) {
     if (queuedBytes + bytes() > boundBytes) {
-      sha256 = sha256();
       value = null;
     }
     return queuedBytes < 2 * boundBytes;
@@ -176,7 +156,6 @@ final class PendingPut {
             refusals,
             Objects.requireNonNull(onResult));
     copy.value = value;
-    copy.sha256 = sha256;
     copy.offered = offered;
     copy.othersCode = Reply.Answers.ELSEWHERE;
     onResult = null;

@@ -24,7 +24,6 @@ import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.SlotFinder;
-import org.evbuf.protocol.ValueDigest;
 import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +99,10 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
-      ValueDigest digest,
+      int length,
+      long hash,
       Consumer<PutResult> onResult) {
-    enqueue(withDigest(readout, run, event, subdetector, digest, onResult), false);
+    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), false);
   }
 
   @Override
@@ -122,9 +122,10 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
-      ValueDigest digest,
+      int length,
+      long hash,
       Consumer<PutResult> onResult) {
-    enqueue(withDigest(readout, run, event, subdetector, digest, onResult), true);
+    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), true);
   }
 
   @Override
@@ -166,19 +167,6 @@ public final class PutAccumulator implements Relay {
     long hash = FragmentHasher.hash(value, 0, value.length);
     PendingPut put = withHash(readout, run, event, subdetector, value.length, hash, onResult);
     put.value = value;
-    return put;
-  }
-
-  private PendingPut withDigest(
-      String readout,
-      long run,
-      long event,
-      int subdetector,
-      ValueDigest digest,
-      Consumer<PutResult> onResult) {
-    PendingPut put =
-        withHash(readout, run, event, subdetector, digest.length(), digest.hash(), onResult);
-    put.sha256 = digest.sha256();
     return put;
   }
 

@@ -41,6 +41,9 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private final DoubtedPuts doubted;
   final NodeConnection destination;
 
+  /** See {@link Request.Put#label}. */
+  long label = Request.Put.NO_LABEL;
+
   /** The puts whose values were dropped because the queue was full. They can only be compared. */
   private final List<PendingPut> valueless = new ArrayList<>(0);
 
@@ -150,13 +153,15 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
       sender.submit(
           new PutComparison(this, valueless, deadlineMs, () -> true, this::refuseValueless));
     }
-    int comparisons = items.size() == 1 ? doubted.take(items.get(0)) : 0;
-    if (comparisons > 0) {
+    DoubtedPuts.Doubt doubt = items.size() == 1 ? doubted.take(items.get(0)) : null;
+    if (doubt != null) {
+      label = doubt.label();
       ofRepeat =
           new PutComparison(this, List.copyOf(items), deadlineMs, () -> true, this::submitIfNew);
-      ofRepeat.askTimes(comparisons);
+      ofRepeat.askTimes(doubt.comparisons());
       sender.submit(ofRepeat);
     } else if (!items.isEmpty()) {
+      label = DoubtedPuts.newLabel(items.get(0));
       sender.submit(this);
     }
   }
@@ -247,6 +252,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
         route.group(),
         route.run(),
         new Fragments(PendingPut.table(items), PendingPut.values(items)),
+        label,
         sender.context.ageOf(deadlineMs),
         PendingPut.senders(items));
   }
@@ -325,9 +331,9 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     if (put.answered()) {
       return;
     } else if (answer == Answer.UNKNOWN) {
-      doubted.add(put, DoubtedPuts.COMPARISONS);
+      doubted.add(put, label, DoubtedPuts.COMPARISONS);
     } else if (ofRepeat != null && unserved) {
-      doubted.add(put, ofRepeat.answersDue());
+      doubted.add(put, label, ofRepeat.answersDue());
     }
     sender.failsPuts |= unserved && answer != Answer.FULL;
     Outage outage = unserved ? sender.outage.current() : null;

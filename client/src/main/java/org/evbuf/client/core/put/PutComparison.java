@@ -11,9 +11,10 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /**
- * Asks an owner whether puts are saved already, by key and digest. That takes no room on the way or
- * on the node, and the client refuses no put as {@code FULL} without it. It can prove only a large
- * repeat, so a smaller one that is never sent ends as {@code UNKNOWN}.
+ * Asks an owner whether puts are saved already, by key, length and hash. That takes no room on the
+ * way or on the node, and the client refuses no put as {@code FULL} without it. It can prove a
+ * repeat only by the label of an earlier send, so another that is never sent ends as {@code
+ * UNKNOWN}.
  */
 final class PutComparison extends RetryingCall {
   /** Ample for the largest fragment on a healthy cluster. */
@@ -68,7 +69,7 @@ final class PutComparison extends RetryingCall {
         batch.route.group(),
         batch.route.run(),
         PendingPut.table(puts),
-        PendingPut.sha256s(puts),
+        puts.get(0).value == null ? Request.Put.NO_LABEL : batch.label,
         sender.context.ageOf(puts.get(0).deadlineMs),
         sender.context.nowMs() - sender.context.newestBatchMs,
         PendingPut.senders(puts));

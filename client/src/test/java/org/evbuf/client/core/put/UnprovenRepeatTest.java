@@ -3,12 +3,12 @@ package org.evbuf.client.core.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.client.core.FakeCluster.RUN;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.ValueDigest;
 import org.junit.jupiter.api.Test;
 
 /** Puts of which the owner says that only their bytes can tell. */
@@ -20,7 +20,9 @@ class UnprovenRepeatTest extends PutFixture {
   void oneWithoutItsValueIsNeitherSavedNorRefused() {
     owner.script = request -> request instanceof Request.Compare ? ALIKE : null;
 
-    PutResult result = putIfSaved(new byte[1]);
+    CompletableFuture<PutResult> answered = new CompletableFuture<>();
+    client.putIfSaved(RUN, event, 0, 1, 0, answered::complete);
+    PutResult result = loop.await(answered);
     assertThat(result.answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(result.message()).contains("no room to send");
   }
@@ -51,19 +53,25 @@ class UnprovenRepeatTest extends PutFixture {
   }
 
   @Test
-  void aLargeValueIsComparedByItsSha256() {
-    byte[] value = new byte[ValueDigest.LARGE_BYTES];
-    putIfSaved(value);
+  void onlyTheSameLargeValueGoesByTheLabelOfOneInDoubt() {
+    byte[] value = new byte[PutBatch.FULL_BYTES];
+    long label = putInDoubt(value);
+    assertThat(label).isNotEqualTo(Request.Put.NO_LABEL);
+    assertThat(putInDoubt(value)).isEqualTo(label);
+    assertThat(owner.received(Request.Compare.class))
+        .extracting(Request.Compare::label)
+        .containsOnly(label);
 
-    assertThat(owner.received(Request.Compare.class).get(0).sha256s())
-        .hasSize(32)
-        .isEqualTo(ValueDigest.sha256Of(value));
+    value[0]++;
+    assertThat(putInDoubt(value)).isNotIn(label, Request.Put.NO_LABEL);
   }
 
-  private PutResult putIfSaved(byte[] value) {
-    CompletableFuture<PutResult> result = new CompletableFuture<>();
-    client.putIfSaved(RUN, event, 0, ValueDigest.of(value), result::complete);
-    return loop.await(result);
+  /** Returns the label of its last send. */
+  private long putInDoubt(byte[] value) {
+    scriptPuts(new Reply.InDoubt());
+    assertThat(loop.await(client.put(RUN, event, 0, value)).answer()).isEqualTo(Answer.UNKNOWN);
+    List<Request.Put> sent = owner.received(Request.Put.class);
+    return sent.get(sent.size() - 1).label();
   }
 
   private static Reply code(byte code) {
