@@ -1,18 +1,17 @@
 # In five or six zones, two dead nodes can stop all repair and every order
 
-Status: open
-
-Harm: stall
-
-Meanwhile: Bring one back. Open runs go on.
+Status: fixed
 
 **Found by** the auditor of the journal, a model, by reading. The simulator shows it.
 
-**Cause.** The controller has three members until the cluster has seven zones.
+**Cause.** The controller had three members until the cluster had seven zones.
 
 **What failed.** Five members were [built and taken out again](../unfinished-0.12.md), because scenarios of salvage failed with them.
+A second try only lowered the threshold to five zones. A dead member then had no replacement, so the controller stayed degraded, and in `UnequalNodesTest` the plans no longer came to an end.
 
-A second try lowered the threshold to five zones. The test below then passed, and about 40 others failed. Most only pick their nodes for a controller of three, but two faults look real.
-With five members in five zones a dead one has no replacement, so the controller stays degraded. And in `UnequalNodesTest` the plans no longer came to an end. A fix must drop dead members down to three, and mend that loop.
+**Fix.** It has five voters from five zones up. A dead one that no zone can replace is dropped, down to three, and the controller grows again when zones return.
+So of five nodes, three may die one after another. The plans' loop did not come back.
 
-**Test.** `ControllerVotersScenarioTest.theControllerOfFiveNodesOutlivesTwo`.
+**Cost.** In five or six zones each order and each edit of the map is written on five disks, and a salvage of the controller takes three dead nodes. Its owner must reach two other voters, where one was enough.
+
+**Tests.** `ControllerVotersScenarioTest`. The scenarios that need nodes outside the controller now put six nodes in three zones.

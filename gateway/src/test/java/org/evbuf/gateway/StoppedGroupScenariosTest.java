@@ -66,11 +66,8 @@ class StoppedGroupScenariosTest {
     site.cluster.awaitOwners();
     site.operator.admin().openRun(RUN, RunSettings.of(1)).join();
     map = site.operator.admin().map().join();
-    ClusterMap.Group stopping =
-        map.groups().stream()
-            .filter(group -> !voters(0).containsAll(group.target().subList(0, 2)))
-            .findFirst()
-            .orElseThrow();
+    assertThat(voters(ClusterMap.CONTROLLER)).hasSize(5);
+    ClusterMap.Group stopping = map.groups().get(1);
     doomed = stopping.target().subList(0, 2);
     stoppedEvents = eventsOf(group -> group == stopping.id());
     healthyEvents = eventsOf(group -> !voters(group).containsAll(doomed));

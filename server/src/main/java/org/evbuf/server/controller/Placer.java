@@ -21,8 +21,8 @@ import org.evbuf.server.controller.Assignment.Tier;
  * has the rest balanced. Each group's owner then gets there a step at a time.
  */
 final class Placer {
-  /** A cluster of this many zones gets five controller replicas. */
-  private static final int LARGE_CLUSTER_ZONES = 7;
+  /** The controller's voters in so many zones or more. They outlive any two nodes. */
+  private static final int MOST_CONTROLLER_VOTERS = 5;
 
   private static final Comparator<Load> SPARSEST_WITH_ONE_MORE =
       Comparator.comparingDouble(Load::densityWithOneMore);
@@ -161,7 +161,10 @@ final class Placer {
   private void resizeController() {
     Group controller = assignment.group(ClusterMap.CONTROLLER);
     int members = controller.target().size();
-    int size = zones >= LARGE_CLUSTER_ZONES || map.shape().replicas() == 5 ? 5 : 3;
+    int size =
+        Math.max(zones, map.shape().replicas()) >= MOST_CONTROLLER_VOTERS
+            ? MOST_CONTROLLER_VOTERS
+            : 3;
     // Unlike the usable zones, these include one that is only quiet or out.
     long livingZones =
         map.nodes().stream()
@@ -175,7 +178,9 @@ final class Placer {
       controller.target().stream()
           .filter(
               member ->
-                  assignment.loadOf(member).node.draining() || doublesZone(controller, member))
+                  assignment.loadOf(member).node.draining()
+                      || (dead.contains(member) && members > Math.max(3, map.shape().replicas()))
+                      || doublesZone(controller, member))
           .findFirst()
           .ifPresent(member -> assignment.remove(controller, member));
     }

@@ -28,7 +28,7 @@ class LargeServersTest {
       assertThat(cluster.shares(cluster.dataGroups(), firstMembers).getMax())
           .isEqualTo(8 * firstMembers);
     }
-    assertThat(cluster.map.groups().get(0).target()).hasSize(servers < 7 ? 3 : 5);
+    assertThat(cluster.map.groups().get(0).target()).hasSize(servers < 5 ? 3 : 5);
     assertApart(cluster);
   }
 

@@ -29,9 +29,9 @@ class PlacerTest {
   }
 
   @Test
-  void theControllerHasFiveReplicasFromSevenZonesUp() {
-    assertThat(ModelCluster.formed(6).map.groups().get(0).target()).hasSize(3);
-    assertThat(ModelCluster.formed(7).map.groups().get(0).target()).hasSize(5);
+  void theControllerHasFiveReplicasFromFiveZonesUp() {
+    assertThat(ModelCluster.formed(4).map.groups().get(0).target()).hasSize(3);
+    assertThat(ModelCluster.formed(5).map.groups().get(0).target()).hasSize(5);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
 import org.evbuf.protocol.MapEdit;
@@ -183,7 +184,7 @@ class PlannerTest {
         .allSatisfy(
             group ->
                 assertThat(group.target())
-                    .hasSize(3)
+                    .hasSize(group.id() == ClusterMap.CONTROLLER ? 4 : 3)
                     .map(member -> node(member).zone())
                     .doesNotHaveDuplicates());
   }

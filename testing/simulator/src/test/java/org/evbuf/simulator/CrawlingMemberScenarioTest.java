@@ -6,8 +6,6 @@ import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness.Reason;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.peer.Packet;
-import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Program;
@@ -102,7 +100,8 @@ class CrawlingMemberScenarioTest {
     long dead = chosen.report().id();
     long slow = spare.report().id();
     List<Integer> slowNodesGroups = groupsOf(slow);
-    scenario.simulation.network().distort(this::withoutPayloadsForTheSpare);
+    // This stands for a backlog that would take it minutes to fetch.
+    scenario.withholdFetchedPayloadsFrom(spare);
     stopAgainAndAgain(spare, stoppedMs);
     chosen.kill();
     scenario.pass(14_000 + 8 * stoppedMs);
@@ -111,16 +110,6 @@ class CrawlingMemberScenarioTest {
     assertThat(repaired.members().voters()).hasSize(3).doesNotContain(dead);
     assertThat(holdersOfLastEvent()).doesNotContain(spare);
     assertThat(groupsOf(slow)).as("it is given no replica").isEqualTo(slowNodesGroups);
-  }
-
-  /** Stands for a backlog that would take it minutes to fetch. */
-  private Packet withoutPayloadsForTheSpare(Packet packet) {
-    return packet.to() != spare.report().id()
-        ? packet
-        : packet.with(
-            packet.messages().stream()
-                .filter(message -> !(message instanceof PeerMessage.HavePayloads))
-                .toList());
   }
 
   private List<Integer> groupsOf(long node) {

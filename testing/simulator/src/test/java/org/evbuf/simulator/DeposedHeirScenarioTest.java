@@ -29,7 +29,9 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class DeposedHeirScenarioTest {
   private final Scenario scenario =
-      new Scenario(new Simulation(1, Layout.of(6, 2), null), RunSettings.of(2).withRangeWidth(1));
+      new Scenario(
+          new Simulation(1, Layout.of(6, 2).withNodesPerZone(2), null),
+          RunSettings.of(2).withRangeWidth(1));
 
   /** It never hears of the new owner before it calls. */
   private final EvbufClient late = scenario.simulation.newClient(Role.OPERATOR).unchecked();

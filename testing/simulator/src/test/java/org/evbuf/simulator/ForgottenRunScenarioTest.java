@@ -41,7 +41,7 @@ class ForgottenRunScenarioTest {
   private static final int EVENTS = 24;
 
   private final Scenario scenario =
-      new Scenario(new Simulation(1, Layout.of(6, 2), null), SETTINGS);
+      new Scenario(new Simulation(1, Layout.of(6, 2).withNodesPerZone(2), null), SETTINGS);
   private final List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
   private final List<SimNode> others =
       scenario.cluster.nodes().stream().filter(node -> !controller.contains(node)).toList();
@@ -189,10 +189,8 @@ class ForgottenRunScenarioTest {
     salvageAll(survivors);
     scenario.cluster.addNodes(3);
     scenario.pass(60_000);
-    List<SimNode> spared = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
-    scenario.cluster.upNodes().stream()
-        .filter(node -> !spared.contains(node))
-        .forEach(SimNode::kill);
+    assertThat(scenario.cluster.holdersOf(ClusterMap.CONTROLLER)).hasSize(5);
+    scenario.cluster.holdersOf(1).subList(0, 2).forEach(SimNode::kill);
     scenario.pass(4_000);
 
     assertThat(open(RUN + 1, SETTINGS)).isEqualTo(Answer.OK);

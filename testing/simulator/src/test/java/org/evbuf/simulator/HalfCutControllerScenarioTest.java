@@ -39,7 +39,7 @@ class HalfCutControllerScenarioTest {
   @ParameterizedTest
   @CsvSource({
     "5, 2, BOTH_WAYS",
-    "5, 3, BOTH_WAYS",
+    "6, 3, BOTH_WAYS",
     "5, 2, INBOUND",
     "5, 2, OUTBOUND",
     "5, 2, OUTBOUND_DATA",

@@ -147,14 +147,20 @@ public class MembershipScenarioTest {
     form(4, 3);
     SimNode learner = outsider();
     scenario.simulation.network().lag(learner.host(), 100);
-    scenario.followersOf(0).get(0).cutPower();
+    // The spare stays without a payload, so the voters after the swap have no other majority.
+    SimNode chosen = saveAndFindHolder(nextEventOfGroup());
+    scenario.followersOf(0).stream()
+        .filter(follower -> follower != chosen)
+        .forEach(scenario::withholdFetchedPayloadsFrom);
+    chosen.cutPower();
     scenario.pass(9_000);
     putUntil(() -> !members().learners().isEmpty(), 6_000);
     putUntil(() -> openPuts > 10, 6_000);
     learner.cutPower();
 
-    putFor(2_000);
+    putFor(500);
     assertThat(openPuts).isLessThan(5);
+    putFor(2_500);
     assertThat(longestPutMs).isLessThan(500);
   }
 
@@ -194,9 +200,9 @@ public class MembershipScenarioTest {
         .filter(node -> !holders.contains(node))
         .forEach(node -> stalls.add(node.disk().stall()));
     stalls.add(stallOnceItHasJoined(wiped));
-    // The seventh zone gives the controller five replicas, none of which can be filled yet.
+    // The fifth zone gives the controller five replicas, none of which can be filled yet.
     cluster.addNodes(1);
-    stalls.add(stallOnceItHasJoined(cluster.nodes().get(6)));
+    stalls.add(stallOnceItHasJoined(cluster.nodes().get(4)));
     scenario.awaitThat(
         "it is to grow, without the wiped voter",
         () -> {
@@ -237,7 +243,7 @@ public class MembershipScenarioTest {
   }
 
   private SimNode formAndPickAFollowerOfTheController() {
-    form(6, 3);
+    form(4, 3);
     group = ClusterMap.CONTROLLER;
     SimNode owner = scenario.cluster.ownerOf(group).orElseThrow();
     return scenario.cluster.holdersOf(group).stream()

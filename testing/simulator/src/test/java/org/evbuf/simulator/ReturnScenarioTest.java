@@ -36,7 +36,9 @@ class ReturnScenarioTest {
   }
 
   private final Scenario scenario =
-      new Scenario(new Simulation(1, Layout.of(6, 2), null), RunSettings.of(1).withRangeWidth(1));
+      new Scenario(
+          new Simulation(1, Layout.of(6, 2).withNodesPerZone(2), null),
+          RunSettings.of(1).withRangeWidth(1));
   private final Network network = scenario.simulation.network();
   private List<Long> events;
   private int group;

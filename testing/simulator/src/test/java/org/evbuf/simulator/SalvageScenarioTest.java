@@ -26,6 +26,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.world.Host;
@@ -44,7 +45,7 @@ class SalvageScenarioTest {
 
   @Test
   void aSalvageThatASlowDiskHoldsUpSucceedsWithinItsCallersDeadline() {
-    Scenario scenario = new Scenario(5, RunSettings.of(1));
+    Scenario scenario = inThreeZones(5, RunSettings.of(1));
     scenario.save(0);
     SimNode survivor = scenario.cluster.holdersOf(ClusterMap.CONTROLLER).get(1);
     killOtherHolders(scenario, ClusterMap.CONTROLLER, survivor);
@@ -270,8 +271,12 @@ class SalvageScenarioTest {
     assertThat(runsAfterLosingTheController(500)).contains(RUN);
   }
 
+  private static Scenario inThreeZones(int nodes, RunSettings settings) {
+    return new Scenario(new Simulation(1, Layout.of(nodes, 1).withNodesPerZone(2), null), settings);
+  }
+
   private static List<Long> runsAfterLosingTheController(int afterMs) {
-    Scenario scenario = new Scenario(6, RunSettings.of(1).withRangeWidth(1));
+    Scenario scenario = inThreeZones(6, RunSettings.of(1).withRangeWidth(1));
     LongStream.range(0, 6).forEach(scenario::save);
     scenario.pass(afterMs);
     List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);

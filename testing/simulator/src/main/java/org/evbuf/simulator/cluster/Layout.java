@@ -73,6 +73,13 @@ public record Layout(
         new ClusterMap.Shape(nodes, 3, groupsPerNode), 10, 100, sizes, AMPLE_INDEX_BYTES);
   }
 
+  /**
+   * Under five zones the controller has three members, so a larger cluster has nodes outside it.
+   */
+  public Layout withNodesPerZone(int nodes) {
+    return new Layout(shape, nodes, segments, sizes, indexBytes, limits);
+  }
+
   long diskBytes() {
     return 3L * Disk.BLOCK_BYTES + (long) segments * sizes.segmentBytes();
   }
