@@ -151,7 +151,7 @@ final class ActiveNode implements NodeState {
     restart = new Restart(marker, store.log());
     peers =
         new PeerTable(
-            sender, rollbackDetector, environment.links(), store.log(), state.map, clockMs);
+            sender, rollbackDetector, environment.links(), store.log(), state.map, clockMs, environment.scheduler()::dataBacklogMs);
     settings = environment.settings();
     space = new Space(store);
     cachedMap = state.map;

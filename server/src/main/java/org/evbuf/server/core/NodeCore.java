@@ -136,6 +136,9 @@ public final class NodeCore implements Link.Listener {
     if (packet.isBulk()) {
       scheduler.classify(link, Priority.ENTRIES);
     }
+    if (packet.work().onDataLink()) {
+      scheduler.onDataLink(packet.from().id(), link);
+    }
     state.onPacket(packet);
   }
 

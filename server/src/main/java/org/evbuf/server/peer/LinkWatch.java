@@ -3,7 +3,7 @@ package org.evbuf.server.peer;
 /**
  * Whether one of the two links to a peer delivers, by the peer's count of the packets that it got
  * on it. An open link proves nothing: a firewall may have forgotten it, or it may have reached
- * another node. A slow link still moves the count.
+ * another node. A slow link still moves the count, and so does one that the peer is slow to read.
  */
 final class LinkWatch {
   static final int STALLED_MS = 3000;
@@ -13,7 +13,7 @@ final class LinkWatch {
 
   private static final int FORGIVE_MS = 60_000;
 
-  /** The packets that this node got on the peer's link of the same kind. */
+  /** Rises with each packet on the peer's link of the same kind, and while any wait to be read. */
   int received;
 
   private int delivered;
@@ -40,7 +40,7 @@ final class LinkWatch {
     redialAtStalledMs = patienceMs;
   }
 
-  /** Counts time in which the peer was heard, and says whether to dial again now. */
+  /** Counts time of which the peer has told, and says whether to dial again now. */
   boolean tick(int stepMs) {
     stalledMs += awaited ? stepMs : 0;
     sinceRedialMs = Math.min(sinceRedialMs + stepMs, FORGIVE_MS);

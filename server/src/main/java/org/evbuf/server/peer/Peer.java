@@ -15,6 +15,10 @@ final class Peer {
   String address = "";
   NodeHealth health = NodeHealth.UNKNOWN;
   long heardMs = Long.MIN_VALUE / 2;
+
+  /** By its clock, how far its links have been watched. */
+  private long watchedMs;
+
   long sentMs;
   long dataSentMs;
 
@@ -55,16 +59,20 @@ final class Peer {
     return bulk ? data : control;
   }
 
-  /** Takes the times and the word of a packet that has just been heard. */
-  void note(Packet packet, boolean knowsThisBoot) {
+  /**
+   * Takes the times and the word of a packet that has just been heard.
+   *
+   * @param unreadMs how long it may have waited for this node, which is no fault of the link
+   */
+  void note(Packet packet, boolean forThisNode, boolean knowsThisBoot, int unreadMs) {
     Packet.Timing timing = packet.work().timing();
     transitMs = transit.onMessage(timing.sentMs(), heardMs);
     if (packet.work().onDataLink()) {
-      dataTransitMs = transitMs;
+      dataTransitMs = Math.max(0, transitMs - unreadMs);
       // A link that was given up may go on delivering beside the next, and would inflate its rate.
       if (timing.sentMs() >= newestDataMs) {
         newestDataMs = timing.sentMs();
-        meter.onData(Packet.CODEC.size(packet), transitMs, heardMs);
+        meter.onData(Packet.CODEC.size(packet), dataTransitMs, heardMs);
       }
     } else if (timing.sentMs() != 0) {
       wayMs = heardMs - timing.sentMs();
@@ -76,7 +84,18 @@ final class Peer {
     if (!packet.work().onDataLink() || timing.sentMs() >= work.timing().sentMs()) {
       health = packet.health();
       work = packet.work();
+      missesUs = forThisNode ? work.dataLinkStalled() : missesUs;
     }
+  }
+
+  /**
+   * The time that its word has covered since the last call, by its own clock. So word that is late,
+   * or lies unread here, holds nothing against a link. Nor does a pause of either node.
+   */
+  int takeToldMs() {
+    long toldMs = work.timing().sentMs() - watchedMs;
+    watchedMs = work.timing().sentMs();
+    return toldMs < 0 || toldMs > PeerTable.LIVE_MS ? 0 : (int) toldMs;
   }
 
   /** Its own verdict, and what only the links with it show, as a cut may part just two nodes. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
@@ -62,6 +63,10 @@ public final class PeerTable {
   private final LogWriter log;
   private final MapMachine map;
   private final LongSupplier clockMs;
+
+  /** By node, for how long this one has been behind with reading its data. */
+  private final LongToIntFunction backlogMs;
+
   private final Long2ObjectMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Peer> waiting = new LinkedHashSet<>();
   private NodeHealth health = NodeHealth.UNKNOWN;
@@ -82,7 +87,8 @@ public final class PeerTable {
       PeerLinks links,
       LogWriter log,
       MapMachine map,
-      LongSupplier clockMs) {
+      LongSupplier clockMs,
+      LongToIntFunction backlogMs) {
     this.self = self;
     this.rollbackDetector = rollbackDetector;
 
@@ -90,6 +96,7 @@ public final class PeerTable {
     this.log = log;
     this.map = map;
     this.clockMs = clockMs;
+    this.backlogMs = backlogMs;
     detours = new PeerDetours(self.id(), this::ranMs);
   }
 
@@ -154,7 +161,6 @@ public final class PeerTable {
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
     if (packet.to() == self.id()) {
-      peer.missesUs = packet.work().dataLinkStalled();
       peer.link(packet.work().onDataLink()).received++;
       peer.control.onReceipt(packet.work().controlPackets());
       peer.data.onReceipt(packet.work().dataPackets());
@@ -164,7 +170,8 @@ public final class PeerTable {
       peer.newestDataMs = Long.MIN_VALUE;
       peer.work = Packet.Work.NONE;
     }
-    peer.note(packet, packet.yourBoot() == self.boot());
+    int unreadMs = relayed || !packet.work().onDataLink() ? 0 : backlogMs.applyAsInt(peer.id);
+    peer.note(packet, packet.to() == self.id(), packet.yourBoot() == self.boot(), unreadMs);
     peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + RESET_MS * Pace.of(peer.health));
     peer.vouched |= packet.yourBoot() == self.boot();
     if (restarted || packet.yourBoot() != self.boot()) {
@@ -471,13 +478,19 @@ public final class PeerTable {
     ranMs += stepMs;
     secondMs += stepMs;
     for (Peer peer : peers.values()) {
+      if (backlogMs.applyAsInt(peer.id) > 0) {
+        // Its data does arrive, and must not be given up for waiting here.
+        peer.data.received++;
+        detours.onDirect(peer.id, true);
+      }
+      int toldMs = peer.takeToldMs();
       if (nowMs - peer.heardMs > RESET_MS) {
         // The control link stays as it was, since a deaf node finds the controller only now and
         // then.
         peer.data.restart();
         continue;
       }
-      int pacedMs = stepMs / Pace.of(peer.health);
+      int pacedMs = toldMs / Pace.of(peer.health);
       if (peer.control.tick(pacedMs)) {
         links.reset(peer.address, false);
         waiting.add(peer);

@@ -40,6 +40,8 @@ public final class Scheduler {
    */
   static final int LONG_UNREAD_MS = 700;
 
+  private static final long NO_BACKLOG = Long.MAX_VALUE;
+
   private static final class Input {
     final Link link;
     Priority priority;
@@ -49,6 +51,9 @@ public final class Scheduler {
     long readThroughMs;
 
     long sinceMs;
+
+    /** Since when it has had input that is unread, through any reads that left some. */
+    long backlogSinceMs = NO_BACKLOG;
 
     /** When its wait began, or was last reported. */
     long reportedMs;
@@ -63,6 +68,7 @@ public final class Scheduler {
 
   private final LongSupplier clockMs;
   private final Map<Link, Input> inputs = new HashMap<>();
+  private final Map<Long, Input> dataLinks = new HashMap<>();
   private final Map<Priority, Deque<Input>> waiting = new EnumMap<>(Priority.class);
   private int waitingLinks;
   private long turnStartMs;
@@ -108,6 +114,7 @@ public final class Scheduler {
       input.readThroughMs = reportedThroughMs();
       input.sinceMs = clockMs.getAsLong();
       input.reportedMs = input.sinceMs;
+      input.backlogSinceMs = Math.min(input.backlogSinceMs, input.sinceMs);
       queueOf(input.priority).add(input);
       waitingLinks++;
     }
@@ -118,8 +125,27 @@ public final class Scheduler {
     inputOf(link).priority = priority;
   }
 
+  /** The link is the one that brings this node's entries and payloads. */
+  public void onDataLink(long node, Link link) {
+    dataLinks.put(node, inputOf(link));
+  }
+
+  /**
+   * For how long this node has been behind with reading that one's data. What arrives may have
+   * waited so long through no fault of the link.
+   */
+  public int dataBacklogMs(long node) {
+    Input input = dataLinks.get(node);
+    return input == null || input.backlogSinceMs == NO_BACKLOG
+        ? 0
+        : (int) (clockMs.getAsLong() - input.backlogSinceMs);
+  }
+
   public void forget(Link link) {
-    inputs.remove(link);
+    Input input = inputs.remove(link);
+    if (link.role() == Role.NODE) {
+      dataLinks.values().remove(input);
+    }
   }
 
   /** Begins a turn: reads every peer's control link, and then workers' links. */
@@ -176,6 +202,8 @@ public final class Scheduler {
     boolean more = input.link.read();
     if (more && inputs.containsKey(input.link)) {
       enqueue(input);
+    } else if (!input.waits) {
+      input.backlogSinceMs = NO_BACKLOG;
     }
   }
 

@@ -198,6 +198,19 @@ class SchedulerTest {
     assertThat(started.dueMs()).isEqualTo(7_525);
   }
 
+  @Test
+  void aPeersBacklogLastsUntilItsLinkHasBeenReadEmpty() {
+    FakeLink link = arrive("owner", Role.NODE, Priority.ENTRIES);
+    link.reads = 12;
+    scheduler.onDataLink(7, link);
+    nowMs += 100;
+    turn();
+    assertThat(scheduler.dataBacklogMs(7)).isEqualTo(nowMs);
+
+    turn();
+    assertThat(scheduler.dataBacklogMs(7)).isZero();
+  }
+
   private List<Long> takeTicks() {
     List<Long> numbers = new ArrayList<>();
     scheduler.runTicks(numbers::add);
