@@ -122,7 +122,7 @@ public record NodeReport(
    * @param warming it has just started, and doesn't run at full speed yet
    * @param slow its syncs, reads or puts have been slow for longer than one stall or freeze
    *     explains
-   * @param fitness its own verdict on itself, with its weight
+   * @param fitness its own verdict on itself
    * @param unreached the members of its groups that it takes to be down
    */
   public record Gauges(

@@ -93,13 +93,14 @@ public final class FitnessMonitor {
    */
   public boolean tick(long diskBusyMs) {
     long nowMs = clockMs.getAsLong();
-    if (nowMs - assessedMs < Assessor.PERIOD_MS - Ticks.TICK_MS / 2) {
+    long elapsedMs = nowMs - assessedMs;
+    if (elapsedMs < Assessor.PERIOD_MS - Ticks.TICK_MS / 2) {
       return false;
     }
     assessedMs = nowMs;
     settings.processors().read().ifPresent(times -> processor.add(nowMs, times));
     Fitness before = fitness;
-    fitness = assessor.assess(observe(diskBusyMs));
+    fitness = assessor.assess(observe(diskBusyMs), elapsedMs);
     if (fitness.reason() == before.reason()) {
       return false;
     } else if (!fitness.fit()) {

@@ -16,10 +16,10 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Fitness.Reason;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
-import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
@@ -91,7 +91,6 @@ public final class OwnershipPolicy {
   private final Replicas replicas;
   private final FitnessMonitor monitor;
   private final PutDelay putDelay;
-  private final Stats stats;
   private final IntSupplier readouts;
 
   /** By group, the last handover. */
@@ -103,8 +102,6 @@ public final class OwnershipPolicy {
   private LongPredicate reachedByClients = node -> false;
   private long lastPutMs = Long.MIN_VALUE / 2;
   private int readoutCount;
-  private long lastClaimMs = Long.MIN_VALUE / 2;
-  private long claimedEvents;
 
   public OwnershipPolicy(
       LongSupplier clockMs,
@@ -113,7 +110,6 @@ public final class OwnershipPolicy {
       Replicas replicas,
       FitnessMonitor monitor,
       PutDelay putDelay,
-      Stats stats,
       IntSupplier readouts) {
     this.clockMs = clockMs;
     this.cachedMap = cachedMap;
@@ -121,7 +117,6 @@ public final class OwnershipPolicy {
     this.replicas = replicas;
     this.monitor = monitor;
     this.putDelay = putDelay;
-    this.stats = stats;
     this.readouts = readouts;
   }
 
@@ -134,10 +129,6 @@ public final class OwnershipPolicy {
     if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
       lastPutMs = clockMs.getAsLong();
       readoutCount = readouts.getAsInt();
-    }
-    if (stats.claimedEvents != claimedEvents) {
-      claimedEvents = stats.claimedEvents;
-      lastClaimMs = clockMs.getAsLong();
     }
     boolean planning = ticks % 4 == 0;
     NodeLoad own = monitor.ownLoad();
@@ -360,7 +351,10 @@ public final class OwnershipPolicy {
   }
 
   private boolean hasWork() {
-    return clockMs.getAsLong() - Math.max(lastPutMs, lastClaimMs) <= IDLE_MS;
+    return !isIdle()
+        || replicas.ofEvents().stream()
+            .map(EventReplica::payloads)
+            .anyMatch(held -> held.storedBytes() + held.lackingBytes() > 0);
   }
 
   private boolean isIdle() {

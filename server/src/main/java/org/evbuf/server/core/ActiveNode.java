@@ -151,7 +151,13 @@ final class ActiveNode implements NodeState {
     restart = new Restart(marker, store.log());
     peers =
         new PeerTable(
-            sender, rollbackDetector, environment.links(), store.log(), state.map, clockMs, environment.scheduler()::dataBacklogMs);
+            sender,
+            rollbackDetector,
+            environment.links(),
+            store.log(),
+            state.map,
+            clockMs,
+            environment.scheduler()::dataBacklogMs);
     settings = environment.settings();
     space = new Space(store);
     cachedMap = state.map;
@@ -180,7 +186,7 @@ final class ActiveNode implements NodeState {
             settings, clockMs, peers, replicas, load, putDelay, syncDelay, announcer::listeners);
     ownership =
         new OwnershipPolicy(
-            clockMs, cachedMap, peers, replicas, fitness, putDelay, stats, announcer::readouts);
+            clockMs, cachedMap, peers, replicas, fitness, putDelay, announcer::readouts);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     capacity =
         new CapacityMonitor(

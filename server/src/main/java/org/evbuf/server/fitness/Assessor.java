@@ -72,12 +72,14 @@ public final class Assessor {
   private final Symptom slowDisk = new Symptom(LASTING_DELAY_MS);
   private final Symptom distant = new Symptom(LASTING_MS);
   private final Symptom narrowUplink = new Symptom(LASTING_MS);
-  private int shortMs;
+  private long shortMs;
   private long congestedBytesPerS;
   private boolean congested;
 
-  public Fitness assess(Observation seen) {
+  /** {@code elapsedMs} since the last observation is many periods on a node that is seldom run. */
+  public Fitness assess(Observation seen, long elapsedMs) {
     observeProcessor(seen);
+    shortMs = squeezed.present ? shortMs + (squeezed.contraryMs > 0 ? 0 : elapsedMs) : 0;
     Supply own = seen.own();
     long usualSyncMs = usualDelay(seen, Supply::syncMs);
     boolean syncsLate = own.syncMs() > SLOW_FACTOR * usualSyncMs + NodeReport.Gauges.SLOW_SYNC_MS;
@@ -109,9 +111,7 @@ public final class Assessor {
       return;
     }
     double share = coreShare(seen, Supply::leastCorePercent);
-    boolean fed = coreShare(seen, Supply::mostCorePercent) > FED_SHARE;
-    squeezed.observe(share < STARVED_SHARE, fed);
-    shortMs = squeezed.present ? Math.min(shortMs + (fed ? 0 : PERIOD_MS), LASTING_MS) : 0;
+    squeezed.observe(share < STARVED_SHARE, coreShare(seen, Supply::mostCorePercent) > FED_SHARE);
   }
 
   private static double coreShare(Observation seen, ToIntFunction<Supply> ofOthers) {

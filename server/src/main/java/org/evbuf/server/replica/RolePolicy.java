@@ -16,7 +16,6 @@ import org.evbuf.server.store.Store;
  * followers should get payloads first. No safety rule depends on it.
  */
 final class RolePolicy implements RaftPolicy {
-  private static final long DEAD_SYNC_MS = 5000;
   private static final long SILENT_MS = 300;
 
   /** At 84 bytes each, these take 22 MB of a node's heap. */
@@ -39,7 +38,7 @@ final class RolePolicy implements RaftPolicy {
    * better off waiting, as an election would add three syncs to the stall.
    */
   boolean diskIsDead() {
-    return diskSilentMs() >= DEAD_SYNC_MS;
+    return diskSilentMs() >= Assessor.HUNG_MS;
   }
 
   @Override

@@ -33,9 +33,9 @@ class AssessorTest {
     for (List<Supply> heard : List.of(others, List.<Supply>of())) {
       Observation seen = new Observation(own, heard, heard, 0, OptionalLong.empty(), Reason.NONE);
       for (int ms = 0; ms < 5000; ms += Assessor.PERIOD_MS) {
-        assessor.assess(seen);
+        assessor.assess(seen, Assessor.PERIOD_MS);
       }
-      assertThat(assessor.assess(seen).reason()).isEqualTo(Reason.STARVED);
+      assertThat(assessor.assess(seen, Assessor.PERIOD_MS).reason()).isEqualTo(Reason.STARVED);
     }
   }
 
@@ -45,8 +45,8 @@ class AssessorTest {
     Observation seen = new Observation(own, others, others, 0, OptionalLong.empty(), Reason.NONE);
     Assessor assessor = new Assessor();
     for (int ms = 0; ms < 5000; ms += Assessor.PERIOD_MS) {
-      assessor.assess(seen);
+      assessor.assess(seen, Assessor.PERIOD_MS);
     }
-    return assessor.assess(seen).reason();
+    return assessor.assess(seen, Assessor.PERIOD_MS).reason();
   }
 }

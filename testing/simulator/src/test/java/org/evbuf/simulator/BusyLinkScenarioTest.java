@@ -27,7 +27,10 @@ class BusyLinkScenarioTest {
   void noLinkIsBlamed(int slowNodes, int slowdown) {
     model.trigger(150, 2_000);
     model.simulation.network().tap((from, to, message) -> note(message));
-    model.nodes.subList(0, slowNodes).forEach(node -> node.setCost(new CpuCost(50, slowdown * COST.byteUs())));
+    model
+        .nodes
+        .subList(0, slowNodes)
+        .forEach(node -> node.setCost(new CpuCost(50, slowdown * COST.byteUs())));
     model.trigger(150, 12_000);
 
     assertThat(packetsOfStalledLinks).isZero();
