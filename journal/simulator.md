@@ -59,6 +59,7 @@ Four things are checked as it runs:
 - Every saved payload would survive the loss of any minority of its voters. `MajorityRule` recovers each disk's synced blocks and
   compares the bytes, at each acknowledgement and after whatever can drop a copy or change the voters. A learner counts only once faults have left no voter
   an intact copy. After a salvage, no disk may give up a copy until the payload is that safe again, or dumped.
+- A put that a node has synced, and in whose place its group commits another entry, is resent or can be dumped from that node (`DroppedPutRule`).
 
 | Test | Shows |
 |---|---|

@@ -1,13 +1,11 @@
-# The simulator's operator ends a trial when it reads a disk that has no intact superblock
+# The simulator's operator ended a trial when it read a disk that had no intact superblock
 
-Status: open
+Status: fixed
 
-Harm: test
+**Found by** a sweep of about 20,000 seeds, in which 724332, 735942, 736587 and 737336 failed with `UnusableDiskException` from `OperatorOnCall`. It showed no fault of a node.
 
-Meanwhile: Such a seed fails with `UnusableDiskException` from `OperatorOnCall`. It shows no fault of a node.
+**Cause.** Once a group has given up a witness, the operator opens the disk of each running node that distrusts it. In the seed that was traced again, rot had since taken that disk's superblocks.
 
-**Found by** a sweep of about 20,000 seeds, in which 724332, 735942, 736587 and 737336 do so.
+**Fix.** Such a disk counts as unreadable, so the operator empties it, as the node's own message would tell a person to.
 
-**Cause.** Once a group has given up a witness, the operator opens the disk of each node without usable room. In the two seeds that were traced, it did so in the instant in which a node started.
-
-**Test.** None yet. Those seeds show it.
+**Test.** `OperatorOnCallTest`. With this fix alone on commit `9de33592`, the four seeds pass.

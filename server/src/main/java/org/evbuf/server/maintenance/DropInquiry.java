@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Fate;
 import org.evbuf.server.peer.PeerMessage;
@@ -18,9 +19,13 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.ByteLimits;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks owners what became of this node's {@link DroppedEntries}, and keeps those within bounds. */
 public final class DropInquiry {
+  private static final Logger LOG = LoggerFactory.getLogger(DropInquiry.class);
+
   /** How long a group may lack a dropped fragment before that counts, since resends take time. */
   private static final long RESEND_MS = 10_000;
 
@@ -40,6 +45,7 @@ public final class DropInquiry {
   /** Where the next round begins among the open entries, if the last had no room for all. */
   private int next;
 
+  private DroppedPuts logged = DroppedPuts.NONE;
   private long rounds;
   private long dueMs = Long.MIN_VALUE;
 
@@ -66,7 +72,20 @@ public final class DropInquiry {
       rounds++;
       dropped.fitInto(space, nowMs - RESEND_MS);
       answeredMs.keySet().removeIf(entry -> !entry.stored.retained());
+      logChange();
       nextQuestions().forEach(this::ask);
+    }
+  }
+
+  private void logChange() {
+    DroppedPuts counts = dropped.counts();
+    if (!counts.equals(logged)) {
+      logged = counts;
+      LOG.info(
+          "Of the puts and keeps that it dropped at failovers, this node keeps {}, and could not keep {}. The cluster may lack {}",
+          counts.kept(),
+          counts.freed(),
+          counts.missed() + counts.freedMissed());
     }
   }
 

@@ -317,13 +317,17 @@ public final class SnapshotTransfers {
     if (++partial.pieces == piece.pieces()) {
       receiving.remove(piece.group());
       if (replica.wantsState(from, partial.raftState)) {
-        install(replica, partial);
+        install(from, replica, partial);
       }
       countHeap();
     }
   }
 
-  private void install(Replica replica, Receiving state) {
+  private void install(long from, Replica replica, Receiving state) {
+    if (state.incoming.isOfAnotherHistory(state.raftState)) {
+      replica.diverge(from);
+      return;
+    }
     long oldHeapBytes = replica.indexBytes();
     long oldSnapshotBytes = replica.snapshotBytes();
     if (!state.incoming.mayReplace()) {

@@ -296,7 +296,8 @@ public final class RaftGroup<E extends LogEntry> {
     return true;
   }
 
-  private void diverge(long peer) {
+  /** The peer's history lacks something that is committed here. See {@link RollbackGuard}. */
+  public void diverge(long peer) {
     guard.diverge(peer);
     follow(0);
   }

@@ -8,6 +8,7 @@ import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.LaterState;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.Remains;
@@ -306,6 +307,15 @@ public final class EventReplica extends Replica {
     @Override
     public void install(RaftState raftState) {
       receive(raftState, next);
+    }
+
+    @Override
+    public boolean isOfAnotherHistory(RaftState raftState) {
+      long generation = Generation.ofIndex(raftState.index());
+      return !blank()
+          && generation == Generation.ofIndex(commit())
+          && !Generation.isOfSalvage(generation)
+          && LaterState.contradicts(next, events());
     }
 
     @Override

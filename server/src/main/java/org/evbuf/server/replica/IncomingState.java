@@ -8,6 +8,11 @@ public interface IncomingState {
   /** What the items are read into. */
   StateMachine machine();
 
+  /** Whether it lacks something that the replica has committed. The replica has then diverged. */
+  default boolean isOfAnotherHistory(RaftState raftState) {
+    return false;
+  }
+
   /** Whether the replica would lose nothing by it. If it would, it is set aside. */
   default boolean mayReplace() {
     return true;

@@ -191,6 +191,11 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     return raft.wantsState(from, state);
   }
 
+  /** See {@link RaftGroup#diverge}. */
+  public void diverge(long peer) {
+    raft.diverge(peer);
+  }
+
   public void onSynced(long sequence) {
     raft.onSynced(sequence);
   }

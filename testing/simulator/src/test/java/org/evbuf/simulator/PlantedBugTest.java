@@ -172,6 +172,11 @@ class PlantedBugTest {
               return hashes;
             }
             """)),
+    FREEING_A_DROPPED_PUT(
+        new Patch("replica.DroppedEntries", "keep", "if ($0 != null) return false;")),
+    FREEING_A_DROPPED_PUT_THAT_ITS_GROUP_LACKS(
+        new Patch(
+            "events.Fate", "after", "if ($0 != null) return org.evbuf.server.events.Fate.SAME;")),
     DROPPING_A_RESULT(new Patch("events.Claims", "handOn", "$3 = new byte[0];")),
     FORGETTING_WHICH_PASS_WON(
         new Catcher(StageScenarioTest.class, "aPassOutlivesItsOwner", "could not be repeated"),

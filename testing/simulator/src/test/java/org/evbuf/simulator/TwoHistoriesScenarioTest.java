@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An owner's machine is resumed from a snapshot of its memory. Two simulations with one seed are
@@ -124,6 +126,45 @@ class TwoHistoriesScenarioTest {
     second.restartAllBut(second.holder);
 
     assertThatTheHolderKeeps(1);
+  }
+
+  /** No roll call tells the histories apart, so only their events can. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void theHolderCrashedBeforeItsReturnWasRecorded(int later) {
+    forkAtTheHoldersReturn();
+    second.save(later, "second");
+    second.restartAllBut(second.holder);
+
+    assertThatTheHolderKeeps(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/fork-outlasts-its-evidence.md",
+      withExceptions = AssertionError.class)
+  void andItsEventHasLongFinishedWithAnotherValue() {
+    forkAtTheHoldersReturn();
+    second.save(1, "second");
+    second.scenario.drain();
+    second.scenario.pass(330_000);
+    second.restartAllBut(second.holder);
+
+    assertThatTheHolderKeeps(1);
+  }
+
+  private void forkAtTheHoldersReturn() {
+    first = new World(3);
+    first.holder.kill();
+    first.scenario.pass(3_000);
+    first.vanish(first.other);
+    first.holder.start();
+    first.save(1, "first");
+    first.scenario.pass(60);
+
+    second = new World(3);
+    second.holder.kill();
+    second.scenario.pass(3_000);
   }
 
   /** What becomes of the event in the second history. */
