@@ -24,6 +24,21 @@ A share that is late or lost holds the count back, and never raises it. One shar
 
 The process's own count of written bytes looked simpler. But a process inherits the counts of a child that it has reaped, and the benchmark kills nodes.
 
+## Capacity, for `--curve`
+
+The loop is closed over finished events, and not over saved puts: a node that puts readouts first would else show a capacity that its workers can't follow.
+A fixed number under way would idle a quick cluster or overload a slow one. So as many are under way as were finished in the last second, and one bunch more.
+
+One run each of `curve-9` with 0.16.0's flow control, on four shared virtual cores, two of them the nodes':
+
+| The nodes' compilers | Closed loops in turn, events/s | At 0.85 C | At 2 C |
+|---|---|---|---|
+| Both | 0, 45, 112, 109 | Lossless | Lossless, with quicker puts than at 0.85 |
+| The quick one | 406, 601, 686, 758, 784, and 791 at the end | Lossless | 8% of C saved whole, 990,000 puts in doubt, 6.5 bytes received for each saved |
+
+The first row is a wrong capacity. Two equal loops were taken for warm nodes, though they kept getting quicker for minutes, presumably as nine optimising compilers shared two busy cores.
+Hence such nodes get only the quick compiler, and a last loop shows any drift. In the second row's overload the load's two cores were short too, and made 1% of the puts 0.7 s late.
+
 ## Phases
 
 | Phase | From | A machine has finished |

@@ -38,7 +38,7 @@ public final class Meter {
     static Stat of(Path task) throws IOException {
       String line = read(task.resolve("stat"));
       int nameEnd = line.lastIndexOf(')');
-      String[] fields = line.substring(nameEnd + 2).split(" ");
+      String[] fields = line.substring(nameEnd + 2).split(" ", -1);
       return new Stat(
           line.substring(line.indexOf('(') + 1, nameEnd),
           TICK_MS * Long.parseLong(fields[11]),
@@ -94,7 +94,7 @@ public final class Meter {
     if (!stat.name.startsWith("evbuf-")) {
       return;
     }
-    long queuedMs = Long.parseLong(read(folder.resolve("schedstat")).split(" ")[1]) / 1_000_000;
+    long queuedMs = Long.parseLong(read(folder.resolve("schedstat")).split(" ", -1)[1]) / 1_000_000;
     add(Count.QUEUED_MS, queuedMs);
     if (DECIDING.matcher(stat.name).matches()) {
       add(Count.DECIDING_USER_MS, stat.userMs);
@@ -123,7 +123,7 @@ public final class Meter {
             Count.MACHINE_STOLEN_MS);
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       if (own.contains(line.substring(0, line.indexOf(' ')))) {
-        String[] ticks = line.split(" ");
+        String[] ticks = line.split(" ", -1);
         for (int column = 0; column < columns.size(); column++) {
           add(columns.get(column), TICK_MS * Long.parseLong(ticks[column + 1]));
         }
@@ -150,7 +150,7 @@ public final class Meter {
   /** Loop devices and volumes have no device of their own, and would count a disk twice. */
   private void addDisks() throws IOException {
     for (String line : Files.readAllLines(Path.of("/proc/diskstats"))) {
-      String[] fields = line.strip().split(" +");
+      String[] fields = line.strip().split(" +", -1);
       if (Files.exists(Path.of("/sys/block", fields[2], "device"))) {
         add(Count.MACHINE_DISK_BUSY_MS, Long.parseLong(fields[12]));
       }

@@ -45,7 +45,7 @@ public final class SocketTable {
     }
     if (!row.startsWith(NOTHING_UNREAD, at)) {
       unreadBytes.put(
-          "socket:[" + row.strip().split(" +")[INODE_COLUMN] + "]",
+          "socket:[" + row.strip().split(" +", -1)[INODE_COLUMN] + "]",
           Long.parseLong(row, at, at + NOTHING_UNREAD.length(), 16));
     }
   }

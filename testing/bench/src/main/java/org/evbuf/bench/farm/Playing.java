@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -97,7 +98,7 @@ final class Playing {
   }
 
   private void collect(Machine load, long nowUs, List<byte[]> files) throws InterruptedException {
-    CompletableFuture<Signal.Played> call = playing.get(load);
+    CompletableFuture<Signal.Played> call = Objects.requireNonNull(playing.get(load));
     if (wasCut() && nowUs - cutUs > HAND_IN_US) {
       call.completeExceptionally(new BenchException(load.name + " handed in no record"));
     }

@@ -34,9 +34,8 @@ public record Measurements(
   }
 
   /** Those whose records have the answers to all their puts. */
-  public int completeShares() {
-    return (int)
-        shares.stream().filter(share -> share.ending() != ShareRecord.Ending.LOAD_CUT).count();
+  public List<ShareRecord> completeShares() {
+    return shares.stream().filter(share -> share.ending() != ShareRecord.Ending.LOAD_CUT).toList();
   }
 
   public List<Hit> hits() {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param measuredNodes those whose machines gave their samples
  * @param measuredShares those that had all their puts answered, and handed in their records
- * @param eventsSavedWhole from a sample in a large run; null unless all shares were measured
+ * @param eventsSavedWhole from a sample in a large run; by the measured shares alone, and null
+ *     without one
  */
 public record TimeReport(
     String workload,
@@ -103,22 +104,20 @@ public record TimeReport(
   }
 
   public static TimeReport of(Measurements run) {
-    long whole =
-        run.shares().stream()
+    Long whole =
+        run.completeShares().stream()
             .map(share -> share.totals().saved())
             .reduce(SavedSamples::andByRun)
-            .orElseThrow()
-            .stream()
-            .mapToLong(SavedSamples::events)
-            .sum();
+            .map(runs -> runs.stream().mapToLong(SavedSamples::events).sum())
+            .orElse(null);
     return new TimeReport(
         run.workload().name(),
         run.workload().cluster().nodes(),
         (int) run.nodeUsage().stream().map(UsageLog::address).distinct().count(),
         run.plannedShares(),
-        run.completeShares(),
+        run.completeShares().size(),
         new Plan(run.workload()).events(),
-        run.completeShares() == run.plannedShares() ? whole : null,
+        whole,
         run.count(Count.REFUSED_PUTS),
         run.count(Count.UNKNOWN_PUTS),
         Report.round(run.count(Count.SAVED_BYTES) / 1e6 / run.workload().seconds()),

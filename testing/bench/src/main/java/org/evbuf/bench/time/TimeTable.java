@@ -58,7 +58,7 @@ public final class TimeTable {
         String.format(
             Locale.ROOT,
             "`%s` on %d nodes and %d machines of load, of which %d and %d were measured throughout."
-                + " Saved whole: %s of %,d events, and %,.0f MB/s in all."
+                + " Saved whole%s: %s of %,d events, and %,.0f MB/s in all."
                 + " Puts refused: %,d. In doubt: %,d."
                 + " Most unread at a node: %s MB. Bytes received over those saved: %s.",
             report.workload(),
@@ -66,6 +66,7 @@ public final class TimeTable {
             report.shares(),
             report.measuredNodes(),
             report.measuredShares(),
+            report.measuredShares() < report.shares() ? ", as far as those saw" : "",
             number("%,d", report.eventsSavedWhole()),
             report.eventsTriggered(),
             report.savedMbPerS(),

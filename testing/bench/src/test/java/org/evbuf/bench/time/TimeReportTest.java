@@ -211,7 +211,7 @@ class TimeReportTest {
     assertThat(TimeReport.read(file)).isEqualTo(report);
     assertThat(String.join("\n", TimeTable.lines(report)))
         .contains(
-            "11 nodes and 11 machines of load, of which 10 and 10 were measured throughout. Saved whole: - of",
+            "11 nodes and 11 machines of load, of which 10 and 10 were measured throughout. Saved whole, as far as those saw:",
             "| Last events | 10 nodes, 1 unfinished | 20.0 | 1.0 | 1.0 | never |");
     Files.writeString(file, "{}");
     assertThatThrownBy(() -> TimeReport.read(file)).hasMessageContaining("is no report");
