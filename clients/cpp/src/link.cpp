@@ -233,7 +233,7 @@ void Link::await_greetings(Socket& socket, const Limit& limit) {
 void Link::stay_with_cluster(const Reply& reply) {
   if (reply->type == REDIS_REPLY_STRING) {
     learn_cluster(text_of(*reply));
-  } else if (!cluster_.empty() || retryable(outcome_of(*reply).answer)) {
+  } else if (retryable(outcome_of(*reply).answer) ? !only_reports_ : !cluster_.empty()) {
     checked(reply);
   }
 }

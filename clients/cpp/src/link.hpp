@@ -34,6 +34,9 @@ class Link {
   // Before any call: takes the place of another link.
   void act_as(std::int64_t worker, std::string_view cluster);
 
+  // From now on a gateway that reaches no cluster will do, as it passes reports on later.
+  void only_report() { only_reports_ = true; }
+
   // Chosen at first use, so that children forked before then differ.
   std::int64_t worker();
 
@@ -93,6 +96,7 @@ class Link {
   std::atomic<pid_t> process_{0};
   std::atomic<std::uint64_t> polls_{0};
   std::atomic<bool> knows_cluster_{false};
+  std::atomic<bool> only_reports_{false};
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.
 
   std::timed_mutex turn_;

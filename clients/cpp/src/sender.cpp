@@ -206,7 +206,8 @@ void Sender::exchange(Batch batch) {
     }
   } catch (const Refused& refusal) {  // Of the password, or of the cluster.
     disconnect();
-    end_flight({refusal.answer(), refusal.what()});
+    const std::size_t name_bytes = std::string_view(name(refusal.answer())).size() + 1;
+    end_flight({refusal.answer(), refusal.what() + name_bytes});
   } catch (const ConnectionError& error) {
     disconnect();
     end_flight({Answer::unknown, error.what()});
@@ -238,6 +239,7 @@ void Sender::disconnect() {
 // Tries twice, as the connection may have broken unnoticed.
 void Sender::sign_off() {
   if (!in_flight_.empty()) disconnect();
+  link_.only_report();
   last_report_by_ = deadline_in(kLastReport);
   for (int tries = 0; tries < 2; tries++) {
     try {

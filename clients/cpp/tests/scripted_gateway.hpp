@@ -16,20 +16,20 @@ class ScriptedGateway {
  public:
   using Script = std::function<void(int socket)>;
 
-  explicit ScriptedGateway(std::vector<Script> scripts) {
+  explicit ScriptedGateway(std::vector<Script> scripts, std::string cluster = "+OK\r\n") {
     sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
     socklen_t size = sizeof address;
     auto* generic = reinterpret_cast<sockaddr*>(&address);
     CHECK(bind(listener_, generic, size) == 0 && listen(listener_, 8) == 0);
     CHECK(getsockname(listener_, generic, &size) == 0);
     options.port = ntohs(address.sin_port);
-    server_ = std::thread([this, scripts] {
+    server_ = std::thread([this, scripts, cluster] {
       sigset_t all;
       sigfillset(&all);
       pthread_sigmask(SIG_BLOCK, &all, nullptr);
       for (const Script& script : scripts) {
         int connection = accept(listener_, nullptr, nullptr);
-        take_name(connection);
+        take_name(connection, cluster);
         while (is_greeting(receive(connection, MSG_PEEK))) take_command(connection);
         script(connection);
         while (take_command(connection)) continue;
@@ -48,10 +48,11 @@ class ScriptedGateway {
 
  private:
   // Answers the CLIENT SETNAME and EV.CLUSTER that open each connection.
-  static void take_name(int connection) {
+  static void take_name(int connection, const std::string& cluster) {
     char byte = 0;
     for (int lines = 0; lines < 10 && recv(connection, &byte, 1, 0) == 1;) lines += byte == '\n';
-    send(connection, "+OK\r\n+OK\r\n", 10, MSG_NOSIGNAL);
+    const std::string replies = "+OK\r\n" + cluster;
+    send(connection, replies.data(), replies.size(), MSG_NOSIGNAL);
   }
 
   static std::string receive(int connection, int flags) {

@@ -156,7 +156,8 @@ void what_is_given_up_after_a_lost_connection_is_in_doubt() {
   CHECK(refusal_of([&] { writer.close(); }) == Answer::unknown);
 }
 
-void all_that_a_close_gives_up_is_counted() {
+// `cluster` is the gateway's reply to EV.CLUSTER.
+void all_that_a_close_gives_up_is_counted(const std::string& cluster) {
   std::string report;
   {
     const auto refusing = [&](int socket) {
@@ -173,7 +174,7 @@ void all_that_a_close_gives_up_is_counted() {
         }
       }
     };
-    ScriptedGateway gateway({refusing, refusing});
+    ScriptedGateway gateway(std::vector<ScriptedGateway::Script>(100, refusing), cluster);
     gateway.options.timeout = 1s;
     evbuf::Writer writer = evbuf::Client(gateway.options).writer(7);
     writer.put({1, 0, ""});
@@ -244,7 +245,8 @@ int main() try {
   a_group_that_is_failing_over_gets_only_back_pressure();
   a_stranded_fragment_holds_up_no_other();
   what_is_given_up_after_a_lost_connection_is_in_doubt();
-  all_that_a_close_gives_up_is_counted();
+  all_that_a_close_gives_up_is_counted("+OK\r\n");
+  all_that_a_close_gives_up_is_counted("-NO_MAJORITY upgrade the node\r\n");
   a_close_reaches_a_gateway_that_owes_an_answer();
   a_forked_child_does_not_keep_the_connection_open();
   a_forked_child_is_refused();

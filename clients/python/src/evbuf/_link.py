@@ -78,6 +78,8 @@ class Link:
         self._turn = threading.RLock()
         self._in_call = False
         self.cluster: tuple[bytes, ...] = ()
+        self.only_reports = False
+        """If so, a gateway that reaches no cluster will do, as it passes reports on later."""
         self._socket: Socket | None = None
         self._batch_sizes: deque[int] = deque()
         self._unanswered_greetings = 0
@@ -256,7 +258,10 @@ class Link:
         """Its runs and tokens would mean something else in a cluster that was formed anew."""
         if isinstance(reply, bytes):
             self.cluster = (reply,)
-        elif self.cluster or outcome_of(reply).answer.retryable:
+        elif outcome_of(reply).answer.retryable:
+            if not self.only_reports:
+                checked(reply)
+        elif self.cluster:
             checked(reply)
 
     def _drop(self) -> None:

@@ -375,7 +375,7 @@ class Sender:
 
     def _sign_off(self) -> None:
         """Tries twice, as the connection may have broken unnoticed."""
-        self._counts_as_closed = True
+        self._counts_as_closed = self._link.only_reports = True
         if self._in_flight:
             self._disconnect()
         latest = time.monotonic() + _LAST_REPORT_S

@@ -15,6 +15,8 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's clients of the cluster, each on a thread of its own. Connections of one name share
@@ -40,6 +42,7 @@ final class ClientPool implements AutoCloseable {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(ClientPool.class);
   private static final int TOUCH_MS = 10_000;
   private static final int RETRY_MS = 500;
 
@@ -55,19 +58,22 @@ final class ClientPool implements AutoCloseable {
    * waited for its first program could find its seeds dead by then.
    */
   void keepInTouch(ScheduledExecutorService thread) {
-    members.forEach(member -> touch(member.cluster, thread));
+    members.forEach(member -> touch(member.cluster, thread, true));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Each only leads to the next.
-  private static void touch(ClusterFollower cluster, ScheduledExecutorService thread) {
+  private void touch(ClusterFollower cluster, ScheduledExecutorService thread, boolean reached) {
     EvbufClient asked = cluster.current();
     asked
         .clusterId()
         .whenCompleteAsync(
             (id, failure) -> {
               moveOnIfReplaced(cluster, asked, failure);
+              if (failure != null && reached && cluster.equals(first())) {
+                LOG.warn("The cluster is not reached: {}", EvbufException.of(failure).getMessage());
+              }
               thread.schedule(
-                  () -> touch(cluster, thread),
+                  () -> touch(cluster, thread, failure == null),
                   failure == null ? TOUCH_MS : RETRY_MS,
                   MILLISECONDS);
             },

@@ -278,7 +278,7 @@ public final class ClientCore implements EvbufClient {
   @Override
   public CompletableFuture<Long> reachCluster() {
     return context.call(
-        () -> maps.fetch(context.deadlineMs()).thenApply(mapIndex -> mapIndex.map.clusterId()));
+        () -> maps.reach(context.deadlineMs()).thenApply(mapIndex -> mapIndex.map.clusterId()));
   }
 
   @Override

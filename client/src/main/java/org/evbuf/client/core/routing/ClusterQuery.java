@@ -25,8 +25,9 @@ public final class ClusterQuery {
   public static CompletableFuture<Long> start(
       ClientContext context, ConnectionPool connections, MapRefresher maps) {
     ClusterQuery query = new ClusterQuery(context, connections, maps);
+    long deadlineMs = context.deadlineMs();
     ClientContext.when(
-        maps.known(context.deadlineMs()),
+        maps.hasMap() ? maps.known(deadlineMs) : maps.reach(deadlineMs),
         mapIndex -> query.answerIfConfirmed(),
         query.result::completeExceptionally);
     return query.result;

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.rpc.ClientContext;
@@ -94,6 +95,18 @@ public final class MapRefresher implements DeadlineTimer.Task {
     context.deadlines.add(this);
     begin(deadlineMs, null);
     return waiter.result;
+  }
+
+  /**
+   * As {@link #fetch}, but while the seeds of a client without a map run another release, it fails
+   * at once and goes on trying. A gateway's programs would give up before they had heard the cause.
+   */
+  public CompletableFuture<MapIndex> reach(long deadlineMs) {
+    CompletableFuture<MapIndex> fetched = fetch(deadlineMs);
+    Optional<String> mismatch = hasMap() ? Optional.empty() : connections.mismatch();
+    return mismatch.isEmpty()
+        ? fetched
+        : CompletableFuture.failedFuture(new EvbufException(Answer.NO_MAJORITY, mismatch.get()));
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,14 @@ public final class ConnectionPool {
   /** See {@link Standing#replaced}. */
   public Reply.@Nullable Refused replaced() {
     return standing.replaced();
+  }
+
+  /** What a seed has said, if the last word of most was that they can't talk to this release. */
+  public Optional<String> mismatch() {
+    Predicate<NodeConnection> mismatched = seed -> seed.denies() && seed.mismatched();
+    return Standing.most(seeds(), mismatched)
+        ? seeds().stream().filter(mismatched).findFirst().map(NodeConnection::lastEnding)
+        : Optional.empty();
   }
 
   /** Why the node at this address refuses the client's credentials or version, if it does. */

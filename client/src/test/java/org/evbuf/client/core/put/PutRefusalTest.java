@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
@@ -95,6 +96,22 @@ class PutRefusalTest extends PutFixture {
     useAnotherRelease(false);
     loop.pass(60_000);
     assertThat(cluster.received(Request.ReportRefusals.class)).isNotEmpty();
+  }
+
+  @Test
+  void aClientWithoutAMapSaysAtOnceThatItsSeedsRunAnotherRelease() {
+    useAnotherRelease(true);
+    EvbufClient fresh = cluster.client();
+    CompletableFuture<Long> first = fresh.clusterId();
+    loop.pass(100);
+    List<CompletableFuture<Long>> later = List.of(fresh.clusterId(), fresh.reachCluster());
+    loop.pass(1);
+    for (CompletableFuture<Long> asked : later) {
+      assertThat(asked.handle((id, failure) -> EvbufException.of(failure).getMessage()).getNow(""))
+          .contains("NO_MAJORITY", "MISMATCHED");
+    }
+    useAnotherRelease(false);
+    assertThat(loop.await(first)).isEqualTo(loop.await(fresh.reachCluster()));
   }
 
   private void useAnotherRelease(boolean another) {
