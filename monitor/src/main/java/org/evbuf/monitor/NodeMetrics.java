@@ -28,6 +28,9 @@ final class NodeMetrics extends Metrics {
     Labels identity =
         Labels.of("id", Words.id(report.id()), "address", report.address(), "zone", report.zone());
     node.gauge("node_info", "The node's identity.", Map.of(identity, 1.0));
+    Labels release = Labels.of("release", report.release().release().name());
+    node.gauge("release_info", "The node's release.", Map.of(release, 1.0));
+    node.gauge("cluster_level", "The level that the cluster writes.", snapshot.map().level());
     node.gauge("healthy", "1 if the health check passes.", healthy ? 1 : 0);
     node.gauges(report.gauges());
     node.counters(report.counters());

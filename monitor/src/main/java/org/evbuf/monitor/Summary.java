@@ -63,7 +63,8 @@ public record Summary(
       LateCopies lateCopies,
       List<Run> runs,
       Groups groups,
-      List<Node> nodes) {
+      List<Node> nodes,
+      Releases releases) {
     static final Facts NONE =
         new Facts(
             "",
@@ -81,7 +82,8 @@ public record Summary(
             new Groups(
                 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
                 List.of(), 0, 0),
-            List.of());
+            List.of(),
+            Releases.NONE);
   }
 
   /** The worst of any node, over the last second or two. */

@@ -112,6 +112,13 @@ public final class SummaryText {
       row("repair", ClusterFindings.repairLeft(facts));
     }
     row("controller", facts.controller().isEmpty() ? "down" : plain(facts.controller()));
+    Releases releases = facts.releases();
+    if (releases.upgradeUnderWay()) {
+      row("upgrade", releases.ofNodes());
+    }
+    if (!releases.ofOtherClients().isEmpty()) {
+      row("clients", releases.ofOtherClients());
+    }
   }
 
   private void run(Summary.Run run) {
@@ -211,7 +218,7 @@ public final class SummaryText {
         shown.stream()
             .mapToInt(unit -> name.apply(unit.get(0)).length())
             .reduce(noun.length(), Math::max);
-    String format = "%-" + width + "s  %-16s  %-9s  %4s  %4s  %9s  %8s  %s";
+    String format = "%-" + width + "s  %-16s  %-9s  %4s  %4s  %9s  %8s  %-7s  %s";
     lines.add(
         String.format(
             format,
@@ -222,6 +229,7 @@ public final class SummaryText {
             "OWNS",
             "IN",
             "FSYNC",
+            "RELEASE",
             "ZONE"));
     for (List<Summary.Node> unit : shown) {
       Summary.Node worst = Collections.min(unit, WORST_FIRST);
@@ -244,6 +252,7 @@ public final class SummaryText {
                   ? "-"
                   : duration(
                       unit.stream().mapToInt(Summary.Node::slowestSyncMs).reduce(0, Math::max)),
+              facts.releases().nameAt(worst.address()),
               plain(worst.zone())));
     }
     int more = units.size() - shown.size();

@@ -77,7 +77,8 @@ final class Survey {
             survey.worst(NodeReport.Gauges::lateCopyAgeMs)),
         runs,
         groups,
-        survey.nodes());
+        survey.nodes(),
+        Releases.of(sample.map(), survey.up));
   }
 
   private long failedPuts(ToLongFunction<RefusalCounts> kind) {
