@@ -31,7 +31,7 @@ class ReturningFullScenarioTest {
   private PrimitiveIterator.OfLong events = LongStream.range(0, WIDE).iterator();
 
   @ParameterizedTest
-  @CsvSource({"40, 300", "40, 750", "41, 780", "42, 800"})
+  @CsvSource({"40, 230", "40, 575", "41, 598", "42, 613"})
   void itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(
       int segments, int halfBuiltEvents) {
     Layout usual = Layout.of(3, 1);
@@ -71,10 +71,10 @@ class ReturningFullScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "The reserves leave room for only about 757 of them",
+      value = "The reserves leave room for only about 580 of them",
       withExceptions = Violation.class)
-  void alsoWith800HalfBuiltEventsOn40Segments() {
-    itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(40, 800);
+  void alsoWith613HalfBuiltEventsOn40Segments() {
+    itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(40, 613);
   }
 
   @ParameterizedTest
