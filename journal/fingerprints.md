@@ -68,6 +68,9 @@ A put's entry is a table of rows, and columns beside it. An event's cells are la
 
 An event of 40 fragments is charged 1,440 bytes of heap instead of 1,120. Ten minutes of the full detector on 500 nodes are 360,000 events a node, so 518 MB instead of 403. The default heap has grown to match, from a 48th of the capacity to a 37th.
 
+Where the index is what fills a node, as with half-built events of 40 fragments, it holds 23% fewer. Two fault tests fill a disk to a chosen point with such events, so their counts were scaled to the same bytes:
+`ReturningFullScenarioTest` from 300, 750, 780 and 800 to 230, 575, 598 and 613, and `SpaceScenarioTest.anOverfullReplicaThatAMajorityNeedsTakesResults` from 330 and 350 to 243 and 258.
+
 ### Where later changes go
 
 - **A trigger type** is one more column of `FragmentTable`, a byte a row, which is empty in a run without types. `Request.Put`, `Request.Compare` and `Command.Put` carry it as the last carries fingerprints. `Event.compare` is the place to refuse another type.
