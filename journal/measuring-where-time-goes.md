@@ -22,6 +22,9 @@ A share that is late or lost holds the count back, and never raises it. One shar
 | `unread_seconds_max` | That, over what the node wrote to its data file in a mean second | |
 | `received_over_saved` | What the client library's threads wrote, over the payload of the saved puts | Headers, TLS and workers' calls. With 2 KB fragments and nothing resent it was 1.02 |
 
+Reading the table of sockets costs 3 µs for each of the machine's, and finding a node's among them 4 µs for each file that it has open. The rest of a sample takes 1 ms.
+With 2,000 sockets that comes to 1.5% of a core. On a host that other clusters shared, an agent took 13%.
+
 The process's own count of written bytes looked simpler. But a process inherits the counts of a child that it has reaped, and the benchmark kills nodes.
 
 ## Capacity, for `--curve`
