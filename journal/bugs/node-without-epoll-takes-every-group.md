@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** Only the puts of the scheduler's own reads count. Such a node's speed is then unknown, which gives it the usual weight. Under the same load it then kept its two groups.
 
 **Test.** `SchedulerTest.putsThatComeUnaskedDoNotPassForAQuickMachine`.
+
+**Since 0.17.0** loans are gone, and so are the meter of speed and this test.

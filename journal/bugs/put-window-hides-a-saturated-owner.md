@@ -12,3 +12,5 @@ Status: fixed
 The wait alone won't do: healthy nodes showed waits of 320 ms with puts of 5.
 
 **Test.** That test now has four timings, which all failed before.
+
+**Since 0.17.0** loans are gone, and this fix with them. [A small cluster is open to it again](small-cluster-waits-for-a-slow-node.md).
