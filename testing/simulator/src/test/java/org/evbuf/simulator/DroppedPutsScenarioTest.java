@@ -169,7 +169,7 @@ class DroppedPutsScenarioTest {
 
   private void fillUpToTheLastReserve() {
     buffer.clog(Scenario.RUN, 10);
-    long event = 10 + buffer.events.size();
+    long event = 10L + buffer.events.size();
     for (int completed = 0; completed < 5; completed++) {
       assertThat(buffer.put(Scenario.key(--event, 1), 15_000)).isEqualTo(Answer.SAVED);
       scenario.pass(100);
