@@ -18,7 +18,8 @@ public final class ProcessorMeter {
   /** Each wake-up of an idle core waits for the host, which costs a busy one nothing. */
   private static final double WAKING_CORES = 0.1;
 
-  private record Reading(long atMs, Times times) {}
+  /** {@code stoppedUs} is the sum since the first reading. */
+  private record Reading(long atMs, Times times, long stoppedUs) {}
 
   private final Deque<Reading> readings = new ArrayDeque<>();
   private final int periodMs;
@@ -32,6 +33,7 @@ public final class ProcessorMeter {
   }
 
   public void add(long nowMs, Times now) {
+    long stoppedUs = readings.isEmpty() ? 0 : stoppedUs(readings.getLast(), nowMs, now);
     if (readings.size() == WINDOW_READINGS) {
       Times last = readings.getLast().times;
       long busyUs = Math.max(0, now.busyUs() - last.busyUs());
@@ -40,22 +42,29 @@ public final class ProcessorMeter {
           Math.min((double) stolenUs, WAKING_CORES * 1000 * (nowMs - readings.getLast().atMs));
       granted = (busyUs + wakingUs + REMEMBERED_US * granted) / (busyUs + stolenUs + REMEMBERED_US);
       Reading first = readings.remove();
-      measure(first.times, now, 1000.0 * (nowMs - first.atMs));
+      measure(first.times, now, 1000.0 * (nowMs - first.atMs), stoppedUs - first.stoppedUs);
     }
-    readings.add(new Reading(nowMs, now));
+    readings.add(new Reading(nowMs, now, stoppedUs));
   }
 
-  private void measure(Times from, Times to, double windowUs) {
+  /**
+   * No counter shows a process that is stopped. But a loop that has missed a whole reading has had
+   * only the time in which it ran.
+   */
+  private long stoppedUs(Reading last, long nowMs, Times now) {
+    long gapMs = nowMs - last.atMs;
+    long ranUs = now.loopUs() - last.times.loopUs();
+    return last.stoppedUs + (gapMs > 2L * periodMs ? Math.max(0, 1000 * gapMs - ranUs) : 0);
+  }
+
+  private void measure(Times from, Times to, double windowUs, long stoppedUs) {
     double idleUs = granted * Math.max(0, to.idleUs() - from.idleUs());
     long loopUs = to.loopUs() - from.loopUs();
     long queuedUs = to.queuedUs() - from.queuedUs();
     double unusedByOthers = (idleUs + to.processUs() - from.processUs()) / windowUs;
     // Programs of a lower priority leave no idle time, and yet give way at once.
     double won = queuedUs <= 0 ? granted : granted * loopUs / (loopUs + queuedUs);
-    // No counter shows a process that is stopped. But it can't have had the time by which its
-    // readings were late, unless it ran then.
-    double punctual = (1000.0 * WINDOW_READINGS * periodMs + loopUs) / windowUs;
-    double limit = Math.min(Math.min(granted, to.quotaCores()), punctual);
+    double limit = Math.min(Math.min(granted, to.quotaCores()), 1 - stoppedUs / windowUs);
     most = Math.min(limit, Math.max(unusedByOthers, won));
     least = Math.min(most, (idleUs + loopUs) / windowUs);
   }

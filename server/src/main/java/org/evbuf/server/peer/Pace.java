@@ -16,6 +16,7 @@ public final class Pace {
 
   /** By the node's own word. */
   public static int of(NodeHealth health) {
-    return health.load().fitness().reason() == Fitness.Reason.STARVED ? STARVED : 1;
+    Fitness.Reason reason = health.load().fitness().reason();
+    return reason == Fitness.Reason.STARVED || reason == Fitness.Reason.SQUEEZED ? STARVED : 1;
   }
 }

@@ -75,8 +75,8 @@ class KernelProcessorsTest {
   @Test
   void timeInWhichTheProcessWasStoppedIsMissingThoughNoCounterShowsIt() throws IOException {
     stoppedMs = 400;
-    assertThat(run().mostPercent()).isEqualTo(22);
-    assertThat(meter.leastPercent()).isLessThanOrEqualTo(22);
+    assertThat(run().mostPercent()).isEqualTo(2);
+    assertThat(meter.leastPercent()).isEqualTo(2);
   }
 
   @Test
