@@ -245,7 +245,7 @@ class NodeTest {
   @Test
   void aMalformedFrameCostsOnlyItsLink() throws Exception {
     cluster.restart(
-        0, spoilingFrames(frame -> frame.readableBytes() > 100 ? frame.slice(0, 100) : frame));
+        0, spoilingFrames(frame -> frame.readableBytes() > 200 ? frame.slice(0, 100) : frame));
     assertThatIOException().isThrownBy(() -> put(0, new byte[200])).withMessageContaining("BROKEN");
     assertThat(put(0, new byte[1])).isEqualTo(Answer.SAVED);
   }
