@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * not change from then on. To freeze one, copy the file that this test leaves in {@code
  * target/levels}.
  */
+// The samples are versions of the same types, which only reflection uses.
+@SuppressWarnings({"SameNameButDifferent", "UnusedNestedClass"})
 class LayoutLockTest {
   private static final Release FIRST = new Release("1.0", 14, 14);
   private static final Release SECOND = new Release("2.0", 14, 15);

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -115,7 +116,8 @@ class ReleasesTest {
   void aClientFromBeforeLevelsIsToldToTryAgainUnlessItsClusterIsGone() throws IOException {
     try (Endpoint node = new Endpoint(Credentials.none(Role.NODE))) {
       node.transport.nameCluster(() -> 8);
-      try (Socket socket = new Socket("127.0.0.1", Addresses.parse(node.listen()).getPort())) {
+      int port = Addresses.parse(node.listen()).getPort();
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
         socket.setSoTimeout(30_000);
         assertThat(exchange(socket, OLD_READOUT_HELLO)).containsExactly(5);
 

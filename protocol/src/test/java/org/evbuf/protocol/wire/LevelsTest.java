@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The same messages as two releases declare them, of which the second brings level 15. */
+@SuppressWarnings({"SameNameButDifferent", "UnusedNestedClass", "UnusedVariable"})
 class LevelsTest {
   private interface Old {
     Codec<Message> CODEC = Codec.ofUnit(Message.class, new Release("1.0", 14, 14));
