@@ -85,10 +85,15 @@ These are the nodes' ms of CPU for each event, from `evbuf bench` on `steady.jso
 | | 0.16.0 | The commit before | With fingerprints |
 |---|---|---|---|
 | 1,800 events/s of 40 x 2 KiB, without the optimising compiler | 0.823, 0.837, 0.824 | 0.828, 0.789, 0.825 | 0.894, 0.842, 0.890 |
+| 15 events/s of 10 x 1 MB, likewise | 48.6, 48.0, 47.6, 45.7 | | 68.1, 64.1, 66.4 |
 
-A [mass resend](bugs/mass-resend-overloads.md) of 330 MB took 1.5 and 0.8 s, where 0.16.0 took 5.6 to 8.6 s.
+So the brief's fragments cost 6% more than in 0.16.0, and 7.5% more than just before. **Large ones cost 40% more,** since they had little but their bytes to pay for.
+With the optimising compiler, only the loop above was timed: 35 µs are 8% of the 430 that an event takes at the highest rate.
+
+A [mass resend](bugs/mass-resend-overloads.md) of 330 MB took 1.5, 0.8, 1.0 and 1.0 s, where 0.16.0 took 5.6 to 8.6 s.
 
 ## What is left
 
 - Events from before format 14 can still be forged as they could, until they are gone.
+- A quicker pass needs vector instructions, and so native code or a newer JDK.
 - A copy on disk and a value on its way to a worker are guarded by XXH3, against damage alone.
