@@ -99,3 +99,7 @@ It ends by itself once any copy reads right, or those events are gone. To give o
 
 A node that is back on damaged or older data waits as long as such a drain before it rejoins empty, unless it had found its own copy unreadable.
 With three replicas or more, you can instead stop the node and [declare it lost](../docs/operations.md#declare-a-node-lost), which gives up only its own copies.
+
+## A swap waited for a slow voter
+
+With one of its four voters dead, the three that had to hold every payload included the slowest. A swap now [asks that only of the voters after it](crawling-member.md).

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group has a dead member, and one whose process runs only for a moment now and then. */
 @Tag("slow")
@@ -110,6 +111,25 @@ class CrawlingMemberScenarioTest {
     assertThat(repaired.members().voters()).hasSize(3).doesNotContain(dead);
     assertThat(holdersOfLastEvent()).doesNotContain(spare);
     assertThat(groupsOf(slow)).as("it is given no replica").isEqualTo(slowNodesGroups);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/starved-follower-succeeds-a-dead-owner.md",
+      withExceptions = AssertionError.class)
+  void aPutIsSavedInTimeThoughThatMemberIsFirstToSucceedTheDeadOwner() {
+    saveEvents(3);
+    stopAgainAndAgain(chosen, 800);
+    // So that each step takes it a turn, as on a real node.
+    scenario.simulation.network().lag(chosen.host(), RUNS_MS);
+    owner.kill();
+
+    Timeline timeline = scenario.simulation.timeline();
+    for (int event = EVENTS; event < EVENTS + 10; event++) {
+      long startMs = timeline.nowMs();
+      scenario.save(event);
+      assertThat(timeline.nowMs() - startMs).as("the put's wait").isLessThan(2_000);
+    }
   }
 
   private List<Integer> groupsOf(long node) {
