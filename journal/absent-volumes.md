@@ -29,6 +29,8 @@ A folder that is bound onto itself brings no volume, and is no longer listed. Be
 
 The same table tells under which other paths a folder lies. If one of those passes a listed mount point, the folder is beneath that volume. This catches a bind mount whose source's volume is absent, or came only after it.
 
+At first a bind mount's line in fstab took any folder, and kept its mount point out of the lists. With a source that fstab doesn't mount, such as a pool of ZFS, 300 of 300 events were still lost. Such a mount is now listed like any other.
+
 **Cost.** Older lists and lines name no folder, so whoever binds one is refused once, and told the line to add.
 
 ## Limits

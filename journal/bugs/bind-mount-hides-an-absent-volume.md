@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It goes by [which folder of which file system is mounted there](../absent-volumes.md#what-is-mounted-there). So do the mover, a replay and a dump.
 
-**Tests.** `VolumesTest.aMountPointThatIsBoundOntoItselfIsNoVolume`, and the ten after it.
+**Tests.** `VolumesTest.aMountPointThatIsBoundOntoItselfIsNoVolume`, and the thirteen after it.

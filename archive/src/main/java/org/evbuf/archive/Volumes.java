@@ -52,8 +52,10 @@ public final class Volumes {
       return new Expected(wanted.equals(other.wanted) ? wanted : Wanted.WHOLE, filesWith(other));
     }
 
+    /** Unless the other takes any folder, and so says nothing of which is right. */
     Expected overruledBy(Expected other) {
-      return new Expected(other.wanted, filesWith(other));
+      return new Expected(
+          other.wanted.folder().isPresent() ? other.wanted : wanted, filesWith(other));
     }
 
     private String filesWith(Expected other) {
@@ -122,7 +124,7 @@ public final class Volumes {
   /** By mount point. */
   private final Map<String, Expected> expected = new ConcurrentHashMap<>();
 
-  /** The mount points in fstab, which a later start is sure to know of. */
+  /** The mount points whose lines in fstab are sure to tell a later start what belongs there. */
   private final Set<String> inFstab = ConcurrentHashMap.newKeySet();
 
   /** Likewise those in a list that lasts, each with what was found there. */
@@ -178,8 +180,8 @@ public final class Volumes {
     Mount holder = mounted.volumeOf(realPath(folder).toString());
     if (!isKnown(holder)) {
       throw new IOException(
-          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder that this user may write to, on the machine's own disk or a volume in that file"
-              .formatted(holder.point(), fstab.file()));
+          "can't note the volume at %s, so a later start might write beneath it. List it in %s with the option %s, or point XDG_STATE_HOME at a lasting folder that this user may write to, on the machine's own disk or a volume in that file"
+              .formatted(holder.point(), fstab.file(), MountTable.optionFor(holder)));
     }
     return volume;
   }
@@ -232,7 +234,9 @@ public final class Volumes {
       String real = mounted.contains(point) ? point : realPoint(point);
       listed.merge(
           real, new Expected(line.getValue(), fstab.file().toString()), Expected::overruledBy);
-      inFstab.add(real);
+      if (line.getValue().folder().isPresent()) {
+        inFstab.add(real);
+      }
     }
     expected.putAll(listed);
     return new Mounts(mounts, Map.copyOf(expected));

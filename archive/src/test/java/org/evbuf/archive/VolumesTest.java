@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
 class VolumesTest {
@@ -151,6 +152,18 @@ class VolumesTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/folder-of-the-same-path-passes.md")
+  void aContainerGetsNoOtherDisksFolderOfTheSamePath() throws IOException {
+    writeFstab("none " + field(point) + " none noauto,x-evbuf.folder=/data\n");
+    enterAContainer();
+    mount(ROOT, "sdb", "xfs", "/data", point);
+    start(kept);
+    enterAContainer();
+    mount(ROOT, "sda", "xfs", "/data", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
   void aListKnowsWhichFolderWasBound() throws IOException {
     unmount();
     mount(ROOT, "sdb", "xfs", "/kept", point);
@@ -185,6 +198,31 @@ class VolumesTest {
 
     mountAt(Path.of("/big"));
     mount(ROOT, "sdb", "xfs", "/data", point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aBindInFstabMustShowWhatItDidBefore() throws IOException {
+    writeFstab("/tank/data " + field(point) + " none bind\n");
+    unmount();
+    mount(ROOT, "sdb", "zfs", "/data", point);
+    ArchiveFolder running = start(kept);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+
+    unmount();
+    mount(ROOT, "sda", "ext4", "/tank/data", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("only the folder /tank/data");
+    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void withoutAListItsLineMustNameTheFolder() throws IOException {
+    writeFstab("/tank/data " + field(point) + " none bind\n");
+    enterAContainer();
+    mount(ROOT, "sdb", "zfs", "/data", point);
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("x-evbuf.folder=/data");
+
+    writeFstab("/tank/data " + field(point) + " none bind,x-evbuf.folder=/data\n");
     assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
