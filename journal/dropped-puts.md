@@ -37,6 +37,7 @@ That price would have been paid. But the round brought back [a worse bug](bugs/k
 - **Among those that warn, the newest go first.** The plan was to free the oldest, but the start of a dropped tail is what may have been answered.
 - **An 80th of the file is as large as the last reserve,** so puts that took it could wedge a full buffer. The first rule freed nearly all that was kept whenever the node got to that reserve, which would cost a real loss its only copy in any full buffer. Now what was kept while the reserve was whole stays, as the node is then just that much smaller.
 - **For its first 10 s an entry is outside the bound.** A cut-off owner's tail can be larger than an 80th of a small file, and is as a rule resent.
+- **A drain counts what is undecided too.** At first it went by the warning, which waits 10 s for resends. A node that was started to be drained, as the drain itself advises, then passed for empty with 40 fragments that its groups lacked.
 - **A damaged entry is freed and counted.** It would pin its segment for good, and no promise to a peer rests on it.
 
 ## What it costs

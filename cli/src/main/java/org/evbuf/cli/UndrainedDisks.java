@@ -8,8 +8,8 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.SalvageState;
 
 /**
- * The disks that may have the only copies of events, and of which no report tells. No group counts
- * on them, so a drain moves nothing off them.
+ * The disks that may have the only copies of events, and of which no report says so. No group
+ * counts on them, so a drain moves nothing off them.
  *
  * @param addresses those of all the nodes that the operator has named, even if they are lost
  * @param accepted those whose disks the operator has answered for
@@ -37,6 +37,15 @@ record UndrainedDisks(ClusterStatus status, Set<String> addresses, Set<String> a
     return unseen().stream().filter(address -> !accepted.contains(address)).toList();
   }
 
+  /** Those that report dropped puts which the cluster may yet turn out to lack. */
+  private List<String> undecided() {
+    return DrainCommand.up(status).stream()
+        .filter(node -> node.dropped().undecided() > 0)
+        .map(NodeReport::address)
+        .filter(addresses::contains)
+        .toList();
+  }
+
   /** What "empty" doesn't cover. */
   String caveat() {
     return unseen().isEmpty()
@@ -45,10 +54,11 @@ record UndrainedDisks(ClusterStatus status, Set<String> addresses, Set<String> a
             .formatted(String.join(", ", unseen()));
   }
 
-  /** A new controller has yet to hear from the nodes, so waiting may settle it. */
+  /** Waiting may settle it: a new controller has yet to hear from nodes, and resends take time. */
   boolean awaitReports() {
     return kept().isEmpty()
-        && unanswered().stream().anyMatch(address -> !NodeNames.isLost(status.map(), address));
+        && (!undecided().isEmpty()
+            || unanswered().stream().anyMatch(address -> !NodeNames.isLost(status.map(), address)));
   }
 
   void requireNone() {
@@ -60,6 +70,10 @@ record UndrainedDisks(ClusterStatus status, Set<String> addresses, Set<String> a
       throw new Failure(
           "don't empty %s: no group needs it, but a node that doesn't report may have events that the cluster lacks, from before a salvage or of another history. Start it and drain it again. Or, once its folder is dumped or gone for good, add `--accept-unseen %s`. The drain stays ordered"
               .formatted(String.join(", ", unanswered()), String.join(",", unanswered())));
+    } else if (!undecided().isEmpty()) {
+      throw new Failure(
+          "don't empty %s: the cluster has yet to show that it has the puts and keeps that were dropped there at a failover. Drain it again later, or stop it and run `evbuf dump DIR --out FOLDER`. The drain stays ordered"
+              .formatted(String.join(", ", undecided())));
     }
   }
 }

@@ -36,28 +36,48 @@ class DrainCommandTest {
 
   @Test
   void norIsOneWithDroppedPutsThatTheClusterMayLack() {
-    NodeReport node = LossesTest.outdated(7, 0);
-    NodeReport dropping =
-        new NodeReport(
-            node.clusterId(),
-            node.id(),
-            node.address(),
-            node.zone(),
-            node.mapVersion(),
-            node.gauges(),
-            node.counters(),
-            List.of(),
-            List.of(),
-            List.of(),
-            node.recent(),
-            node.costs(),
-            List.of(),
-            node.kin(),
-            new DroppedPuts(3, 1, 0, 0),
-            NodeRelease.PLAIN);
+    NodeReport dropping = reportWith(new DroppedPuts(3, 1, 0, 0, 0));
 
     assertThatThrownBy(() -> DrainCommand.requireNothingSetAside(List.of(dropping), Set.of(7L)))
         .hasMessageContaining("don't empty n7: no drain moves the puts");
+  }
+
+  @Test
+  void norIsOneWhoseGroupsHaveYetToSayWhetherTheyLackThem() {
+    UndrainedDisks undecided = disksWith(new DroppedPuts(3, 0, 0, 0, 1));
+    assertThat(undecided.awaitReports()).isTrue();
+    assertThatThrownBy(undecided::requireNone).hasMessageContaining("don't empty n7");
+
+    UndrainedDisks settled = disksWith(new DroppedPuts(3, 0, 0, 0, 0));
+    assertThat(settled.awaitReports()).isFalse();
+    settled.requireNone();
+  }
+
+  private static UndrainedDisks disksWith(DroppedPuts dropped) {
+    Reply.Heard heard = new Reply.Heard(reportWith(dropped), 0);
+    ClusterStatus status = new ClusterStatus(LossesTest.mapOf(1), 1, List.of(heard));
+    return new UndrainedDisks(status, Set.of("n7"), Set.of());
+  }
+
+  private static NodeReport reportWith(DroppedPuts dropped) {
+    NodeReport node = LossesTest.outdated(7, 0);
+    return new NodeReport(
+        node.clusterId(),
+        node.id(),
+        node.address(),
+        node.zone(),
+        node.mapVersion(),
+        node.gauges(),
+        node.counters(),
+        List.of(),
+        List.of(),
+        List.of(),
+        node.recent(),
+        node.costs(),
+        List.of(),
+        node.kin(),
+        dropped,
+        NodeRelease.PLAIN);
   }
 
   @Test

@@ -10,15 +10,15 @@ class DropFindingsTest {
 
   @Test
   void whatNoGroupSeemsToLackIsNoFinding() {
-    cluster.dropped.put(2, new DroppedPuts(40, 0, 7, 0));
+    cluster.dropped.put(2, new DroppedPuts(40, 0, 7, 0, 0));
 
     assertThat(cluster.diagnose().findings()).isEmpty();
   }
 
   @Test
   void whatOneMayLackIsToBeDumped() {
-    cluster.dropped.put(2, new DroppedPuts(40, 3, 0, 0));
-    cluster.dropped.put(4, new DroppedPuts(0, 0, 7, 2));
+    cluster.dropped.put(2, new DroppedPuts(40, 3, 0, 0, 0));
+    cluster.dropped.put(4, new DroppedPuts(0, 0, 7, 2, 0));
 
     assertThat(cluster.diagnose().findings())
         .singleElement()

@@ -9,9 +9,10 @@ package org.evbuf.protocol;
  * @param missed those of them that their groups lack, or may have finished without
  * @param freed how many it had no room to keep, or can no longer read
  * @param freedMissed those of them that may have been missed
+ * @param undecided those of the kept that may yet turn out to be missed
  */
-public record DroppedPuts(long kept, long missed, long freed, long freedMissed) {
-  public static final DroppedPuts NONE = new DroppedPuts(0, 0, 0, 0);
+public record DroppedPuts(long kept, long missed, long freed, long freedMissed, long undecided) {
+  public static final DroppedPuts NONE = new DroppedPuts(0, 0, 0, 0, 0);
 
   public boolean needsOperator() {
     return missed + freedMissed > 0;

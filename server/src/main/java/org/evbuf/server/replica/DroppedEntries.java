@@ -144,7 +144,10 @@ public final class DroppedEntries {
         entries.stream().mapToLong(entry -> entry.fates.unshown()).sum(),
         entries.stream().mapToLong(entry -> entry.fates.missed()).sum(),
         freed,
-        freedMissed);
+        freedMissed,
+        entries.stream()
+            .mapToLong(entry -> entry.fates.mayBeMissed() - entry.fates.missed())
+            .sum());
   }
 
   /** What a dump of them all earns. */

@@ -61,7 +61,7 @@ class DroppedPutsScenarioTest {
 
     bringBack();
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 0, 0, 0));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 0, 0, 0, 0));
     assertThatADumpHasTheValue();
   }
 
@@ -72,15 +72,25 @@ class DroppedPutsScenarioTest {
 
     bringBack();
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 0, 0, 0));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 0, 0, 0, 0));
     assertThatADumpHasTheValue();
+  }
+
+  @Test
+  void whileAResendMayComeItIsUndecided() {
+    crashWith(List.of(KEY), VALUE);
+    heal.run();
+    owner.start();
+    scenario.pass(5_000);
+
+    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 0, 0, 0, 1));
   }
 
   @Test
   void aLateResendEndsTheWarning() {
     crashWith(List.of(KEY), VALUE);
     bringBack();
-    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 1, 0, 0));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 1, 0, 0, 0));
 
     assertThat(scenario.put(KEY.event(), KEY.subdetector(), VALUE)).isEqualTo(Answer.SAVED);
     scenario.pass(2_000);
@@ -103,7 +113,7 @@ class DroppedPutsScenarioTest {
 
     owner.cutPower();
     bringBack();
-    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 1, 0, 0));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 1, 0, 0, 0));
     assertThatADumpHasTheValue();
 
     owner.kill();
@@ -129,7 +139,7 @@ class DroppedPutsScenarioTest {
 
     bringBack();
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 1, 0, 0));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(1, 1, 0, 0, 0));
   }
 
   @Test
@@ -139,7 +149,7 @@ class DroppedPutsScenarioTest {
     bringBack();
     buffer.restart(owner);
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(2, 2, 4, 4));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(2, 2, 4, 4, 0));
     assertThat(owner.droppedPuts()).extracting(SimNode.DroppedPut::key).isEqualTo(keys(2));
   }
 
@@ -153,7 +163,7 @@ class DroppedPutsScenarioTest {
     scenario.pass(SETTLED_MS);
 
     assertThatTheBufferDrains();
-    assertThat(dropped()).isEqualTo(new DroppedPuts(2, 2, 0, 0));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(2, 2, 0, 0, 0));
   }
 
   @Test
@@ -163,7 +173,7 @@ class DroppedPutsScenarioTest {
 
     bringBack();
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(0, 0, 1, 1));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(0, 0, 1, 1, 0));
     assertThatTheBufferDrains();
   }
 
@@ -192,7 +202,7 @@ class DroppedPutsScenarioTest {
 
     bringBack();
 
-    assertThat(dropped()).isEqualTo(new DroppedPuts(0, 0, 1, 1));
+    assertThat(dropped()).isEqualTo(new DroppedPuts(0, 0, 1, 1, 0));
     assertThat(owner.report().id()).isEqualTo(id);
   }
 

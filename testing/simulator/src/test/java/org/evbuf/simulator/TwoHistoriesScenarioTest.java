@@ -197,7 +197,7 @@ class TwoHistoriesScenarioTest {
     bringTheHolderOver();
 
     assertThat(second.holder.report().dropped())
-        .isEqualTo(new DroppedPuts(1, sequel == Sequel.OTHER_VALUE_LONG_FINISHED ? 0 : 1, 0, 0));
+        .isEqualTo(new DroppedPuts(1, sequel == Sequel.OTHER_VALUE_LONG_FINISHED ? 0 : 1, 0, 0, 0));
     assertThat(second.scenario.scanAll().answer()).isEqualTo(Answer.OK);
     second.holder.cutPower();
     assertThat(second.holder.droppedPuts())
