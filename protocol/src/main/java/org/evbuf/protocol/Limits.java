@@ -22,7 +22,13 @@ public final class Limits {
   public static final int MAX_BATCH_BYTES = MAX_FRAGMENT_BYTES;
 
   /** The put bytes that a link may have unanswered before its node has given it credit. */
-  public static final int STANDING_CREDIT_BYTES = 256 << 10;
+  public static final int FIRST_CREDIT_BYTES = 64 << 10;
+
+  /** Credit that no reply has renewed for this long falls back to that. */
+  public static final int CREDIT_LASTS_MS = 2_000;
+
+  /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
+  public static final int PUT_OVERHEAD_BYTES = 128;
 
   /** A worker loop's claim may wait for this part of its last handler's time, to share a round. */
   public static final int HANDLER_PER_PATIENCE = 16;

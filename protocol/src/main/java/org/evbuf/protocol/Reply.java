@@ -52,6 +52,24 @@ public sealed interface Reply {
   @Tag(49)
   record RollCall() implements Reply {}
 
+  /**
+   * Sent as {@link Response#UNASKED} whenever it changes: what must wait in the clients.
+   *
+   * @param stuckGroups those that commit nothing. Their puts take no credit, and no more may be sent
+   * @param sheds if so, a batch may be sent only once a {@link Request.Held} has named it
+   */
+  @Tag(22)
+  record Holds(List<Integer> stuckGroups, boolean sheds) implements Reply {
+    public static final Holds NONE = new Holds(List.of(), false);
+  }
+
+  /**
+   * The answers for each batch of a {@link Request.Held}. They have no codes if its group gave none
+   * in time.
+   */
+  @Tag(23)
+  record Shed(List<Answers> batches) implements Reply {}
+
   @Tag(102)
   record Probed(byte[] padding) implements Reply {
     public static final Probed LARGE = new Probed(new byte[Limits.LARGE_PROBE_BYTES]);
@@ -97,12 +115,13 @@ public sealed interface Reply {
    * @param fillPermille the fill level of the group's fullest live replica
    * @param message why the first {@code INVALID} one is invalid
    * @param creditBytes how many put bytes the link may have unanswered at this node from now on,
-   *     though one message may always go; 0 for no change
+   *     to the nearest batch; 0 for no change
+   * @param horizonMs no batch may be sent to this node until it is so old. It counts with a credit
    * @param stages those of a put that was slow
    */
   @Tag(7)
   record Answers(
-      byte[] codes, int fillPermille, String message, int creditBytes, Optional<PutStages> stages)
+      byte[] codes, int fillPermille, String message, int creditBytes, int horizonMs, Optional<PutStages> stages)
       implements Reply {
     /** Not stored, as there is no room for it just yet: a {@link Busy} for one fragment. */
     public static final byte AGAIN = -1;
@@ -142,15 +161,15 @@ public sealed interface Reply {
     }
 
     public Answers(byte[] codes, int fillPermille, String message, int creditBytes) {
-      this(codes, fillPermille, message, creditBytes, Optional.empty());
+      this(codes, fillPermille, message, creditBytes, 0, Optional.empty());
     }
 
-    public Answers withCredit(int bytes) {
-      return new Answers(codes, fillPermille, message, bytes, stages);
+    public Answers withCredit(int bytes, int horizonMs) {
+      return new Answers(codes, fillPermille, message, bytes, horizonMs, stages);
     }
 
     public Answers withStages(PutStages slow) {
-      return new Answers(codes, fillPermille, message, creditBytes, Optional.of(slow));
+      return new Answers(codes, fillPermille, message, creditBytes, horizonMs, Optional.of(slow));
     }
   }
 

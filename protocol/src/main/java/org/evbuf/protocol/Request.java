@@ -17,6 +17,8 @@ public sealed interface Request {
   default boolean allows(Role role) {
     if (this instanceof Put
         || this instanceof Compare
+        || this instanceof AskCredit
+        || this instanceof Held
         || this instanceof ReportRefusals
         || this instanceof NoteRefusals) {
       return role == Role.READOUT || role == Role.OPERATOR;
@@ -222,18 +224,20 @@ public sealed interface Request {
    *
    * @param label a secret random name for the value of its only fragment, by which a {@link
    *     Compare} can stand for that
+   * @param backlogBytes of all the puts that the client holds for this node, sent or not
    */
   @Tag(8)
-  record Put(int group, long run, Fragments fragments, long label, Age age, List<Sender> senders)
+  record Put(int group, long run, Fragments fragments, long label, Age age, List<Sender> senders, long backlogBytes)
       implements ToOwner {
     public static final long NO_LABEL = 0;
 
     public Put(int group, long run, Fragments fragments, Age age, List<Sender> senders) {
-      this(group, run, fragments, NO_LABEL, age, senders);
+      this(group, run, fragments, NO_LABEL, age, senders, 0);
     }
 
     public Put {
       Sender.check(senders, fragments.table());
+      Held.checkBytes(backlogBytes);
     }
 
     public Put(int group, long run, Fragments fragments) {
@@ -242,7 +246,71 @@ public sealed interface Request {
 
     /** With the same values in another buffer. */
     public Put withValues(ByteBuf values) {
-      return new Put(group, run, new Fragments(fragments.table(), values), label, age, senders);
+      return new Put(group, run, new Fragments(fragments.table(), values), label, age, senders, backlogBytes);
+    }
+  }
+
+  /**
+   * Waits for the credit to send a batch that is larger than the link's: {@link Reply.Count}, with
+   * the link's new credit, or 0 if it has asked again.
+   */
+  @Tag(22)
+  record AskCredit(int bytes, int waitedMs, long backlogBytes) implements Request {
+    public AskCredit {
+      Held.checkBytes(backlogBytes);
+      if (bytes < 1 || bytes > Limits.MAX_FRAME_BYTES || waitedMs < 0) {
+        throw new IllegalArgumentException("no batch has such a size and age");
+      }
+    }
+  }
+
+  /**
+   * Names the batches that wait in the client for this node's credit, oldest first: {@link
+   * Reply.Shed}. A busy node sheds the events among them that it would not save in time.
+   *
+   * @param sentBytes of the puts that go before them, and are unanswered
+   * @param idleMs how long ago the client took its newest put, for any node. That shows whether it obeys the busy signal
+   */
+  @Tag(23)
+  record Held(List<HeldBatch> batches, long sentBytes, long backlogBytes, long idleMs) implements Request {
+    public static final int MAX_FRAGMENTS = 1 << 16;
+
+    private static final long MAX_BYTES = 1L << 40;
+
+    public Held {
+      checkBytes(sentBytes);
+      checkBytes(backlogBytes);
+      if (batches.size() > MAX_FRAGMENTS
+          || batches.stream().mapToLong(batch -> batch.rows().count()).sum() > MAX_FRAGMENTS) {
+        throw new IllegalArgumentException("too many held fragments");
+      }
+    }
+
+    private static void checkBytes(long bytes) {
+      if (bytes < 0 || bytes > MAX_BYTES) {
+        throw new IllegalArgumentException("no client holds " + bytes + " bytes");
+      }
+    }
+  }
+
+  /**
+   * What would become of these fragments: {@link Reply.Answers}, as for a {@link Compare}, but with
+   * {@code UNVERIFIED} for any whose key has an answer already.
+   *
+   * @param table the rows of {@link Fragments}
+   */
+  @Tag(24)
+  record HeldBatch(int group, long run, byte[] table, Age age, List<Sender> senders)
+      implements ToOwner {
+    public HeldBatch {
+      Sender.check(senders, table);
+      if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
+        throw new IllegalArgumentException("too many fragments for a batch");
+      }
+    }
+
+    public FragmentTable rows() {
+      return new FragmentTable(table);
     }
   }
 
@@ -457,22 +525,19 @@ public sealed interface Request {
   /**
    * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
    * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
-   * fragment that the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds
-   * the events that have not begun, if it is asked when over half of their time has passed. A group
+   * fragment that the group lacks, or {@code FULL} if its event is shed. A group
    * that doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
    *
    * @param table the rows of {@link Fragments}
    * @param label that of a {@link Put} of this one fragment's very bytes. If the node has not seen
    *     it lately, a repeat of any bytes gets {@code ALIKE}.
-   * @param idleMs how long ago the client took its newest put, for any group. That shows whether it
-   *     obeys the busy signal.
    */
   @Tag(20)
   record Compare(
-      int group, long run, byte[] table, long label, Age age, long idleMs, List<Sender> senders)
+      int group, long run, byte[] table, long label, Age age, List<Sender> senders)
       implements ToOwner {
-    public Compare(int group, long run, byte[] table, Age age, long idleMs, List<Sender> senders) {
-      this(group, run, table, Put.NO_LABEL, age, idleMs, senders);
+    public Compare(int group, long run, byte[] table, Age age, List<Sender> senders) {
+      this(group, run, table, Put.NO_LABEL, age, senders);
     }
 
     public Compare {

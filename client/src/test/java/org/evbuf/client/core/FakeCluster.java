@@ -205,6 +205,10 @@ public final class FakeCluster {
                 : Reply.Answers.AGAIN;
       }
       return new Reply.Answers(codes, 0, "");
+    } else if (request instanceof Request.AskCredit ask) {
+      return new Reply.Count(ask.bytes());
+    } else if (request instanceof Request.Held held) {
+      return new Reply.Shed(held.batches().stream().map(this::answerHeld).toList());
     } else if (request instanceof Request.Act act) {
       actions.addAll(act.actions());
       return allOf(Answer.OK, act.actions().size());
@@ -302,6 +306,16 @@ public final class FakeCluster {
     }
     int group = Arrays.asList(owners).lastIndexOf(node);
     return new Reply.Claimed(group, grants, pack(fragments), offerOf(node));
+  }
+
+  private Reply.Answers answerHeld(Request.HeldBatch batch) {
+    FragmentTable rows = batch.rows();
+    byte[] codes = new byte[rows.count()];
+    for (int row = 0; row < codes.length; row++) {
+      boolean stored = isStored(rows.event(row), rows.subdetector(row));
+      codes[row] = stored ? Reply.Answers.UNVERIFIED : Reply.Answers.AGAIN;
+    }
+    return new Reply.Answers(codes, 0, "");
   }
 
   private boolean isStored(long event, int subdetector) {

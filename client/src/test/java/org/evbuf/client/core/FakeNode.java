@@ -100,7 +100,16 @@ public final class FakeNode {
 
   /** As while a large call arrives. */
   public void showLife() {
-    byte[] frame = Response.CODEC.encode(new Response(Response.UNASKED, new Reply.Done()));
+    announce(new Reply.Done());
+  }
+
+  /** As a node does half a second after the group's last commit. */
+  public void saySoonThatItIsStuck(int group) {
+    cluster.loop.schedule(500, () -> announce(new Reply.Holds(List.of(group), false)));
+  }
+
+  public void announce(Reply news) {
+    byte[] frame = Response.CODEC.encode(new Response(Response.UNASKED, news));
     List.copyOf(links).forEach(link -> link.deliver(frame));
   }
 

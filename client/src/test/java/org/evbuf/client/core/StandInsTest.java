@@ -87,6 +87,8 @@ class StandInsTest {
     home.script = request -> request instanceof Request.ToOwner ? FakeNode.SILENCE : null;
     if (dead) {
       home.kill();
+    } else {
+      home.saySoonThatItIsStuck(HOME);
     }
     var stranded = put(events[0]);
     var fresh = put(events[1]);

@@ -8,9 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.PutStages;
-import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowPut;
@@ -23,7 +24,6 @@ import org.evbuf.server.replica.Replica;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.session.ClientSession;
-import org.evbuf.server.session.PutCredit;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what a node works on when it can't do everything. Calls that need no room never come
  * here, or pass at once. Puts enter the log within a window, and otherwise wait in their group's
- * {@link PutQueue}; {@link PutCredit} keeps most of a backlog in the clients; claims and reads wait
- * in the {@link WorkerQueue}. If an overload lasts, whole events are shed.
+ * {@link PutQueue}; the {@link Intake} keeps a backlog in the clients; claims and reads wait
+ * in the {@link WorkerQueue}. If an overload lasts, the {@link Shedder} gives up whole events.
  */
 public final class Admission {
 
@@ -61,9 +61,11 @@ public final class Admission {
   private final Function<Replica, @Nullable OwnerState> ownerOf;
   private final PutHandler puts;
   private final IntFunction<Reply> notServing;
-  private final PutWindow window;
-  private final PutCredit credit = new PutCredit();
+  private final SaveRate rate;
+  private final Intake intake;
+  private final Shedder shedder;
   private final List<PutQueue> queues = new ArrayList<>();
+  private final List<PutQueue> dismissed = new ArrayList<>();
 
   /** The puts of groups that this node has won and doesn't serve yet, oldest first. */
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
@@ -93,7 +95,9 @@ public final class Admission {
     this.load = load;
     this.ownerOf = ownerOf;
     workers = new WorkerQueue(limits, load, clockMs);
-    window = new PutWindow(limits);
+    rate = new SaveRate(limits);
+    intake = new Intake(rate, clockMs);
+    shedder = new Shedder(clockMs);
   }
 
   /**
@@ -144,7 +148,8 @@ public final class Admission {
 
   private ArrivedPut arrive(ClientSession session, Request.Put request, Consumer<Reply> caller) {
     ArrivedPut put = new ArrivedPut(session, request, caller, clockMs.getAsLong());
-    credit.onPut(session.account, put.bytes, request.age().waitedMs());
+    session.hasPut = true;
+    intake.onPut(session, put.creditBytes, request.backlogBytes());
     overload.onPut(put.timeoutMs());
     return put;
   }
@@ -183,33 +188,94 @@ public final class Admission {
   public void compare(
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
-    if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
-      queue.shedUnsent(request);
-    }
     RowHolders.seek(owner, request.run(), new FragmentTable(request.table()));
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
+  }
+
+  public void askCredit(ClientSession session, Request.AskCredit request, Consumer<Reply> caller) {
+    intake.ask(session, request, caller);
+  }
+
+  /** Sheds what the node would not save in time, if it is overloaded. */
+  public void shedAmong(ClientSession session, Request.Held held) {
+    intake.onBacklog(session, held.backlogBytes());
+    boolean overloaded = rate.saturated() && overload.isIgnored(clockMs.getAsLong() - held.idleMs());
+    double aheadBytes = (double) held.sentBytes();
+    for (Request.HeldBatch batch : held.batches()) {
+      PutQueue queue = movingQueueOf(batch.group());
+      if (queue == null) {
+        continue;
+      }
+      FragmentTable rows = batch.rows();
+      double bytes = (double) Limits.PUT_OVERHEAD_BYTES * rows.count() + rows.valueBytes();
+      double savedAtMs = batch.age().waitedMs() + intake.msFor(session, aheadBytes + bytes);
+      // With nothing ahead of it, shedding a batch would only leave the node idle.
+      int shedRows = shedder.judge(queue, batch, overloaded && aheadBytes > 0 ? savedAtMs : 0);
+      aheadBytes += bytes * (rows.count() - shedRows) / Math.max(1, rows.count());
+    }
+  }
+
+  public void answerHeld(OwnerState owner, Request.HeldBatch batch, Consumer<Reply> caller) {
+    puts.answerHeld(queueOf(owner), batch, caller);
+  }
+
+  private @Nullable PutQueue movingQueueOf(int group) {
+    for (PutQueue queue : queues) {
+      if (queue.owner.replica.group == group && queue.owner.lasts() && !isStuck(queue)) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  /** A group that has been lost with puts in its log is named once, when those are stuck. */
+  public Reply.Holds takeHolds() {
+    List<Integer> stuck =
+        Stream.concat(queues.stream(), dismissed.stream())
+            .filter(this::isStuck)
+            .map(queue -> queue.owner.replica.group)
+            .toList();
+    dismissed.removeIf(queue -> queue.bytesInLog() == 0 || isStuck(queue));
+    return new Reply.Holds(stuck, shedder.sheds(clockMs.getAsLong()));
+  }
+
+  /** Whether the group has committed nothing for far longer than is usual here. */
+  private boolean isStuck(PutQueue queue) {
+    long nowMs = clockMs.getAsLong();
+    return queue.stuck(nowMs) && queue.stalledMs(nowMs) > 2 * rate.commitMs();
+  }
+
+  /** Of the puts that take their links' credit. */
+  private long unansweredBytes() {
+    long bytes = 0;
+    for (PutQueue queue : queues) {
+      bytes += isStuck(queue) ? 0 : queue.bytes();
+    }
+    return bytes;
   }
 
   /** Lets in whatever there is now room for. Call it in every turn. */
   public void admit() {
     queues.removeIf(this::dismissIfNotServing);
     admitPuts();
+    if (intake.anyAsks()) {
+      intake.grant(unansweredBytes(), load.lagsBehindSockets());
+    }
     workers.admit();
   }
 
   public void tick(List<OwnerState> owners) {
     putDelay.tick();
-    credit.tick();
+    shedder.tick();
     load.tick();
     boolean anyGroupFull =
         owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL);
     workers.tick(anyGroupFull);
     long nowMs = clockMs.getAsLong();
+    rate.tick();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
-    window.tick(
-        (overload.busy() || anyGroupFull) && workers.heldUpByCommits() && hasReadyBacklog(nowMs));
     for (PutQueue queue : queues) {
       queue.refused.tick();
       PutQueue.Bucket next = queue.next();
@@ -225,12 +291,8 @@ public final class Admission {
     }
   }
 
-  private boolean hasReadyBacklog(long nowMs) {
-    return queues.stream()
-        .anyMatch(queue -> queue.owner.selector.oldestSinceMs(Queue.READY) < nowMs - Load.FULL_MS);
-  }
-
   public void forget(ClientSession session) {
+    intake.forget(session);
     if (session.waitingPutBytes > 0) {
       for (PutQueue queue : queues) {
         queue.removeIf(put -> put.session.equals(session)).forEach(put -> drop(queue, put));
@@ -287,7 +349,7 @@ public final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    return window.hasRoomBeside(bytesInLog) && store.takesOwnWrites();
+    return bytesInLog < limits.putWindow() && store.takesOwnWrites();
   }
 
   /**
@@ -295,7 +357,7 @@ public final class Admission {
    * or for the replicas to set some aside.
    */
   private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
-    if (!queue.owner.lasts() || runsAhead(put) || queue.bytesInLog() >= limits.groupPutWindow()) {
+    if (!queue.owner.lasts() || queue.bytesInLog() >= limits.groupPutWindow()) {
       return false;
     }
     NodeHealth health = queue.owner.health();
@@ -312,17 +374,6 @@ public final class Admission {
         || queue.bytesInLog() == 0
         || !room.hasAny()
         || queue.owner.replicasHaveRoom(room.writers(), put.bytes);
-  }
-
-  /**
-   * Whether the put would begin events while other readouts are still at much older ones. Begun
-   * events can't be shed, so light readouts that ran ahead would begin more than heavy ones can
-   * finish. The margin lets the wait fall again, though the puts held here count toward it.
-   */
-  private boolean runsAhead(ArrivedPut put) {
-    return overload.busy()
-        && !put.buckets.get(0).begun()
-        && put.ageMs(clockMs.getAsLong()) < load.putWaitMs() - Load.FULL_MS;
   }
 
   private void enterAfterWait(PutQueue queue, ArrivedPut put, IfNew ifNew) {
@@ -355,9 +406,10 @@ public final class Admission {
     if (put.appendedBytes != PutHandler.NO_ENTRY) {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
-        putDelay.onPut(put.heldUpMs(clockMs.getAsLong()), put.queuedInClientMs());
-        overload.onCommitted(clockMs.getAsLong() - put.admittedMs);
-        workers.onPut(put.appendedBytes);
+        long nowMs = clockMs.getAsLong();
+        putDelay.onPut(put.heldUpMs(nowMs), put.queuedInClientMs());
+        rate.onCommitted(put.creditBytes, put.queuedInClientMs(), put.heldUpMs(nowMs), nowMs - put.admittedMs, nowMs);
+        overload.onCommitted(nowMs - put.admittedMs);
       }
     }
     put.reply(withCredit(put.session, explained(queue.owner.replica, put, reply)));
@@ -384,8 +436,7 @@ public final class Admission {
     if (!(reply instanceof Reply.Answers answers)) {
       return reply;
     }
-    return answers.withCredit(
-        credit.grant(session.account, limits.standingCredit(), limits.putWindow()));
+    return answers.withCredit(intake.creditOf(session), overload.busy() ? intake.horizonMs() : 0);
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {
@@ -396,6 +447,7 @@ public final class Admission {
       drop(queue, put);
       put.caller.accept(notServing.apply(put.request.group()));
     }
+    dismissed.add(queue);
     return true;
   }
 
@@ -408,7 +460,7 @@ public final class Admission {
   private void countWaiting(ClientSession session, int bytes) {
     waitingBytes += bytes;
     session.waitingPutBytes += bytes;
-    long allowedBytes = session.account.creditBytes + (long) limits.creditOverrun();
+    long allowedBytes = session.creditBytes + (long) limits.creditOverrun();
     session.pause(waitingBytes > limits.crowdedPuts() && session.waitingPutBytes > allowedBytes);
   }
 

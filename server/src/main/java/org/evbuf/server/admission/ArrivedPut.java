@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -32,6 +34,9 @@ final class ArrivedPut {
 
   final int bytes;
 
+  /** What it takes of its link's credit. */
+  final int creditBytes;
+
   /** The buckets of its fragments, as a rule one. It waits with the first. */
   final List<PutQueue.Bucket> buckets = new ArrayList<>(1);
 
@@ -55,10 +60,10 @@ final class ArrivedPut {
     this.arrivedMs = arrivedMs;
     queuedInClientMs = Math.max(0, request.age().waitedMs() - LINGER_MS);
     transitMs = session.transit.onMessage(request.age().sentMs(), arrivedMs);
-    bytes =
-        OVERHEAD_BYTES
-            + request.fragments().table().length
-            + request.fragments().values().readableBytes();
+    Fragments fragments = request.fragments();
+    int valueBytes = fragments.values().readableBytes();
+    bytes = OVERHEAD_BYTES + fragments.table().length + valueBytes;
+    creditBytes = Limits.PUT_OVERHEAD_BYTES * fragments.rows().count() + valueBytes;
   }
 
   /** The part that has passed of the time from the caller's put to its deadline. */

@@ -4,8 +4,7 @@ import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.support.Ticks;
 
 /**
- * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause, and
- * when it evidently won't. Waits are measured in parts of a put's time to its deadline, which is 5
+ * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause. Waits are measured in parts of a put's time to its deadline, which is 5
  * s by default. See journal/lasting-overload.md.
  */
 public final class OverloadDetector {
@@ -21,14 +20,8 @@ public final class OverloadDetector {
   /** The signal reaches every trigger within this, and one that obeys it has stopped. */
   private static final int OBEYED_WITHIN_MS = 500;
 
-  /** Half of the wait at which shedding begins, and as long as a failover in a burst may take. */
-  private static final double OVERLOADED_AT = 0.3;
-
-  /** So that the backlog of a failover is never shed. */
-  private static final int OVERLOADED_AFTER_MS = 1000;
-
   /**
-   * Half of the shortest wait that shedding leaves, so that neither state ends while it goes on.
+   * Far below the wait that shedding leaves, so that the signal stays up while that goes on.
    */
   private static final double CALM_AT = 0.05;
 
@@ -41,7 +34,7 @@ public final class OverloadDetector {
   /** A readout that has put nothing for this long, though it wasn't told to pause, has gone. */
   private static final int GONE_AFTER_MS = 5_000;
 
-  /** That of the latest put. One hasty client's must not have the others' events shed. */
+  /** That of the latest put. */
   private double timeoutMs = Double.MAX_VALUE;
 
   /** That of the hastiest readout, which the busy signal protects. */
@@ -54,10 +47,8 @@ public final class OverloadDetector {
 
   private boolean committedInTick;
   private long notBusyMs;
-  private long notOverloadedMs;
   private long busySinceMs;
   private boolean busy;
-  private boolean overloaded;
 
   void onPut(long timeoutMs) {
     this.timeoutMs = (double) Math.max(timeoutMs, LEAST_TIMEOUT_MS);
@@ -72,11 +63,9 @@ public final class OverloadDetector {
     committedInTick = true;
   }
 
-  /** Slow commits make a node busy, but not overloaded, since shedding wouldn't shorten them. */
   void tick(int waitMs, boolean committing, long nowMs) {
     commitMs = committedInTick || committing ? commitMs : 0;
     committedInTick = false;
-    double waited = waitMs / timeoutMs;
     shortestUnseenMs += busy ? 0 : Ticks.TICK_MS;
     if (shortestUnseenMs > GONE_AFTER_MS) {
       shortestTimeoutMs = timeoutMs;
@@ -84,28 +73,20 @@ public final class OverloadDetector {
     }
     double took = (waitMs + commitMs) / shortestTimeoutMs;
     notBusyMs = took < BUSY_AT ? nowMs : notBusyMs;
-    notOverloadedMs = waited < OVERLOADED_AT ? nowMs : notOverloadedMs;
     busySinceMs = busy ? busySinceMs : nowMs;
     busy = busy ? took >= CALM_AT : nowMs - notBusyMs >= BUSY_AFTER_MS;
-    overloaded = overloaded ? waited >= CALM_AT : nowMs - notOverloadedMs >= OVERLOADED_AFTER_MS;
   }
 
-  /** Whether the trigger should pause. It is so before, and while, the node is overloaded. */
+  /** Whether the trigger should pause. */
   public boolean busy() {
     return busy;
   }
 
-  boolean overloaded() {
-    return overloaded;
-  }
-
   /**
-   * Whether to shed a batch that has waited so long in its client. The client must have gone on
-   * putting against the busy signal, since the backlog of a trigger that has paused only shrinks.
+   * Whether a client that last put at this time goes on against the signal. Only then is anything
+   * shed, since the backlog of a trigger that has paused only shrinks.
    */
-  boolean sheds(int waitedMs, long lastPutMs) {
-    return overloaded
-        && waitedMs / timeoutMs >= CALM_AT
-        && lastPutMs > busySinceMs + OBEYED_WITHIN_MS;
+  boolean isIgnored(long lastPutMs) {
+    return busy && lastPutMs > busySinceMs + OBEYED_WITHIN_MS;
   }
 }

@@ -268,6 +268,27 @@ public final class PutHandler {
         owner, codes, new Reply.Answers(codes, owner.health().fillPermille(), ""), caller);
   }
 
+  void answerHeld(PutQueue queue, Request.HeldBatch batch, Consumer<Reply> caller) {
+    OwnerState owner = queue.owner;
+    FragmentTable rows = batch.rows();
+    RowHolders.seek(owner, batch.run(), rows);
+    RowHolders holders = RowHolders.of(owner, batch.run(), rows);
+    byte[] codes = new byte[rows.count()];
+    for (int row = 0; row < codes.length; row++) {
+      if (!holders.isHere(row)) {
+        codes[row] = holders.code(row);
+      } else if (settledAnswer(owner.queries(), batch.run(), rows, row) != null) {
+        codes[row] = Reply.Answers.UNVERIFIED;
+      } else {
+        codes[row] = queue.isShed(batch.run(), rows.event(row)) ? refuse() : Reply.Answers.AGAIN;
+      }
+    }
+    Reply answers = new Reply.Answers(codes, owner.health().fillPermille(), "");
+    Objects.requireNonNull(owner.replica.leadership())
+        .confirmReadAtNextHeartbeat(
+            stillOwner -> caller.accept(stillOwner ? answers : Refusals.CHANGING_OWNER));
+  }
+
   private static @Nullable Answer settledAnswer(
       Queries state, long run, FragmentTable rows, int row) {
     RunConfig config = state.config(run);

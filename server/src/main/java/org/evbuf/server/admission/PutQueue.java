@@ -10,9 +10,9 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evbuf.protocol.FragmentTable;
-import org.evbuf.protocol.Request;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,21 +36,14 @@ final class PutQueue {
     private final long serial;
     private final Deque<ArrivedPut> waiting = new ArrayDeque<>(0);
     private int puts;
-    private boolean begun;
 
     /** A bit for each event. The group's state shows them only once they are applied. */
     private long appendedEvents;
 
-    private Bucket(long anyEvent, boolean begun, long madeMs, long serial) {
+    private Bucket(long anyEvent, long madeMs, long serial) {
       this.anyEvent = anyEvent;
-      this.begun = begun;
       this.madeMs = madeMs;
       this.serial = serial;
-    }
-
-    /** Whether any of its fragments is saved or in the log. */
-    boolean begun() {
-      return begun;
     }
 
     ArrivedPut first() {
@@ -68,6 +61,7 @@ final class PutQueue {
   private final BucketMap<Bucket> buckets = new BucketMap<>();
   private final NavigableSet<Bucket> waiting = new TreeSet<>(Bucket.ORDER);
   private long serial;
+  private long bytes;
   private long bytesInLog;
   private long progressMs;
 
@@ -80,6 +74,7 @@ final class PutQueue {
 
   /** Ties a put to its buckets, until {@link #forget}. */
   void register(ArrivedPut put) {
+    bytes += put.bytes;
     long run = put.request.run();
     long madeMs = put.arrivedMs - put.request.age().waitedMs();
     FragmentTable rows = put.request.fragments().rows();
@@ -88,7 +83,7 @@ final class PutQueue {
       if (row == 0 || BucketMap.bucketOf(event) != BucketMap.bucketOf(rows.event(row - 1))) {
         Bucket bucket = buckets.get(run, event);
         if (bucket == null) {
-          bucket = new Bucket(event, owner.queries().begun(run, event), madeMs, serial++);
+          bucket = new Bucket(event, madeMs, serial++);
           buckets.put(run, event, bucket);
         }
         bucket.puts++;
@@ -98,6 +93,8 @@ final class PutQueue {
   }
 
   void forget(ArrivedPut put) {
+    bytes -= put.bytes;
+    Invariant.check(bytes >= bytesInLog && bytesInLog >= 0, "a group's puts are miscounted");
     for (Bucket bucket : put.buckets) {
       if (--bucket.puts == 0) {
         buckets.remove(put.request.run(), bucket.anyEvent);
@@ -139,7 +136,6 @@ final class PutQueue {
   void onAppended(ArrivedPut put, long nowMs) {
     progressMs = bytesInLog == 0 ? nowMs : progressMs;
     bytesInLog += put.bytes;
-    put.buckets.forEach(bucket -> bucket.begun = true);
   }
 
   void onLeftLog(ArrivedPut put, long nowMs) {
@@ -155,7 +151,17 @@ final class PutQueue {
   }
 
   boolean stuck(long nowMs) {
-    return bytesInLog > 0 && nowMs - progressMs >= STUCK_MS;
+    return stalledMs(nowMs) >= STUCK_MS;
+  }
+
+  /** For how long it has had puts in the log and committed none. */
+  long stalledMs(long nowMs) {
+    return bytesInLog > 0 ? nowMs - progressMs : 0;
+  }
+
+  /** Of all its puts, waiting or in the log. */
+  long bytes() {
+    return bytes;
   }
 
   /** Whether a fragment of the event is saved or in the log. */
@@ -175,18 +181,14 @@ final class PutQueue {
     }
   }
 
-  /** Sheds the buckets of which no payload is here, so that none need be sent. */
-  void shedUnsent(Request.Compare late) {
-    FragmentTable rows = new FragmentTable(late.table());
-    for (int row = 0; row < rows.count(); row++) {
-      long event = rows.event(row);
-      if (!refused.isShed(late.run(), event)
-          && buckets.get(late.run(), event) == null
-          && !begun(late.run(), event)) {
-        CoverageMark.RANGE_SHED.reached();
-        refused.shedBucketOf(late.run(), event);
-      }
+  /** Sheds the event's bucket unless a payload of it is here, and says whether it did. */
+  boolean shedIfUnsent(long run, long event) {
+    if (refused.isShed(run, event) || buckets.get(run, event) != null || begun(run, event)) {
+      return false;
     }
+    CoverageMark.RANGE_SHED.reached();
+    refused.shedBucketOf(run, event);
+    return true;
   }
 
   /** Whether a new fragment of this event is refused. */

@@ -89,8 +89,26 @@ public final class ClaimSelector {
    * Long.MAX_VALUE}.
    */
   public long oldestSinceMs(Queue queue, Optional<Runs> runs, boolean suspects) {
+    return turnMs(first(queue, runs, suspects));
+  }
+
+  /** The same among the ready events that are still in memory. */
+  public long freshSinceMs(Optional<Runs> runs, boolean suspects) {
+    return turnMs(firstFresh(runs, suspects));
+  }
+
+  public boolean oldestIsFresh(Queue queue, Optional<Runs> runs, boolean suspects) {
     Event first = first(queue, runs, suspects);
-    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(EventQueue.turnMs(first));
+    return first != null && index.payloads.isFresh(first);
+  }
+
+  private @Nullable Event firstFresh(Optional<Runs> runs, boolean suspects) {
+    return ifClaimable(
+        index.waitingIn(Queue.READY).firstFresh(runs, suspects, index.payloads::isFresh));
+  }
+
+  private long turnMs(@Nullable Event event) {
+    return event == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(EventQueue.turnMs(event));
   }
 
   public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
@@ -105,14 +123,25 @@ public final class ClaimSelector {
 
   /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
   public Chosen choose(Request.Claim request, Reader reader) {
+    List<Event> events =
+        take(request, () -> first(request.queue(), request.runs(), request.takesSuspect()));
+    if (!events.isEmpty()
+        && events.get(events.size() - 1).order > readAheadOrders[events.get(0).stage]) {
+      readAhead(events, request, reader);
+    }
+    return chosen(events, request);
+  }
 
+  /** The same among the ready events that are still in memory. */
+  public Chosen chooseFresh(Request.Claim request) {
+    return chosen(take(request, () -> firstFresh(request.runs(), request.takesSuspect())), request);
+  }
+
+  private List<Event> take(Request.Claim request, Supplier<@Nullable Event> first) {
     List<Event> events = new ArrayList<>();
     long bytes = 0;
-    long chosenBytes = 0;
     int rows = 0;
-    for (Event event = first(request.queue(), request.runs(), request.takesSuspect());
-        event != null && events.size() < request.max();
-        event = first(request.queue(), request.runs(), request.takesSuspect())) {
+    for (Event event = first.get(); event != null && events.size() < request.max(); event = first.get()) {
       bytes += bytesOf(event, request.with()) + event.result.length;
       rows += rowsOf(event, request.with());
       if (!events.isEmpty()
@@ -124,14 +153,9 @@ public final class ClaimSelector {
         break;
       }
       events.add(event);
-      chosenBytes = bytes;
       index.promised.addLast(event);
     }
-    if (!events.isEmpty()
-        && events.get(events.size() - 1).order > readAheadOrders[events.get(0).stage]) {
-      readAhead(events, request, reader);
-    }
-    return chosen(events, request, chosenBytes);
+    return events;
   }
 
   /** Whether the event is in the queue or backing off from it, and no claim of it is under way. */
@@ -151,10 +175,14 @@ public final class ClaimSelector {
     Event event = Objects.requireNonNull(index.find(request.run(), request.event()));
     index.promised.addLast(event);
     index.payloads.fetchSoon(event);
-    return chosen(List.of(event), request.asClaim(), bytesOf(event, request.with()));
+    return chosen(List.of(event), request.asClaim());
   }
 
-  private Chosen chosen(List<Event> events, Request.Claim request, long chosenBytes) {
+  private Chosen chosen(List<Event> events, Request.Claim request) {
+    long chosenBytes = 0;
+    for (Event event : events) {
+      chosenBytes += bytesOf(event, request.with()) + event.result.length;
+    }
     List<Command.Key> keys = events.stream().map(Event::key).toList();
     boolean alone = events.size() == 1 && goesAlone(events.get(0));
     boolean proven = alone && index.provenWorkers.provenFor(events.get(0), request.worker());

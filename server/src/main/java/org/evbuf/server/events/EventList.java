@@ -24,6 +24,9 @@ final class EventList {
    */
   private @Nullable Map<Runs, Event> passed;
 
+  /** It and all before it have been passed over as not fresh. */
+  private @Nullable Event lastStale;
+
   private @Nullable Milestones milestones;
 
   void addLast(Event event) {
@@ -65,6 +68,16 @@ final class EventList {
     }
     if (before != null) {
       passed.put(wanted, before);
+    }
+    return found;
+  }
+
+  /** Events don't become fresh again, so a backlog is walked past once. */
+  @Nullable Event firstFresh(Predicate<Event> fresh) {
+    Event found = lastStale == null ? first : lastStale.next;
+    while (found != null && !fresh.test(found)) {
+      lastStale = found;
+      found = found.next;
     }
     return found;
   }
@@ -146,6 +159,9 @@ final class EventList {
     }
     if (list.passed != null) {
       stepBack(list.passed, event);
+    }
+    if (event.equals(list.lastStale)) {
+      list.lastStale = event.previous;
     }
     if (event.previous == null) {
       list.first = event.next;

@@ -3,6 +3,8 @@ package org.evbuf.server.events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Stages;
@@ -41,14 +43,24 @@ final class EventQueue {
   }
 
   @Nullable Event first(Optional<Runs> wanted, boolean suspects) {
+    return earliest(wanted, list -> orNext(firstOf(list, wanted), suspects));
+  }
+
+  /** The same among the events that are fresh. */
+  @Nullable Event firstFresh(Optional<Runs> wanted, boolean suspects, Predicate<Event> fresh) {
+    return earliest(wanted, list -> orNext(list.firstFresh(fresh), suspects));
+  }
+
+  private @Nullable Event earliest(
+      Optional<Runs> wanted, Function<EventList, @Nullable Event> firstOf) {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
       Run run = runs.get(i);
       int stage = offeredStage(run, wanted);
       if (stage != Stages.NONE) {
-        oldest = earlier(oldest, firstOf(run.waitingIn(stage), wanted, suspects));
+        oldest = earlier(oldest, firstOf.apply(run.waitingIn(stage)));
         if (offersAside(run, stage)) {
-          oldest = earlier(oldest, firstOf(run.asideIn(stage), wanted, suspects));
+          oldest = earlier(oldest, firstOf.apply(run.asideIn(stage)));
         }
       }
     }
@@ -81,11 +93,15 @@ final class EventQueue {
     return leadMs == 0 ? event.order < other.order : leadMs > 0;
   }
 
-  private @Nullable Event firstOf(EventList list, Optional<Runs> wanted, boolean suspects) {
-    Event first =
-        queue == Queue.KEPT && wanted.isPresent() && wanted.get().choosesStreams()
-            ? list.firstInStreamsOf(wanted.get())
-            : list.first;
+  private @Nullable Event firstOf(EventList list, Optional<Runs> wanted) {
+    return queue == Queue.KEPT && wanted.isPresent() && wanted.get().choosesStreams()
+        ? list.firstInStreamsOf(wanted.get())
+        : list.first;
+  }
+
+  /** The event, or the next one that a filter may have if it takes no suspects. */
+  private @Nullable Event orNext(@Nullable Event event, boolean suspects) {
+    Event first = event;
     while (!suspects
         && first != null
         && queue == Queue.READY

@@ -378,6 +378,16 @@ public final class Payloads {
     return released;
   }
 
+  /** Whether a claim would find the event in memory, to judge by its first payload. */
+  boolean isFresh(Event event) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+      if (event.length(subdetector) > 0) {
+        return event.stores(subdetector) && segments.isFresh(event.position(subdetector));
+      }
+    }
+    return true;
+  }
+
   boolean inMemory(long position) {
     return segments.inMemory(position);
   }

@@ -133,8 +133,13 @@ public final class Leadership<E extends LogEntry> {
    * down.
    */
   public void confirmRead(Consumer<Boolean> then) {
-    reads.add(new Read(round + 1, then));
+    confirmReadAtNextHeartbeat(then);
     heartbeatDue = true;
+  }
+
+  /** The same for a read that can wait, and then costs no packet. */
+  public void confirmReadAtNextHeartbeat(Consumer<Boolean> then) {
+    reads.add(new Read(round + 1, then));
   }
 
   /** One change at a time, and only after a commit in this term (the dissertation's erratum). */

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
 import org.evbuf.server.admission.WorkerQueue;
+import org.evbuf.server.admission.WorkerQueue.Rung;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * steps:
  *
  * <ol>
- *   <li>{@link #claim} finds the group whose first event has waited longest.
+ *   <li>{@link #claim} waits for room, and has the {@link ClaimOrder} name the group.
  *   <li>{@link #grant} checks the request, and that there is room for its entry and its reply.
  *   <li>The {@link ClaimSelector} chooses events, and {@link #propose} names them in a log entry.
  *   <li>Once that has committed and given them tokens, {@link #deliver} replies with their
@@ -62,6 +63,8 @@ public final class ClaimHandler {
   /** Workers that want the same events wait together. */
   private final Map<Wanted, Watchers> watchers = new LinkedHashMap<>();
 
+  private final Map<Wanted, ClaimOrder> orders = new LinkedHashMap<>();
+
   public ClaimHandler(
       LongSupplier clockMs,
       Store store,
@@ -86,6 +89,11 @@ public final class ClaimHandler {
     return watchers.computeIfAbsent(wanted, first -> new Watchers());
   }
 
+  private ClaimOrder orderOf(Wanted wanted) {
+    return orders.computeIfAbsent(
+        wanted, first -> new ClaimOrder(wanted.queue, wanted.runs, replicas, workers, clockMs));
+  }
+
   void watch(ClientSession session, Request.Watch watch, Consumer<Reply> caller) {
     Wanted wanted = new Wanted(watch.queue(), watch.runs());
     Watchers waiting = watchersOf(wanted);
@@ -99,12 +107,31 @@ public final class ClaimHandler {
   }
 
   void claim(ClientSession session, Request.Claim request, Consumer<Reply> caller) {
-    stats.claimRequests++;
     Wanted wanted = new Wanted(request.queue(), request.runs());
-    OwnerState oldest = oldest(wanted, request.takesSuspect());
-    watchersOf(wanted).onClaim(session, oldest == null, clockMs.getAsLong());
-    OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest;
-    grant(session, request, owner, selector -> selector.choose(request, store.reader()), caller);
+    workers.submit(
+        session,
+        () -> orderOf(wanted).next(request.takesSuspect()).rung(),
+        () -> claimNext(session, wanted, request, caller),
+        caller);
+  }
+
+  private void claimNext(
+      ClientSession session, Wanted wanted, Request.Claim request, Consumer<Reply> caller) {
+    stats.claimRequests++;
+    ClaimOrder.Next next = orderOf(wanted).next(request.takesSuspect());
+    watchersOf(wanted).onClaim(session, next.owner() == null, clockMs.getAsLong());
+    grant(
+        session,
+        request,
+        oldestAgeMs(wanted) < request.minAgeMs() ? null : next.owner(),
+        next.rung(),
+        selector -> {
+          orderOf(wanted).onClaimed(next);
+          return next.fresh()
+              ? selector.chooseFresh(request)
+              : selector.choose(request, store.reader());
+        },
+        caller);
   }
 
   void claimEvent(
@@ -114,6 +141,7 @@ public final class ClaimHandler {
         session,
         request.asClaim(),
         owner.selector.waits(request) ? owner : null,
+        Rung.MEMORY,
         selector -> selector.choose(request),
         caller);
   }
@@ -123,6 +151,7 @@ public final class ClaimHandler {
       ClientSession session,
       Request.Claim request,
       @Nullable OwnerState owner,
+      Rung rung,
       Function<ClaimSelector, ClaimSelector.Chosen> choice,
       Consumer<Reply> caller) {
     Wanted wanted = new Wanted(request.queue(), request.runs());
@@ -141,7 +170,8 @@ public final class ClaimHandler {
       caller.accept(Refusals.OVERLOADED);
     } else {
       tagTokens(owner);
-      propose(session, owner, choice.apply(owner.selector), request, caller);
+      ClaimSelector.Chosen chosen = choice.apply(owner.selector);
+      propose(session, owner, chosen, request, workers.deliver(rung, chosen.bytes(), caller));
     }
   }
 
@@ -158,14 +188,9 @@ public final class ClaimHandler {
       OwnerState owner,
       ClaimSelector.Chosen chosen,
       Request.Claim request,
-      Consumer<Reply> worker) {
+      Consumer<Reply> caller) {
     Wanted wanted = new Wanted(request.queue(), request.runs());
     Command.Claim claim = chosen.claim();
-    long handlerMs = (long) Limits.HANDLER_PER_PATIENCE * request.patienceMs();
-    Consumer<Reply> caller =
-        request.queue() == Queue.READY
-            ? workers.deliver(chosen.bytes(), handlerMs, worker)
-            : workers.deliver(chosen.bytes(), worker);
     owner.propose(
         soleFailures.singlesOut(owner.replica, claim)
             ? new Command.ProvenClaim(claim)
@@ -223,15 +248,11 @@ public final class ClaimHandler {
    * A node without room wakes nobody, since turning workers away would cost it more than puts do.
    */
   void wakeWatchers() {
-    if (!workers.hasRoom()) {
-      if (watchers.values().stream().anyMatch(Watchers::anyParked)) {
-        workers.onWatchersKeptWaiting();
-      }
-      return;
-    }
     watchers.forEach(
         (wanted, waiting) -> {
-          if (waiting.anyParked() && waitingEvents(wanted) > 0) {
+          if (waiting.anyParked()
+              && waitingEvents(wanted) > 0
+              && workers.hasRoom(orderOf(wanted).next(true).rung())) {
             waiting.wake(offer(wanted, ""), clockMs.getAsLong());
           }
         });
@@ -246,6 +267,7 @@ public final class ClaimHandler {
                 entry.getKey().runs.isPresent()
                     && !entry.getValue().anyParked()
                     && entry.getValue().others() == 0);
+    orders.keySet().retainAll(watchers.keySet());
   }
 
   /** Asks the neighbours for workers if this node is behind, and refers an idle worker to them. */
@@ -264,25 +286,8 @@ public final class ClaimHandler {
     watchers.values().forEach(waiting -> waiting.forget(session));
   }
 
-  private @Nullable OwnerState oldest(Wanted wanted, boolean suspects) {
-    OwnerState oldest = null;
-    long oldestSinceMs = Long.MAX_VALUE;
-    for (OwnerState owner : replicas.ownerStates()) {
-      long sinceMs = owner.selector.oldestSinceMs(wanted.queue, wanted.runs, suspects);
-      if (sinceMs < oldestSinceMs && !owner.awaitsOrders()) {
-        oldest = owner;
-        oldestSinceMs = sinceMs;
-      }
-    }
-    return oldest;
-  }
-
   private long oldestAgeMs(Wanted wanted) {
-    OwnerState oldest = oldest(wanted, true);
-    return oldest == null
-        ? 0
-        : Math.max(
-            0, clockMs.getAsLong() - oldest.selector.oldestSinceMs(wanted.queue, wanted.runs));
+    return orderOf(wanted).next(true).ageMs();
   }
 
   private Reply.Offer offer(Wanted wanted) {

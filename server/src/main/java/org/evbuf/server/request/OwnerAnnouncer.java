@@ -24,6 +24,8 @@ public final class OwnerAnnouncer {
   /** By group, the last term that was announced. */
   private final Map<Integer, Long> terms = new TreeMap<>();
 
+  private Reply.Holds holds = Reply.Holds.NONE;
+
   public OwnerAnnouncer(PeerTable peers, Replicas replicas) {
     this.peers = peers;
     this.replicas = replicas;
@@ -41,12 +43,15 @@ public final class OwnerAnnouncer {
 
   /** Those of them that have put here. Every kind of client listens to the controller's owner. */
   public int readouts() {
-    return (int) listeners.stream().filter(session -> session.account.hasPut()).count();
+    return (int) listeners.stream().filter(session -> session.hasPut).count();
   }
 
   /** The link has brought a put, or a greeting. */
   void subscribe(ClientSession session) {
     if (listeners.add(session)) {
+      if (!holds.equals(Reply.Holds.NONE)) {
+        session.announce(holds);
+      }
       for (Replica replica : replicas.ofEvents()) {
         if (replica.leads()) {
           session.announce(announcementOf(replica));
@@ -77,8 +82,16 @@ public final class OwnerAnnouncer {
   /** Without this, every readout would first send its part of the range to the wrong group. */
   public void announceHolder(Reply.Forecast news) {
     listeners.stream()
-        .filter(session -> session.account.hasPut())
+        .filter(session -> session.hasPut)
         .forEach(each -> each.announce(news));
+  }
+
+  /** Tells every readout what must wait in it, if that has changed. */
+  void announce(Reply.Holds now) {
+    if (!now.equals(holds)) {
+      holds = now;
+      listeners.forEach(session -> session.announce(now));
+    }
   }
 
   private Reply.Owns announcementOf(Replica replica) {

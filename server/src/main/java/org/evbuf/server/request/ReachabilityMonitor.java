@@ -115,7 +115,7 @@ public final class ReachabilityMonitor {
     int complaining = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
     // One that has found a detour complains no more.
     long detoured =
-        count(sessions, each -> each.forwarded() && each.account.hasPut() && isHeard(each, nowMs));
+        count(sessions, each -> each.forwarded() && each.hasPut && isHeard(each, nowMs));
     long cutOff = Math.max(complaining, detoured);
     long heard = count(sessions, each -> !each.forwarded() && isHeard(each, nowMs));
     // One client alone may be at fault itself, and has its detour.

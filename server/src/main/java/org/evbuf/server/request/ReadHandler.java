@@ -106,7 +106,8 @@ public final class ReadHandler {
       Queries.Page selected = state.select(read);
       boolean holdsFirst = holds(owner, read.run(), read.firstEvent());
       FragmentSet page = selected.fragments();
-      Consumer<Reply> reader = workers.deliver(page.bytes(), caller);
+      WorkerQueue.Rung rung = read.token() == 0 ? WorkerQueue.Rung.DISK : WorkerQueue.Rung.MEMORY;
+      Consumer<Reply> reader = workers.deliver(rung, page.bytes(), caller);
       page.read(
           store.reader(),
           fragments ->

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.admission.Admission;
+import org.evbuf.server.admission.WorkerQueue;
 import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.ControllerService;
@@ -70,6 +71,7 @@ public final class RequestDispatcher {
   private final Tickets tickets;
   private final OrderTurns turns;
   private final HeirsPuts heirsPuts;
+  private final HeldHandler heldBatches;
 
   public RequestDispatcher(
       ByteLimits limits,
@@ -111,6 +113,7 @@ public final class RequestDispatcher {
     this.tickets = tickets;
     turns = new OrderTurns(tickets, clockMs);
     heirsPuts = new HeirsPuts(clockMs);
+    heldBatches = new HeldHandler(admission, clockMs);
     this.admission = admission;
     this.actions = actions;
     this.claims = claims;
@@ -142,7 +145,10 @@ public final class RequestDispatcher {
       turns.await(send, () -> onOrder(session, send.order(), send, caller));
     } else if (waitsForShare(request)) {
       admission.workers.submit(
-          session, () -> toOwner(session, (Request.ToOwner) request, null, caller), caller);
+          session,
+          () -> request instanceof Request.Read ? WorkerQueue.Rung.DISK : WorkerQueue.Rung.MEMORY,
+          () -> toOwner(session, (Request.ToOwner) request, null, caller),
+          caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, null, caller);
     } else if (request instanceof Request.Forward forward) {
@@ -159,6 +165,7 @@ public final class RequestDispatcher {
   private static boolean boundsItself(Request request) {
     return request instanceof Request.Put
         || request instanceof Request.Compare
+        || request instanceof Request.AskCredit
         || request instanceof Request.Act
         || request instanceof Request.TellLag;
   }
@@ -200,7 +207,11 @@ public final class RequestDispatcher {
     if (request instanceof Request.Claim && returnCheck.underWay()) {
       caller.accept(Refusals.RETURN_CHECK);
     } else if (request instanceof Request.Claim claim) {
-      admission.workers.submit(session, () -> claims.claim(session, claim, caller), caller);
+      claims.claim(session, claim, caller);
+    } else if (request instanceof Request.AskCredit ask) {
+      admission.askCredit(session, ask, caller);
+    } else if (request instanceof Request.Held held) {
+      heldBatches.answer(session, held, (batch, to) -> toOwner(session, batch, null, to), caller);
     } else if (request instanceof Request.Watch watch) {
       claims.watch(session, watch, caller);
     } else if (request instanceof Request.Locate locate) {
@@ -379,6 +390,8 @@ public final class RequestDispatcher {
       admission.put(session, owner, put, readouts.track(put, owner.queries()::waitedMs, caller));
     } else if (request instanceof Request.Compare compare) {
       admission.compare(session, owner, compare, readouts.track(compare, caller));
+    } else if (request instanceof Request.HeldBatch batch) {
+      admission.answerHeld(owner, batch, readouts.track(batch, caller));
     } else if (request instanceof Request.Act act) {
       actions.act(owner, act, caller);
     } else if (request instanceof Request.ConfirmRevision confirm) {
@@ -434,7 +447,9 @@ public final class RequestDispatcher {
 
   public void tick() {
     admission.tick(replicas.ownerStates());
+    announcer.announce(admission.takeHolds());
     reachability.tick(sessions.values());
+    heldBatches.tick();
     turns.tick();
   }
 

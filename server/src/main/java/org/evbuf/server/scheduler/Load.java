@@ -113,6 +113,11 @@ public final class Load {
     return (int) late.ms;
   }
 
+  /** Whether an earlier turn has left payloads in their sockets. */
+  public boolean lagsBehindSockets() {
+    return unreadMs.getAsLong() > 0;
+  }
+
   public int waitMs() {
     return (int) Math.max((double) unreadMs.getAsLong(), Math.max(owned.ms, followed.ms));
   }

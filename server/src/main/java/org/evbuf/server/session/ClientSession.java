@@ -1,25 +1,32 @@
 package org.evbuf.server.session;
 
 import java.util.function.Consumer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.LagSource;
+import org.jspecify.annotations.Nullable;
 
 /** One client's link, with the calls that it has under way. */
 public final class ClientSession implements LagSource {
   private static final int MAX_WAITING_CALLS = 4096;
 
   public final TransitDelay transit = new TransitDelay();
-  public final PutCredit.Account account = new PutCredit.Account();
+
+  /** What the link was last told. */
+  public int creditBytes = Limits.FIRST_CREDIT_BYTES;
+
+  public boolean hasPut;
 
   /** Of its puts that wait for admission. */
   public long waitingPutBytes;
 
   private final Link link;
   private final ReplyQueue replies;
+  private @Nullable Runnable withNextReply;
   private long begunCalls;
   private long answeredCalls;
   private long sampledCalls;
@@ -41,7 +48,17 @@ public final class ClientSession implements LagSource {
     return reply -> {
       answeredCalls++;
       replies.send(link, id, reply);
+      Runnable due = withNextReply;
+      withNextReply = null;
+      if (due != null) {
+        due.run();
+      }
     };
+  }
+
+  /** In place of any earlier one, so that what it sends shares a packet. */
+  public void runWithNextReply(Runnable action) {
+    withNextReply = action;
   }
 
   public void announce(Reply news) {

@@ -44,6 +44,10 @@ public final class ReadoutTable {
     return track(compare.run(), compare.table(), compare.senders(), Events.UNKNOWN, caller);
   }
 
+  public Consumer<Reply> track(Request.HeldBatch batch, Consumer<Reply> caller) {
+    return track(batch.run(), batch.table(), batch.senders(), Events.UNKNOWN, caller);
+  }
+
   private Consumer<Reply> track(
       long run, byte[] table, List<Sender> senders, Events events, Consumer<Reply> caller) {
     FragmentTable rows = new FragmentTable(table);

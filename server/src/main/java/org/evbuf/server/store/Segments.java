@@ -156,6 +156,16 @@ public final class Segments {
     return slots[slotOf(position)].memoryAt(offsetOf(position)) != null;
   }
 
+  /**
+   * Whether the bytes are in memory, and not in its oldest quarter, which they might leave before a
+   * claim of them has committed.
+   */
+  public boolean isFresh(long position) {
+    return inMemory(position)
+        && 4 * slots[slotOf(position)].memorySerial
+            >= 3 * inMemory.element().memorySerial + memorySerial;
+  }
+
   /** Whether the bytes are in memory, but half way through the quarter that is sure to stay. */
   public boolean leavingMemory(long position) {
     Segment segment = slots[slotOf(position)];

@@ -20,14 +20,14 @@ public record ByteLimits(int unitBytes) {
     return 16 * unitBytes;
   }
 
-  /** One readout's part of a range, by which a machine's speed is stated. */
-  public int usualPut() {
-    return Math.max(1, scaled(26_000));
+  /** The least window of a node's intake, so that it can speed up again. */
+  public int leastIntake() {
+    return 4 * unitBytes;
   }
 
-  /** The credit that each link has on top of its share. */
-  public int standingCredit() {
-    return scaled(Limits.STANDING_CREDIT_BYTES);
+  /** The greatest. Links may pass their shares a little, and what they bring must fit in memory. */
+  public int mostIntake() {
+    return 3 * maxWaitingPuts() / 4;
   }
 
   /** How far one batch may take a link past its credit. */
@@ -47,14 +47,6 @@ public record ByteLimits(int unitBytes) {
   /** The payload that an idle node may have promised to workers and not yet sent. */
   public int workerWindow() {
     return 16 * unitBytes;
-  }
-
-  /**
-   * Workers yield to no more puts than this, which is twice a burst on a small machine. A quick one
-   * would pile up gigabytes in the same time, to be read back from its disk.
-   */
-  public long yieldedPuts() {
-    return 384L * unitBytes;
   }
 
   /** A node's load follows about this many bytes of its latest payloads: a fifth of a range. */

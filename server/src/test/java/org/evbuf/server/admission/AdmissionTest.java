@@ -29,6 +29,9 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest {
   private static final int LENGTH = 1 << 19;
 
+  /** More than the node saves within any deadline. */
+  private static final long HOPELESS_BYTES = 1L << 36;
+
   private static final byte SAVED = Answer.SAVED.code();
   private static final byte FULL = Answer.FULL.code();
 
@@ -63,16 +66,18 @@ class AdmissionTest {
     return ((Reply.Answers) node.call(request)).codes();
   }
 
-  private byte[] compare(long event, int events) {
+  /** The codes for events that a readout holds behind so many bytes. */
+  private byte[] held(long event, int events, long aheadBytes) {
     Request.Put put = node.put(event, events, 1);
-    return codes(
-        new Request.Compare(
+    Request.HeldBatch batch =
+        new Request.HeldBatch(
             put.group(),
             put.run(),
             put.fragments().table(),
-            new Request.Age(3000, 2000),
-            0,
-            put.senders()));
+            new Request.Age(1000, 4000),
+            put.senders());
+    Reply reply = node.call(new Request.Held(List.of(batch), aheadBytes, aheadBytes, 0));
+    return ((Reply.Shed) reply).batches().get(0).codes();
   }
 
   /** All puts have waited 2.9 s of their 5. */
@@ -81,6 +86,16 @@ class AdmissionTest {
       assertThat(codes(aged(node.put(100_000 + i, 1, 1), 2900))).containsExactly(SAVED);
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
+  }
+
+  /** A late put takes long to commit, so it is the node that is the limit. */
+  private void saturate() {
+    node.stallDisk(true);
+    Supplier<Reply> reply = node.ask(node.connect(), aged(node.put(200_000, 1, LENGTH), 2900));
+    pass(300);
+    node.stallDisk(false);
+    node.tick();
+    assertThat(reply).matches(AdmissionTest::saved);
   }
 
   @Test
@@ -122,7 +137,7 @@ class AdmissionTest {
     Reply light = putEach(node.connect(), 8, 1).get(0).get();
     Reply last = putEach(heavy, 9, 1).get(0).get();
     assertThat(((Reply.Answers) light).creditBytes())
-        .isBetween(Limits.STANDING_CREDIT_BYTES, ByteLimits.DEFAULT.putWindow() / 6);
+        .isBetween(Limits.FIRST_CREDIT_BYTES, ByteLimits.DEFAULT.putWindow() / 6);
     assertThat(((Reply.Answers) last).creditBytes())
         .isGreaterThan(ByteLimits.DEFAULT.putWindow() * 5 / 6);
   }
@@ -162,7 +177,9 @@ class AdmissionTest {
 
     node.call(node.put(1, 1, 1));
     overload(1500);
-    assertThat(compare(0, 2)).containsExactly(FULL, Reply.Answers.ALIKE);
+    saturate();
+    assertThat(held(0, 2, HOPELESS_BYTES)).containsExactly(FULL, Reply.Answers.UNVERIFIED);
+    assertThat(held(0, 1, 0)).as("another readout").containsExactly(FULL);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(FULL);
     assertThat(codes(node.put(64, 1, 1))).as("the next range").containsExactly(SAVED);
 
@@ -181,23 +198,22 @@ class AdmissionTest {
   }
 
   @Test
-  void aReadoutThatIsAheadOfTheOthersBeginsNoEventUntilTheyHaveCaughtUp() {
+  void aBusyNodeShedsNothingThatItWillSaveInTime() {
     overload(1500);
-    Supplier<Reply> ahead = node.ask(node.connect(), node.put(0, 1, 1));
-    for (int tick = 0; tick < 10; tick++) {
-      assertThat(codes(aged(node.put(200_000 + 64 * tick, 1, LENGTH), 2900)))
-          .containsExactly(SAVED);
-      node.tick();
-    }
-    assertThat(ahead.get()).isNull();
-    pass(3000);
-    assertThat(ahead).matches(AdmissionTest::saved);
+    saturate();
+    assertThat(held(0, 1, 1)).containsExactly(Reply.Answers.AGAIN);
   }
 
   @Test
-  void aShortRushOfLatePutsShedsNothing() {
-    overload(500);
-    assertThat(compare(0, 1)).containsExactly(Reply.Answers.AGAIN);
+  void norDoesOneThatWaitsForItsReadouts() {
+    overload(1500);
+    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+  }
+
+  @Test
+  void nothingIsShedBeforeTheTriggerCouldHaveObeyedTheBusySignal() {
+    saturate();
+    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
   }
 
   @Test
@@ -207,6 +223,6 @@ class AdmissionTest {
           .containsExactly(SAVED);
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
-    assertThat(compare(0, 1)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
   }
 }

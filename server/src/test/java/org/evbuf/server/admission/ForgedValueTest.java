@@ -174,7 +174,7 @@ class ForgedValueTest {
   }
 
   private static Request labelled(Request.Put put, long label) {
-    return new Request.Put(put.group(), put.run(), put.fragments(), label, put.age(), List.of());
+    return new Request.Put(put.group(), put.run(), put.fragments(), label, put.age(), List.of(), 0);
   }
 
   private Request compare(byte[]... values) {
@@ -183,7 +183,7 @@ class ForgedValueTest {
 
   private Request compare(long label, byte[]... values) {
     byte[] table = put(values).fragments().table();
-    return new Request.Compare(group, 1, table, label, Request.Age.NEW, 0, List.of());
+    return new Request.Compare(group, 1, table, label, Request.Age.NEW, List.of());
   }
 
   /** Later puts take its place in the node's memory. */

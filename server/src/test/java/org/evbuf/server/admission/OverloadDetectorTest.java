@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OverloadDetectorTest {
   private static final int DEADLINE_MS = 5_000;
 
-  /** When a client first asks about a late put, which is the earliest that it can be shed. */
+  /** The shortest wait for which a put can be shed. */
   private static final int SHED_MS = 3_000;
 
   private static final int SPREAD_MS = 150;
@@ -72,33 +72,27 @@ class OverloadDetectorTest {
     for (int puts = 0; puts < 100; puts++) {
       detector.onPut(20);
       putsWait(50, 100);
-      assertThat(detector.busy() || detector.overloaded()).isFalse();
+      assertThat(detector.busy()).isFalse();
     }
   }
 
   @Test
-  void noPutOfATriggerThatPausedInTimeIsShed() {
+  void aTriggerThatPausedInTimeDoesNotCountAsIgnoringIt() {
     putsWait(1_500, 200);
     long pausedMs = nowMs + SPREAD_MS;
     putsWait(3_000, 3_500);
 
-    assertThat(detector.overloaded()).isTrue();
-    assertThat(detector.sheds(3_000, pausedMs)).isFalse();
-    assertThat(detector.sheds(3_000, pausedMs + 1_000)).isTrue();
+    assertThat(detector.isIgnored(pausedMs)).isFalse();
+    assertThat(detector.isIgnored(pausedMs + 1_000)).isTrue();
   }
 
   @Test
-  void anOverloadLastsThroughTheShortQueueThatSheddingLeaves() {
-    putsWait(3_000, 900);
-    assertThat(detector.sheds(3_000, nowMs)).isFalse();
-    putsWait(3_000, 200);
+  void theSignalLastsThroughTheShortQueueThatSheddingLeaves() {
+    putsWait(3_000, 1_000);
     putsWait(500, 10_000);
     assertThat(detector.busy()).isTrue();
-    assertThat(detector.sheds(500, nowMs)).isTrue();
-    assertThat(detector.sheds(10, nowMs)).as("a question that is asked at once").isFalse();
 
     putsWait(200, Ticks.TICK_MS);
     assertThat(detector.busy()).isFalse();
-    assertThat(detector.sheds(3_000, nowMs)).isFalse();
   }
 }

@@ -1,10 +1,14 @@
 package org.evbuf.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.server.admission.WorkerQueue.Rung.DISK;
+import static org.evbuf.server.admission.WorkerQueue.Rung.MEMORY;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.evbuf.server.admission.WorkerQueue.Rung;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.session.ClientSession;
@@ -16,8 +20,9 @@ import org.junit.jupiter.api.Test;
 class WorkerQueueTest {
   private static final int WINDOW_BYTES = ByteLimits.DEFAULT.workerWindow();
   private static final int EVENT_BYTES = 80_000;
+  private static final int SATURATED_MS = 5 * Load.FULL_MS;
 
-  private int askedPerTick = 30;
+  private boolean full;
   private long nowMs;
   private long putsWaitMs;
   private final Load load = new Load(ByteLimits.DEFAULT, () -> 0, () -> putsWaitMs);
@@ -28,8 +33,8 @@ class WorkerQueueTest {
 
   @Test
   void aCallPastTheWindowWaitsForADeliveryToEnd() {
-    claim(WINDOW_BYTES);
-    claim(EVENT_BYTES);
+    claim(MEMORY, WINDOW_BYTES);
+    claim(MEMORY, EVENT_BYTES);
     assertThat(delivering).hasSize(1);
 
     delivering.get(0).accept(Refusals.NO_ROOM);
@@ -39,8 +44,8 @@ class WorkerQueueTest {
 
   @Test
   void onASaturatedNodeAWorkerIsSoonToldToAskAgain() {
-    putsWaitMs = Load.FULL_MS;
-    claim(EVENT_BYTES);
+    putsWaitMs = SATURATED_MS;
+    claim(MEMORY, EVENT_BYTES);
     pass(200);
     assertThat(refusals).isEmpty();
 
@@ -50,63 +55,61 @@ class WorkerQueueTest {
   }
 
   @Test
-  void workersYieldToABurstButOutpaceALastingLoad() {
-    putsWaitMs = Load.FULL_MS;
-    assertThat(eventsClaimedOfOneATick(4)).isZero();
+  void claimsFromTheDiskYieldBeforeThoseFromMemory() {
+    putsWaitMs = 2 * Load.FULL_MS;
+    claim(DISK, EVENT_BYTES);
+    assertThat(delivering).isEmpty();
 
-    assertThat(eventsClaimedOfOneATick(16)).isBetween(20 * Ticks.PER_SECOND, 26 * Ticks.PER_SECOND);
+    claim(MEMORY, EVENT_BYTES);
+    assertThat(delivering).hasSize(1);
   }
 
   @Test
-  void aSaturatedNodeLetsABurstsLastPutsPassAndWorkersCatchUpWithinTenSeconds() {
-    putsWaitMs = 5 * Load.FULL_MS;
-    assertThat(eventsClaimedOfOneATick(6)).isZero();
-
-    assertThat(eventsClaimedOfOneATick(4)).isGreaterThanOrEqualTo(10 * Ticks.PER_SECOND);
-  }
-
-  @Test
-  void workersThatHaveCaughtUpYieldAgainOnlyToANewBurst() {
-    putsWaitMs = 5 * Load.FULL_MS;
-    eventsClaimedOfOneATick(10);
-    passWithoutClaims(2_000);
-    assertThat(eventsClaimedOfOneATick(4)).isGreaterThanOrEqualTo(4 * Ticks.PER_SECOND);
+  void aWaitingClaimStepsDownWhenOthersHaveTakenWhatWasInMemory() {
+    putsWaitMs = SATURATED_MS;
+    AtomicReference<Rung> rung = new AtomicReference<>(MEMORY);
+    queue.submit(session, rung::get, () -> delivering.add(reply -> {}), refusals::add);
+    rung.set(DISK);
+    putsWaitMs = 2 * Load.FULL_MS;
+    queue.admit();
+    assertThat(delivering).isEmpty();
 
     putsWaitMs = 0;
-    passWithoutClaims(2_000);
-    putsWaitMs = 5 * Load.FULL_MS;
-    assertThat(eventsClaimedOfOneATick(4)).isZero();
+    queue.admit();
+    assertThat(delivering).hasSize(1);
   }
 
   @Test
-  void aFarmThatNeverHasToWaitForItsShareKeepsIt() {
-    putsWaitMs = Load.FULL_MS;
-    askedPerTick = 3;
+  void howeverLongPutsSaturateANodeItGivesWorkersOneCallASecond() {
+    putsWaitMs = SATURATED_MS;
 
-    assertThat(eventsClaimedOfOneATick(20)).isGreaterThan(20 * Ticks.PER_SECOND);
+    assertThat(claimsServedIn(60)).isBetween(55, 60);
   }
 
   @Test
-  void workersDoNotYieldToMoreThanABurstBrings() {
-    putsWaitMs = Load.FULL_MS;
-    queue.onPut((int) ByteLimits.DEFAULT.yieldedPuts());
+  void workersDoNotYieldInAFullBuffer() {
+    putsWaitMs = SATURATED_MS;
+    full = true;
+    tick();
+    claim(DISK, EVENT_BYTES);
 
-    assertThat(eventsClaimedOfOneATick(2)).isGreaterThan(2 * Ticks.PER_SECOND);
+    assertThat(delivering).hasSize(1);
+    assertThat(queue.servesOldestFirst()).isTrue();
   }
 
   @Test
   void aGroupThatCannotCommitHoldsUpOtherClaimsOnlyBriefly() {
-    claim(WINDOW_BYTES);
-    assertThat(queue.hasRoom()).isFalse();
+    claim(MEMORY, WINDOW_BYTES);
+    assertThat(queue.hasRoom(MEMORY)).isFalse();
 
     pass(500);
-    assertThat(queue.hasRoom()).isTrue();
+    assertThat(queue.hasRoom(MEMORY)).isTrue();
   }
 
   @Test
   void nothingIsClaimedForAWorkerThatHasLeft() {
-    putsWaitMs = Load.FULL_MS;
-    claim(EVENT_BYTES);
+    putsWaitMs = SATURATED_MS;
+    claim(MEMORY, EVENT_BYTES);
     session.close();
     putsWaitMs = 0;
     queue.admit();
@@ -114,53 +117,24 @@ class WorkerQueueTest {
     assertThat(delivering).isEmpty();
   }
 
-  @Test
-  void commitsHoldUpOnlyAFarmThatWaitsLongerForItsClaimsThanItsHandlersTake() {
-    putsWaitMs = Load.FULL_MS;
-    queue.onPut(2 * (int) ByteLimits.DEFAULT.yieldedPuts());
-    pass(2_000);
-    assertThat(queue.heldUpByCommits()).as("a farm that is away").isFalse();
-
-    queue.onPut(2 * (int) ByteLimits.DEFAULT.yieldedPuts());
-    claimFor100Ms(250);
-    assertThat(queue.heldUpByCommits()).as("a slow farm").isFalse();
-    claimFor100Ms(20);
-    assertThat(queue.heldUpByCommits()).as("a quick farm").isTrue();
-    pass(2_000);
-    assertThat(queue.heldUpByCommits()).as("a farm that has gone").isFalse();
-  }
-
-  private void claimFor100Ms(int handlerMs) {
-    Consumer<Reply> worker = queue.deliver(EVENT_BYTES, handlerMs, reply -> {});
-    pass(100);
-    worker.accept(new Reply.Done());
-  }
-
-  /** Readouts bring one event a tick, and workers ask for more. */
-  private int eventsClaimedOfOneATick(int seconds) {
-    int claimed = 0;
+  private int claimsServedIn(int seconds) {
+    int served = 0;
     for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
-      queue.onPut(EVENT_BYTES);
-      for (int worker = 0; worker < askedPerTick; worker++) {
-        claim(EVENT_BYTES);
-      }
+      claim(MEMORY, EVENT_BYTES);
       tick();
-      claimed += delivering.size();
+      served += delivering.size();
       delivering.forEach(delivery -> delivery.accept(Refusals.NO_ROOM));
       delivering.clear();
     }
-    return claimed;
+    return served;
   }
 
-  private void claim(int bytes) {
-    queue.submit(session, () -> delivering.add(queue.deliver(bytes, reply -> {})), refusals::add);
-  }
-
-  /** The claims that were still waiting end, and count no more. */
-  private void passWithoutClaims(int durationMs) {
-    pass(durationMs);
-    delivering.forEach(delivery -> delivery.accept(Refusals.NO_ROOM));
-    delivering.clear();
+  private void claim(Rung rung, int bytes) {
+    queue.submit(
+        session,
+        () -> rung,
+        () -> delivering.add(queue.deliver(rung, bytes, reply -> {})),
+        refusals::add);
   }
 
   private void pass(int durationMs) {
@@ -171,7 +145,7 @@ class WorkerQueueTest {
 
   private void tick() {
     nowMs += Ticks.TICK_MS;
-    queue.tick(false);
+    queue.tick(full);
     queue.admit();
   }
 }

@@ -61,7 +61,7 @@ public final class Simulation {
     timeline = new Timeline(trace);
     network = new Network(timeline, random.fork());
     cluster = new Cluster(timeline, random.fork(), network, layout);
-    checker = new Checker(timeline, cluster);
+    checker = new Checker(timeline, cluster, coverage);
     majorityRule = new MajorityRule(timeline, cluster, coverage);
     checker.tell(majorityRule);
     network.tap(majorityRule);

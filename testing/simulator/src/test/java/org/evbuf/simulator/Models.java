@@ -19,11 +19,15 @@ final class Models {
 
   /** A formed cluster of three replicas, with shrunken limits and {@link #RUN} open. */
   static Simulation start(long seed, int nodes, int groupsPerNode, RunSettings run) {
+    return start(seed, nodes, groupsPerNode, run, 100);
+  }
+
+  static Simulation start(long seed, int nodes, int groupsPerNode, RunSettings run, int diskMb) {
     StoreSizes sizes = new StoreSizes(1 << 20, 16, 8 << 10, 512, 16 << 20, 16 << 10);
     ByteLimits limits = new ByteLimits(ByteLimits.DEFAULT.unitBytes() / SHRINK);
     ClusterMap.Shape shape = new ClusterMap.Shape(nodes, 3, groupsPerNode);
     Simulation simulation =
-        new Simulation(seed, new Layout(shape, 1, 100, sizes, 256 << 20, limits), null);
+        new Simulation(seed, new Layout(shape, 1, diskMb, sizes, 256 << 20, limits), null);
     simulation.form();
     simulation.insist(() -> simulation.operator().openRun(RUN, run));
     return simulation;

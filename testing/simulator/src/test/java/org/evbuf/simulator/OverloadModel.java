@@ -50,7 +50,17 @@ final class OverloadModel {
    * @param slowestSyncMs syncs take up to this long
    * @param obedient whether the trigger pauses while the busy signal is up
    */
-  record Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient) {}
+  record Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient, int diskMb) {
+    /** On nodes that hold about seven seconds of their capacity. */
+    Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient) {
+      this(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 100);
+    }
+
+    /** On nodes that the overload doesn't fill. */
+    Case withRoom() {
+      return new Case(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 4 * diskMb);
+    }
+  }
 
   static final Map<String, Case> CASES =
       new TreeMap<>(
@@ -120,7 +130,7 @@ final class OverloadModel {
 
   private OverloadModel(long seed, Case load) {
     this.load = load;
-    simulation = Models.start(seed, 3, 2, RunSettings.of(READOUTS).withRangeWidth(64));
+    simulation = Models.start(seed, 3, 2, RunSettings.of(READOUTS).withRangeWidth(64), load.diskMb);
     timeline = simulation.timeline();
     double[] weights = IntStream.rangeClosed(1, READOUTS).mapToDouble(i -> 1.0 / i / i).toArray();
     double sum = Arrays.stream(weights).sum();
@@ -135,7 +145,9 @@ final class OverloadModel {
     CASES.forEach(
         (name, load) -> {
           if (chosen.isEmpty() || chosen.contains(name)) {
-            System.out.printf("%-10s %s%n", name, run(Long.parseLong(arguments[0]), load));
+            long seed = Long.parseLong(arguments[0]);
+            System.out.printf("%-10s %s%n", name, run(seed, load));
+            System.out.printf("%-10s %s%n", "with room", run(seed, load.withRoom()));
           }
         });
   }

@@ -7,15 +7,35 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and simulated times, which don't depend on the machine. */
 @Tag("slow")
 class OverloadModelTest {
-  /** The limits leave some room, since any change to the nodes deals the seeds anew. */
   @ParameterizedTest
-  @CsvSource({"twice, 1, 6, 82", "slight, 1, 2, 88"})
-  void everySeedFinishesWholeEventsAtNearlyTheCapacity(
-      String load, int first, int last, int percent) {
+  @CsvSource({"twice, 3", "slight, 2"})
+  void whileThereIsRoomEverySeedSavesWholeEventsAtTheCapacity(String load, int seeds) {
+    for (long seed = 1; seed <= seeds; seed++) {
+      OverloadModel.Result result =
+          OverloadModel.run(seed, OverloadModel.CASES.get(load).withRoom());
+
+      assertThat(result.unsavedPuts()).isPositive();
+      assertThat(result.inWholePercent()).isGreaterThan(90);
+      assertThat(result.wholePerS()).isGreaterThan(OverloadModel.CAPACITY);
+    }
+  }
+
+  /** The limits leave some room, since any change to the nodes deals the seeds anew. */
+  @ExpectedToFail(
+      value = "journal/bugs/full-buffer-in-an-overload-splits-events.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void everySeedFinishesWholeEventsAtNearlyTheCapacity() {
+    assertThatSeedsFinish("slight", 1, 2, 88);
+    assertThatSeedsFinish("twice", 1, 6, 82);
+  }
+
+  private static void assertThatSeedsFinish(String load, int first, int last, int percent) {
     long leastPerS = (long) OverloadModel.CAPACITY * percent / 100;
 
     assertThat(

@@ -11,6 +11,7 @@ import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Sender;
 import org.evbuf.protocol.SlowPut;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A caller's put, from the call to its answer. */
 final class PendingPut {
-  /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
-  static final int OVERHEAD_BYTES = 128;
-
   /** A smaller value costs less to copy than to wrap. */
   private static final int WRAPPED_BYTES = 512;
 
@@ -127,7 +125,7 @@ final class PendingPut {
 
   /** The memory that it holds. */
   int bytes() {
-    return OVERHEAD_BYTES + (value == null ? 0 : length);
+    return Limits.PUT_OVERHEAD_BYTES + (value == null ? 0 : length);
   }
 
   /** Drops the value if a queue has no room for it. Returns false if even the rest doesn't fit. */

@@ -11,6 +11,7 @@ import org.evbuf.client.core.routing.GroupSender;
 import org.evbuf.client.core.routing.PayloadCall;
 import org.evbuf.client.core.rpc.BatchCall;
 import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.HeldBatches;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.protocol.Answer;
@@ -52,6 +53,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private @Nullable PutComparison ofRepeat;
   private @Nullable SlowPut trace;
   private boolean inFlight;
+  private boolean heardHeld;
   private boolean compared;
   private boolean comparisonEnded;
 
@@ -228,7 +230,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   @Override
   public boolean dropAnswered() {
-    if (compared || redirects.engaged()) {
+    if (compared || heardHeld || redirects.engaged()) {
       items.stream().filter(PendingPut::answered).forEach(this::release);
       items.removeIf(PendingPut::answered);
     }
@@ -254,7 +256,46 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
         new Fragments(PendingPut.table(items), PendingPut.values(items)),
         label,
         sender.context.ageOf(deadlineMs),
-        PendingPut.senders(items));
+        PendingPut.senders(items),
+        sender.locator.owner().queuedPutBytes);
+  }
+
+  @Override
+  public HeldBatches.Keys keys() {
+    List<PendingPut> puts = List.copyOf(items);
+    return new HeldBatches.Keys(
+        new Request.HeldBatch(
+            route.group(),
+            route.run(),
+            PendingPut.table(puts),
+            sender.context.ageOf(deadlineMs),
+            PendingPut.senders(puts)),
+        answers -> onHeldAnswers(puts, answers));
+  }
+
+  /** If the owner has none of the puts, they need no comparison of their own to be refused. */
+  private void onHeldAnswers(List<PendingPut> puts, Reply.Answers given) {
+    if (!unsent()) {
+      return;
+    }
+    byte[] codes = redirects.sift(puts, given).codes();
+    sender.fillPermille = given.fillPermille();
+    boolean allNew = true;
+    for (int i = 0; i < codes.length; i++) {
+      allNew &= codes[i] != Reply.Answers.UNVERIFIED;
+      if (codes[i] == Answer.FULL.code()) {
+        puts.get(i).answer(Answer.FULL, given.fillPermille(), "");
+      }
+    }
+    heardHeld = true;
+    if (allNew && !compared) {
+      compared = true;
+      comparisonEnded = true;
+      delayedBy(Answer.FULL, PutComparison.tooFast(route.group()));
+    }
+    if (!dropAnswered()) {
+      sender.drop(this);
+    }
   }
 
   @Override

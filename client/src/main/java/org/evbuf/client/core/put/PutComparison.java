@@ -71,7 +71,6 @@ final class PutComparison extends RetryingCall {
         PendingPut.table(puts),
         puts.get(0).value == null ? Request.Put.NO_LABEL : batch.label,
         sender.context.ageOf(puts.get(0).deadlineMs),
-        sender.context.nowMs() - sender.context.newestBatchMs,
         PendingPut.senders(puts));
   }
 
@@ -99,10 +98,8 @@ final class PutComparison extends RetryingCall {
   public boolean accept(Reply reply) {
     Reply.Answers answers = batch.redirects.sift(puts, expect(Reply.Answers.class, reply));
     byte[] codes = answers.codes();
-    boolean shed = false;
     boolean unverified = false;
     for (int i = 0; i < codes.length; i++) {
-      shed |= codes[i] == Answer.FULL.code();
       if (codes[i] == Reply.Answers.UNVERIFIED) {
         unverified = true;
       } else if (codes[i] == Reply.Answers.ALIKE) {
@@ -111,9 +108,6 @@ final class PutComparison extends RetryingCall {
           && (codes[i] != Answer.FULL.code() || unsent.getAsBoolean())) {
         puts.get(i).answer(Answer.of(codes[i]), answers.fillPermille(), "");
       }
-    }
-    if (shed) {
-      sender.locator.owner().window.comparisonAge.onShed(sender.context.nowMs());
     }
     sender.fillPermille = answers.fillPermille();
     if (puts.get(0).value == null && puts.stream().anyMatch(Redirects::isDisowned)) {
@@ -126,8 +120,12 @@ final class PutComparison extends RetryingCall {
       answeredOnce = true;
       return false;
     }
-    end(Answer.FULL, "puts come faster than group " + batch.route.group() + " saves them");
+    end(Answer.FULL, tooFast(batch.route.group()));
     return true;
+  }
+
+  static String tooFast(int group) {
+    return "puts come faster than group " + group + " saves them";
   }
 
   @Override

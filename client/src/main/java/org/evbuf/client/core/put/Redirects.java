@@ -69,7 +69,7 @@ final class Redirects {
       }
     }
     return new Reply.Answers(
-        sifted, answers.fillPermille(), answers.message(), answers.creditBytes(), answers.stages());
+        sifted, answers.fillPermille(), answers.message(), answers.creditBytes(), answers.horizonMs(), answers.stages());
   }
 
   /** If so, its group's lack of room says nothing: the other may have saved it. */
@@ -200,16 +200,13 @@ final class Redirects {
       return open.subList(0, Math.min(open.size(), Limits.MAX_BATCH_FRAGMENTS));
     }
 
-    /** It gives no age, since a wait at one group is no reason for the other to shed. */
     @Override
     public Request request() {
-      long idleMs = nowMs() - route.sender().context.newestBatchMs;
       return new Request.Compare(
           route.other().group(),
           route.run(),
           PendingPut.table(asked()),
           Request.Age.NEW,
-          idleMs,
           List.of());
     }
 

@@ -13,8 +13,10 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.DeadlineTimer;
+import org.evbuf.client.core.rpc.HeldBatches;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.RttEstimator;
 import org.evbuf.client.core.rpc.SendWindow;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -38,9 +40,10 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   private static final int EARLIEST_ELECTION_MS = 200;
 
   /**
-   * A batch that is unanswered for this long no longer takes the credit of the node's other groups.
+   * Of its time. A batch that is still unanswered then is asked about by its keys, since a repeat
+   * must not be refused for want of time.
    */
-  private static final int STUCK_MS = 1000;
+  private static final double COMPARED_AT = 0.8;
 
   public final OwnerLocator locator;
   public final OutageTracker outage;
@@ -52,6 +55,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   public boolean failsPuts;
 
   public final ClientContext context;
+  private final int group;
   private final ConnectionPool connections;
   private final CoalescingTimer timer;
 
@@ -68,11 +72,8 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   /** In flight or backing off, oldest first. */
   private final Set<Attempt> attempts = new LinkedHashSet<>();
 
-  /**
-   * The bytes of batches that are stuck or backing off. No further put is sent while they reach the
-   * standing credit.
-   */
-  private long stalledBytes;
+  /** No further put is sent while these reach a link's first credit. */
+  private long backingOffBytes;
 
   /** No call here has an earlier deadline. */
   private long firstDeadlineMs = CoalescingTimer.NEVER;
@@ -88,6 +89,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       int group,
       Set<GroupSender> stopped) {
     this.context = context;
+    this.group = group;
     this.connections = connections;
     this.timer = new CoalescingTimer(context.loop, this::advance);
     this.deadlineMarginMs = Math.min(DEADLINE_MARGIN_MS, context.timeoutMs() / 10);
@@ -145,21 +147,13 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
   @Override
   public boolean sweep(long nowMs) {
-    for (Attempt attempt : attempts) {
-      if (nowMs - attempt.sentMs < STUCK_MS) {
-        break;
-      }
-      attempt.stall();
-    }
     // In an overload thousands of senders are swept, so skip the scans unless a deadline is near.
-    long timeoutMs = context.timeoutMs();
-    long compareByMs =
-        nowMs + timeoutMs - locator.owner().window.comparisonAge.ms(timeoutMs, nowMs);
+    long compareByMs = nowMs + (long) ((1 - COMPARED_AT) * context.timeoutMs());
     if (compareByMs >= firstDeadlineMs) {
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
     }
-    outage.sweep(nowMs, oldestSentMs(nowMs));
+    outage.sweep(nowMs, awaitedSinceMs(nowMs));
     if (!allKnowOfHoldup && isHeldUp(nowMs)) {
       allKnowOfHoldup = true;
       calls().toList().forEach(RetryingCall::onHeldUp);
@@ -178,13 +172,35 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     return !idle();
   }
 
-  private long oldestSentMs(long nowMs) {
-    return attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs;
+  /**
+   * Since when an answer has been awaited that the owner hasn't vouched for. It says when a group's
+   * puts are stuck, so while it is heard they are only waiting their turn.
+   */
+  private long awaitedSinceMs(long nowMs) {
+    if (locator.owner().window.isStuck(group)) {
+      return nowMs - RttEstimator.STUCK_MS;
+    }
+    for (Attempt attempt : attempts) {
+      if (!attempt.connection.window.isInLine(attempt.id)) {
+        return attempt.sentMs;
+      }
+    }
+    return nowMs;
+  }
+
+  private long waitedMs(long nowMs) {
+    return Math.max(locator.owner().quietMs(), nowMs - awaitedSinceMs(nowMs));
   }
 
   private boolean isHeldUp(long nowMs) {
     return outage.outlastsElection()
-        || nowMs - oldestSentMs(nowMs) >= Math.min(STUCK_MS, context.timeoutMs() / 2);
+        || waitedMs(nowMs)
+            >= Math.min(RttEstimator.STUCK_MS, context.timeoutMs() / 2);
+  }
+
+  /** Forgets a batch that has no puts left. */
+  public void drop(RetryingCall batch) {
+    payloadCalls.remove(batch);
   }
 
   /** Ends the calls whose work another group has taken over. */
@@ -221,7 +237,8 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     if (locator.found()
         && locator.owner().window.equals(window)
         && connections.clusterConfirmed(timer)
-        && stalledBytes < Limits.STANDING_CREDIT_BYTES) {
+        && !window.isStuck(group)
+        && backingOffBytes < Limits.FIRST_CREDIT_BYTES) {
       for (RetryingCall call : payloadCalls) {
         if (!(call instanceof PayloadCall batch && batch.awaitsComparison())) {
           return call;
@@ -237,6 +254,17 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     send(next, context.nowMs());
   }
 
+  @Override
+  public void listHeld(SendWindow window, long untilMs, List<HeldBatches.Keys> held) {
+    if (next(window) != null) {
+      for (RetryingCall call : payloadCalls) {
+        if (call.deadlineMs <= untilMs && call instanceof PayloadCall batch) {
+          held.add(batch.keys());
+        }
+      }
+    }
+  }
+
   private Stream<RetryingCall> calls() {
     return Stream.of(
             attempts.stream().map(attempt -> attempt.call),
@@ -250,8 +278,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   }
 
   private boolean overdue(long nowMs) {
-    long waitedMs = Math.max(locator.owner().quietMs(), nowMs - oldestSentMs(nowMs));
-    return waitedMs >= Math.max(EARLIEST_ELECTION_MS, context.rtt.overdueMs());
+    return waitedMs(nowMs) >= Math.max(EARLIEST_ELECTION_MS, context.rtt.overdueMs());
   }
 
   private Deque<RetryingCall> queueOf(RetryingCall call) {
@@ -276,8 +303,10 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     attempts.add(attempt);
     call.onStep(SlowPut.Kind.SENT, attempt.connection.address);
     attempt.setInFlight(true);
-    attempt.connection.window.take(attempt.bytes);
     attempt.id = attempt.connection.send(call.request(), attempt);
+    if (attempt.bytes > 0) {
+      attempt.connection.window.onSent(attempt.id, group, attempt.bytes);
+    }
   }
 
   /**
@@ -368,7 +397,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
     long id;
     boolean inFlight;
-    boolean stalled;
+    boolean backsOff;
 
     Attempt(RetryingCall call, NodeConnection connection, long sentMs) {
       this.call = call;
@@ -422,6 +451,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       if (inFlight) {
         call.onStep(SlowPut.Kind.ABANDONED, connection.address);
         connection.forget(id);
+        connection.window.onGivenUp(id);
         call.doubt();
       }
       finish();
@@ -434,27 +464,18 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       }
     }
 
-    /** Returns its bytes to the node's window and counts them against this group alone. */
-    void stall() {
-      if (!stalled) {
-        stalled = true;
-        stalledBytes += bytes;
-        connection.window.giveBack(bytes);
-      }
-    }
-
     private boolean finish() {
       if (!attempts.remove(this)) {
         return false;
       }
-      stall();
-      stalledBytes -= bytes;
+      backingOffBytes -= backsOff ? bytes : 0;
       setInFlight(false);
       return true;
     }
 
     private void backOff() {
-      stall();
+      backsOff = true;
+      backingOffBytes += bytes;
       setInFlight(false);
       context.loop.schedule(
           call.nextBackoffMs(),

@@ -1,5 +1,6 @@
 package org.evbuf.client.core.routing;
 
+import org.evbuf.client.core.rpc.HeldBatches;
 import org.evbuf.client.core.rpc.RetryingCall;
 
 /**
@@ -7,6 +8,9 @@ import org.evbuf.client.core.rpc.RetryingCall;
  * hashes whether they are saved already, so that a retried put is not refused for lack of room.
  */
 public interface PayloadCall {
+  /** Its present puts, for asking whether they are shed. */
+  HeldBatches.Keys keys();
+
   /** Starts a comparison that runs while the call goes on waiting, and ends by this time. */
   RetryingCall compare(long byMs);
 

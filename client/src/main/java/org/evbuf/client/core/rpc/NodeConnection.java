@@ -107,7 +107,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       ConnectionPool connections) {
     this.address = address;
     this.queue = new LinkQueue(context.loop, this::queuedBytes);
-    this.window = new SendWindow(context.loop, queue);
+    this.window = new SendWindow(context, this, queue);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
@@ -340,6 +340,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       tell(new Request.TellLag(context.lagMs(), context.mostHeldBytes()));
       return;
     }
+    window.onReply(response.id(), response.reply());
     denies = false;
     lastDenial = null;
     foreign = false;
@@ -360,7 +361,6 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     silenceLimitMs = MIN_SILENCE_LIMIT_MS;
     redialMs = MIN_REDIAL_MS;
     if (response.reply() instanceof Reply.Answers answers) {
-      window.onCredit(answers.creditBytes());
       announcing |= answers.creditBytes() > 0;
     } else if (response.reply() instanceof Reply.Announcement news) {
       onAnnouncement.accept(this, news);
@@ -561,6 +561,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   private void detach() {
     link = null;
+    window.onLinkEnded();
     quietSinceMs = CoalescingTimer.NEVER;
     pinged = false;
     heardOnLink = false;

@@ -1,15 +1,24 @@
 package org.evbuf.client.core.rpc;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the put bytes that are unanswered at one node within the credit that its replies give, and
  * sends them no faster than the link takes them. So a backlog waits in the client, which can still
- * refuse a put without doubt. Of all the node's groups, the oldest batch goes first.
+ * refuse a put without doubt. Of all the node's groups, the oldest batch goes first. Only the node
+ * gives credit back: by an answer, by saying that a group is stuck, or when it is asked.
  */
 public final class SendWindow {
   /** One group's batches. */
@@ -18,24 +27,52 @@ public final class SendWindow {
     @Nullable RetryingCall next(SendWindow window);
 
     void send(RetryingCall next);
+
+    /** Adds the batches that wait for this window, up to this deadline. */
+    void listHeld(SendWindow window, long untilMs, List<HeldBatches.Keys> held);
+  }
+
+  private record Next(Sender sender, RetryingCall batch) {}
+
+  private static final class Sent {
+    final int group;
+    final int bytes;
+    boolean givenUp;
+
+    Sent(int group, int bytes) {
+      this.group = group;
+      this.bytes = bytes;
+    }
   }
 
   private static final int LINK_POLL_MS = 1;
 
-  public final ComparisonAge comparisonAge = new ComparisonAge();
-
   private final Set<Sender> senders = new LinkedHashSet<>();
-  private final Loop loop;
+  private final ClientContext context;
+  private final NodeConnection connection;
   private final LinkQueue link;
   private final CoalescingTimer drain;
-  private long creditBytes = Limits.STANDING_CREDIT_BYTES;
+  private final HeldBatches held;
+
+  /** By id, the puts that take credit, even those that have been given up. */
+  private final Map<Long, Sent> sent = new HashMap<>();
+
+  private Reply.Holds holds = Reply.Holds.NONE;
+
   private long sentBytes;
+
+  private long creditBytes = Limits.FIRST_CREDIT_BYTES;
+  private long creditedMs;
+  private long horizonMs;
+  private boolean asking;
   private boolean awaitsLink;
 
-  SendWindow(Loop loop, LinkQueue link) {
-    this.loop = loop;
+  SendWindow(ClientContext context, NodeConnection connection, LinkQueue link) {
+    this.context = context;
+    this.connection = connection;
     this.link = link;
-    drain = new CoalescingTimer(loop, this::drain);
+    drain = new CoalescingTimer(context.loop, this::drain);
+    held = new HeldBatches(context, connection);
   }
 
   /** Sends the sender's batches, at once or as credit comes, until it has no next one. */
@@ -44,9 +81,60 @@ public final class SendWindow {
     drain();
   }
 
-  void onCredit(int bytes) {
+  public void onSent(long id, int group, int bytes) {
+    sent.put(id, new Sent(group, bytes));
+    sentBytes += bytes;
+  }
+
+  /** Its bytes may still be on their way. */
+  public void onGivenUp(long id) {
+    Sent put = sent.get(id);
+    if (put != null) {
+      put.givenUp = true;
+      drainSoon();
+    }
+  }
+
+  /** Whether the put is unanswered, and the node has not said that it is stuck. */
+  public boolean isInLine(long id) {
+    return sent.containsKey(id);
+  }
+
+  /** Hears every reply on the link. */
+  void onReply(long id, Reply reply) {
+    Sent answered = sent.isEmpty() ? null : sent.remove(id);
+    if (answered != null) {
+      sentBytes -= answered.bytes;
+      drainSoon();
+    }
+    if (reply instanceof Reply.Answers answers && answers.creditBytes() > 0) {
+      horizonMs = Math.min(answers.horizonMs(), context.timeoutMs() / 2);
+      onCredit(answers.creditBytes());
+    } else if (reply instanceof Reply.Holds news) {
+      holds = news;
+      takeCreditBack(put -> isStuck(put.group));
+      context.deadlines.sweepSoon();
+    }
+  }
+
+  private void takeCreditBack(Predicate<Sent> chosen) {
+    sent.values().removeIf(chosen);
+    sentBytes = sent.values().stream().mapToLong(put -> put.bytes).sum();
+    drainSoon();
+  }
+
+  /** Nothing more will be answered on it. */
+  void onLinkEnded() {
+    takeCreditBack(any -> true);
+    holds = Reply.Holds.NONE;
+    creditBytes = Limits.FIRST_CREDIT_BYTES;
+    horizonMs = 0;
+  }
+
+  private void onCredit(long bytes) {
     if (bytes > 0) {
       creditBytes = bytes;
+      creditedMs = context.nowMs();
       drainSoon();
     }
   }
@@ -57,18 +145,14 @@ public final class SendWindow {
     }
   }
 
+  /** Whether the node has said that the group commits nothing. Its batches then wait here. */
+  public boolean isStuck(int group) {
+    return !holds.stuckGroups().isEmpty() && holds.stuckGroups().contains(group);
+  }
+
   /** Whether batches queue because the node sheds, or because the link takes them too slowly. */
   public boolean congested() {
-    return link.slow() || comparisonAge.shedding(loop.nowMs());
-  }
-
-  public void take(int bytes) {
-    sentBytes += bytes;
-  }
-
-  public void giveBack(int bytes) {
-    sentBytes -= bytes;
-    drainSoon();
+    return link.slow() || holds.sheds();
   }
 
   private void drainSoon() {
@@ -79,28 +163,88 @@ public final class SendWindow {
 
   private void drain() {
     awaitsLink = false;
-    while (true) {
-      Sender first = null;
-      RetryingCall oldest = null;
-      for (Iterator<Sender> each = senders.iterator(); each.hasNext(); ) {
-        Sender sender = each.next();
-        RetryingCall next = sender.next(this);
-        if (next == null) {
-          each.remove();
-        } else if (oldest == null || next.deadlineMs < oldest.deadlineMs) {
-          first = sender;
-          oldest = next;
-        }
-      }
-      if (first == null || oldest == null || sentBytes >= creditBytes) {
+    if (context.nowMs() - creditedMs >= Limits.CREDIT_LASTS_MS) {
+      creditBytes = Math.min(creditBytes, Limits.FIRST_CREDIT_BYTES);
+      horizonMs = 0;
+    }
+    boolean sentAny = false;
+    for (Next next = next(); next != null; next = next()) {
+      if (!mayGo(next.batch)) {
+        tellHeld(next.batch, sentAny);
         return;
       }
-      if (link.full()) {
-        awaitsLink = true;
-        drain.fireBy(loop.nowMs() + LINK_POLL_MS);
-        return;
+      next.sender.send(next.batch);
+      sentAny = true;
+    }
+  }
+
+  private @Nullable Next next() {
+    Next oldest = null;
+    for (Iterator<Sender> each = senders.iterator(); each.hasNext(); ) {
+      Sender sender = each.next();
+      RetryingCall batch = sender.next(this);
+      if (batch == null) {
+        each.remove();
+      } else if (oldest == null || batch.deadlineMs < oldest.batch.deadlineMs) {
+        oldest = new Next(sender, batch);
       }
-      first.send(oldest);
+    }
+    return oldest;
+  }
+
+  private boolean mayGo(RetryingCall batch) {
+    // Its sender's sweeps try again.
+    if ((holds.sheds() && !held.isCleared(batch))
+        || (horizonMs > 0 && context.deadlineMs() - batch.deadlineMs < horizonMs)) {
+      return false;
+    } else if (sentBytes + batch.bytes() / 2 > creditBytes) {
+      askIfUnheard(batch);
+      return false;
+    }
+    awaitsLink = link.full();
+    if (awaitsLink) {
+      drain.fireBy(context.nowMs() + LINK_POLL_MS);
+    }
+    return !awaitsLink;
+  }
+
+  /**
+   * With no answer awaited, none would bring the credit for it. The question travels behind the puts
+   * that were given up, so the node's reply allows for them.
+   */
+  private void askIfUnheard(RetryingCall oldest) {
+    if (!asking && connection.mayTry() && sent.values().stream().allMatch(put -> put.givenUp)) {
+      asking = true;
+      List<Sent> ahead = List.copyOf(sent.values());
+      int waitedMs = context.ageOf(oldest.deadlineMs).waitedMs();
+      connection.send(
+          new Request.AskCredit(oldest.bytes(), waitedMs, connection.queuedPutBytes),
+          new NodeConnection.Handler() {
+            @Override
+            public void onReply(Reply reply) {
+              asking = false;
+              takeCreditBack(ahead::contains);
+              if (reply instanceof Reply.Count credit) {
+                onCredit(credit.count());
+              } else {
+                // The batch itself then gets the reason.
+                onCredit(oldest.bytes());
+              }
+            }
+
+            @Override
+            public void onLost(Link.Ending ending, String reason) {
+              asking = false;
+            }
+          });
+    }
+  }
+
+  private void tellHeld(RetryingCall oldest, boolean sharesPacket) {
+    if (held.isDue(oldest, sharesPacket)) {
+      List<HeldBatches.Keys> batches = new ArrayList<>();
+      senders.forEach(sender -> sender.listHeld(this, held.oldUntilMs(), batches));
+      held.tell(batches, sentBytes, this::drainSoon);
     }
   }
 }

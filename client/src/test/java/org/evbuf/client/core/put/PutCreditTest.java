@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
@@ -23,8 +24,8 @@ class PutCreditTest extends PutFixture {
     return result;
   }
 
-  private static Reply full() {
-    return new Reply.Answers(new byte[] {Answer.FULL.code()}, 100, "");
+  private static Reply shed() {
+    return new Reply.Shed(List.of(new Reply.Answers(new byte[] {Answer.FULL.code()}, 100, "")));
   }
 
   @Test
@@ -35,8 +36,8 @@ class PutCreditTest extends PutFixture {
     assertThat(IntStream.range(0, 10).mapToObj(i -> putLarge(event + i)).toList())
         .noneMatch(CompletableFuture::isDone);
     assertThat(owner.received(Request.Put.class))
-        .as("the first, and four to use up the credit")
-        .hasSize(5);
+        .as("the first, and the three that come nearest to the credit")
+        .hasSize(4);
   }
 
   @Test
@@ -46,10 +47,53 @@ class PutCreditTest extends PutFixture {
     owner.script =
         request ->
             request instanceof Request.Put put && put.group() == GROUP ? FakeNode.SILENCE : null;
+    owner.saySoonThatItIsStuck(GROUP);
     List<CompletableFuture<PutResult>> stuck =
         IntStream.range(0, 10).mapToObj(i -> putLarge(event + i)).toList();
     assertThat(loop.await(putLarge(other)).saved()).isTrue();
     assertThat(stuck).noneMatch(CompletableFuture::isDone);
+    assertThat(owner.received(Request.Put.class)).as("one of each group").hasSize(2);
+  }
+
+  @Test
+  void noTimerGivesCreditBack() {
+    cluster.elect(GROUP + 1, owner);
+    owner.script = request -> request instanceof Request.Locate ? null : FakeNode.SILENCE;
+    for (int i = 0; i < 1_000; i++) {
+      long first = cluster.firstEventOf(GROUP + i % 2);
+      client.put(RUN, first, 0, new byte[Limits.FIRST_CREDIT_BYTES / 4], result -> {});
+      loop.pass(20);
+    }
+
+    assertThat(owner.received(Request.Put.class).stream().mapToInt(PutCreditTest::fragments).sum())
+        .isBetween(1, 5);
+  }
+
+  private static int fragments(Request.Put put) {
+    return put.fragments().rows().count();
+  }
+
+  @Test
+  void aBatchThatIsLargerThanTheCreditWaitsToBeAskedFor() {
+    owner.script = request -> request instanceof Request.AskCredit ? FakeNode.SILENCE : null;
+
+    assertThat(loop.await(putLarge(event))).matches(PutResult::overloaded);
+    assertThat(owner.received(Request.AskCredit.class)).hasSize(1);
+    assertThat(owner.received(Request.Put.class)).isEmpty();
+    assertThat(owner.received(Request.Compare.class)).as("beside the list of held ones").isEmpty();
+  }
+
+  @Test
+  void whileANodeShedsNoBatchGoesBeforeItsVerdict() {
+    loop.await(put());
+    owner.script = request -> request instanceof Request.Held ? shed() : null;
+    owner.announce(new Reply.Holds(List.of(), true));
+
+    assertThat(loop.await(client.put(RUN, event + 1, 0, new byte[1])))
+        .matches(PutResult::overloaded);
+    owner.script = request -> null;
+    assertThat(loop.await(client.put(RUN, event + 2, 0, new byte[1]))).matches(PutResult::saved);
+    assertThat(owner.received(Request.Put.class)).hasSize(2);
   }
 
   @Test
@@ -58,7 +102,7 @@ class PutCreditTest extends PutFixture {
         request ->
             request instanceof Request.Put
                 ? FakeNode.SILENCE
-                : request instanceof Request.Compare ? full() : null;
+                : request instanceof Request.Held ? shed() : null;
     CompletableFuture<PutResult> first = putLarge(event);
 
     CompletableFuture<PutResult> unsent = putLarge(event + 2);

@@ -104,6 +104,7 @@ class PutOutageTest extends PutFixture {
   void anOwnerThatStepsDownWithAnOfferInItsLogIsFoundOut() {
     cluster.nodes.stream().filter(node -> !node.equals(owner)).forEach(FakeNode::kill);
     owner.script = request -> request instanceof Request.Put ? FakeNode.SILENCE : NO_OWNER;
+    owner.saySoonThatItIsStuck(GROUP);
     long startMs = loop.nowMs();
     assertThat(offer().answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(loop.nowMs() - startMs).isLessThan(700);

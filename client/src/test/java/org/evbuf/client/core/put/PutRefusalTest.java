@@ -195,7 +195,7 @@ class PutRefusalTest extends PutFixture {
     owner.script = request -> request instanceof Request.Locate ? null : FakeNode.SILENCE;
     List<CompletableFuture<PutResult>> results = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      results.add(client.put(RUN, event, 0, new byte[Limits.STANDING_CREDIT_BYTES / 2]));
+      results.add(client.put(RUN, event, 0, new byte[Limits.FIRST_CREDIT_BYTES / 2]));
       loop.pass(10);
     }
     assertThat(results.stream().map(result -> loop.await(result).answer()))

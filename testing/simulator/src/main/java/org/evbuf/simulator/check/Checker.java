@@ -34,6 +34,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.protocol.Stages;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
@@ -77,11 +78,13 @@ public final class Checker {
   private final Set<Integer> filteredGroups = new HashSet<>();
 
   private final HeadStartRule headStarts;
+  private final Coverage coverage;
   private Saves saves = new Saves() {};
   private long moment;
   private long lastFullMs = RunHistory.LONG_AGO_MS;
 
-  public Checker(Timeline timeline, Groups groups) {
+  public Checker(Timeline timeline, Groups groups, Coverage coverage) {
+    this.coverage = coverage;
     this.groups = groups;
     this.timeline = timeline;
     refusals = new RefusalRules(timeline);
@@ -342,16 +345,22 @@ public final class Checker {
     }
   }
 
-  /** A filter's claim that names no run. The result is each grant, if any. */
+  /**
+   * A filter's claim that names no run. The result is each grant, if any. It may pass older events if
+   * a node without time to spare has meanwhile passed over its backlog.
+   */
   public Consumer<Grant> claimOfAnyRun() {
     long askedAt = ++moment;
     long askedMs = timeline.nowMs();
+    long passedBefore = coverage.count(CoverageMark.BACKLOG_PASSED);
     return grant -> {
       RunHistory run = run(grant.run());
       if (grant.filterAttempts() == 1 && !run.salvaged) {
         headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings, run.orders);
       }
-      headStarts.onFreeChoice(grant, run.settings, askedAt, askedMs);
+      if (coverage.count(CoverageMark.BACKLOG_PASSED) == passedBefore) {
+        headStarts.onFreeChoice(grant, run.settings, askedAt, askedMs);
+      }
     };
   }
 

@@ -57,7 +57,7 @@ class CheckerTest {
   }
 
   private final Timeline timeline = new Timeline(null);
-  private final Checker checker = new Checker(timeline, new OneGroup());
+  private final Checker checker = new Checker(timeline, new OneGroup(), Coverage.start());
   private final Network network = new Network(timeline, new SeededRandom(1));
   private final Host worker = network.addHost("worker", Role.WORKER);
   private final Host owner = network.addHost("owner", Role.NODE);

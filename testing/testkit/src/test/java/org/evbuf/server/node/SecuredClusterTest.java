@@ -65,7 +65,7 @@ class SecuredClusterTest {
   private static final Map<Role, Set<String>> OWN =
       Map.of(
           Role.READOUT,
-          Set.of("Put", "Compare", "ReportRefusals", "NoteRefusals"),
+          Set.of("Put", "Compare", "AskCredit", "Held", "ReportRefusals", "NoteRefusals"),
           Role.WORKER,
           CLAIMANTS,
           Role.ARCHIVER,

@@ -1,0 +1,95 @@
+package org.evbuf.server.admission;
+
+import org.evbuf.server.support.ByteLimits;
+
+/**
+ * How fast this node saves puts, beside all its other work. It is measured over the time in which
+ * any put is on its way, so it is known before a burst. As in BBR, a sample lowers it only if the
+ * node was the limit, and not the trigger, or a slow readout.
+ */
+final class SaveRate {
+  /** Enough for a node never to idle while its answers bring further puts. */
+  static final int QUEUE_MS = 400;
+
+  /** Several commits, and at the full size about one range. */
+  private static final int SAMPLE_MS = 250;
+
+  private static final double SAMPLE_WEIGHT = 0.25;
+
+  /** Below 1, since a commit takes longer when more is let in. */
+  private static final double COMMIT_WEIGHT = 0.75;
+
+  private static final class Sample {
+    long ms;
+    long bytes;
+    long commitMs;
+    double heldByteMs;
+    int puts;
+    long queuedBytes;
+  }
+
+  private final ByteLimits limits;
+  private Sample sample = new Sample();
+  private long committedMs = Long.MIN_VALUE / 2;
+  private double bytesPerMs;
+  private double commitMs;
+  private double heldMs;
+  private boolean saturated;
+
+  SaveRate(ByteLimits limits) {
+    this.limits = limits;
+    bytesPerMs = (double) limits.putWindow() / QUEUE_MS;
+  }
+
+  /**
+   * The put had waited {@code heldMs} in its client when it was sent, {@code sinceSentMs} ago. Of that
+   * it spent {@code inLogMs} in the log.
+   */
+  void onCommitted(int bytes, int heldMs, long sinceSentMs, long inLogMs, long nowMs) {
+    sample.heldByteMs += (double) bytes * heldMs;
+    sample.ms += Math.min(sinceSentMs, nowMs - committedMs);
+    sample.bytes += bytes;
+    sample.commitMs += inLogMs;
+    sample.puts++;
+    sample.queuedBytes += sinceSentMs > QUEUE_MS / 2 ? bytes : 0;
+    committedMs = nowMs;
+  }
+
+  void tick() {
+    if (sample.ms >= SAMPLE_MS) {
+      double sampled = (double) sample.bytes / sample.ms;
+      saturated = sample.queuedBytes > sample.bytes / 2;
+      if (saturated || sampled > bytesPerMs) {
+        bytesPerMs += SAMPLE_WEIGHT * (sampled - bytesPerMs);
+      }
+      commitMs += SAMPLE_WEIGHT * ((double) sample.commitMs / sample.puts - commitMs);
+      heldMs = sample.heldByteMs / Math.max(1, sample.bytes);
+      sample = new Sample();
+    }
+  }
+
+  /** Whether most bytes of the last sample queued, in the network, the sockets or the node. */
+  boolean saturated() {
+    return saturated;
+  }
+
+  /** How long the last sample's bytes had waited in their clients, in the mean. */
+  double heldMs() {
+    return heldMs;
+  }
+
+  double bytesPerMs() {
+    return bytesPerMs;
+  }
+
+  /** How long a put usually stays in the log. */
+  double commitMs() {
+    return commitMs;
+  }
+
+  /** The put bytes that all readouts together may have unanswered here. */
+  double windowBytes() {
+    double bytes = bytesPerMs * (QUEUE_MS + COMMIT_WEIGHT * commitMs);
+    return Math.max(limits.leastIntake(), Math.min(bytes, limits.mostIntake()));
+  }
+}

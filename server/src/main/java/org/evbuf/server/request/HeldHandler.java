@@ -1,0 +1,87 @@
+package org.evbuf.server.request;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.admission.Admission;
+import org.evbuf.server.session.ClientSession;
+
+/**
+ * Answers a client's list of the batches that it holds. A node that gets such lists is short of
+ * time, and a packet costs it as much as a small put. So the reply travels with the link's next one.
+ */
+final class HeldHandler {
+  /** A reply waits no longer for that, nor for a group that has just become stuck. */
+  private static final int MAX_WAIT_MS = 300;
+
+  private static final Reply.Answers NO_ANSWER = new Reply.Answers(new byte[0], 0, "");
+
+  /** One reply, gathered from the batches' groups. */
+  private static final class Gathered {
+    final ClientSession session;
+    final Consumer<Reply> caller;
+    final Reply.Answers[] answers;
+    final long dueMs;
+    int awaited;
+    boolean sent;
+
+    Gathered(ClientSession session, Consumer<Reply> caller, int batches, long dueMs) {
+      this.session = session;
+      this.caller = caller;
+      this.dueMs = dueMs;
+      answers = new Reply.Answers[batches];
+      Arrays.fill(answers, NO_ANSWER);
+      awaited = batches;
+    }
+
+    void onReply(int batch, Reply reply) {
+      answers[batch] = reply instanceof Reply.Answers given ? given : NO_ANSWER;
+      if (--awaited == 0) {
+        session.runWithNextReply(this::send);
+      }
+    }
+
+    void send() {
+      if (!sent) {
+        sent = true;
+        caller.accept(new Reply.Shed(Arrays.asList(answers)));
+      }
+    }
+  }
+
+  private final Admission admission;
+  private final LongSupplier clockMs;
+  private final Deque<Gathered> unsent = new ArrayDeque<>();
+
+  HeldHandler(Admission admission, LongSupplier clockMs) {
+    this.admission = admission;
+    this.clockMs = clockMs;
+  }
+
+  /** {@code toOwner} has a batch answered by its group, if this node serves that. */
+  void answer(
+      ClientSession session,
+      Request.Held held,
+      BiConsumer<Request.HeldBatch, Consumer<Reply>> toOwner,
+      Consumer<Reply> caller) {
+    admission.shedAmong(session, held);
+    Gathered gathered =
+        new Gathered(session, caller, held.batches().size(), clockMs.getAsLong() + MAX_WAIT_MS);
+    unsent.add(gathered);
+    for (int index = 0; index < held.batches().size(); index++) {
+      int batch = index;
+      toOwner.accept(held.batches().get(batch), reply -> gathered.onReply(batch, reply));
+    }
+  }
+
+  void tick() {
+    while (!unsent.isEmpty() && unsent.element().dueMs <= clockMs.getAsLong()) {
+      unsent.remove().send();
+    }
+  }
+}
