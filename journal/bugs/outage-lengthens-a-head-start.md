@@ -1,10 +1,6 @@
 # After an outage, a run with a head start passes events that have waited longer than that
 
-Status: open
-
-Harm: stall
-
-Meanwhile: Allow for the outage's length on top of the head start. Nothing is lost, and no event starves.
+Status: fixed
 
 **Found by** the tester of the last check, a model.
 
@@ -12,6 +8,8 @@ Meanwhile: Allow for the outage's length on top of the head start. Nothing is lo
 
 **Cause.** Waits are counted in [log time](../log-time.md), which stands still without an owner.
 
-**What was weighed.** Nothing was built. The order would need the length of each outage, and across a reboot [only the date gives that](only-the-date-spans-a-reboot.md).
+**Fix.** Each new owner [logs the gap](../log-time.md#outages-in-an-events-turn) since its group's last entry, and an event's turn counts the gaps that it has waited through. Leases and timeouts keep log time.
 
-**Test.** `HeadStartScenarioTest.anOutageCountsAsTheOthersWait` is expected to fail.
+**What is left.** After a restart only the date gives the gap, so a wrong clock shifts it by its error. A group remembers 16 gaps, and drops the shortest of more.
+
+**Tests.** `HeadStartScenarioTest.anOutageCountsAsTheOthersWait`, and the two after it.

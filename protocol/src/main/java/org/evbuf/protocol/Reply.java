@@ -55,7 +55,8 @@ public sealed interface Reply {
   /**
    * Sent as {@link Response#UNASKED} whenever it changes: what must wait in the clients.
    *
-   * @param stuckGroups those that commit nothing. Their puts take no credit, and no more may be sent
+   * @param stuckGroups those that commit nothing. Their puts take no credit, and no more may be
+   *     sent
    * @param sheds if so, a batch may be sent only once a {@link Request.Held} has named it
    */
   @Tag(22)
@@ -114,14 +115,19 @@ public sealed interface Reply {
    *
    * @param fillPermille the fill level of the group's fullest live replica
    * @param message why the first {@code INVALID} one is invalid
-   * @param creditBytes how many put bytes the link may have unanswered at this node from now on,
-   *     to the nearest batch; 0 for no change
+   * @param creditBytes how many put bytes the link may have unanswered at this node from now on, to
+   *     the nearest batch; 0 for no change
    * @param horizonMs no batch may be sent to this node until it is so old. It counts with a credit
    * @param stages those of a put that was slow
    */
   @Tag(7)
   record Answers(
-      byte[] codes, int fillPermille, String message, int creditBytes, int horizonMs, Optional<PutStages> stages)
+      byte[] codes,
+      int fillPermille,
+      String message,
+      int creditBytes,
+      int horizonMs,
+      Optional<PutStages> stages)
       implements Reply {
     /** Not stored, as there is no room for it just yet: a {@link Busy} for one fragment. */
     public static final byte AGAIN = -1;

@@ -227,7 +227,14 @@ public sealed interface Request {
    * @param backlogBytes of all the puts that the client holds for this node, sent or not
    */
   @Tag(8)
-  record Put(int group, long run, Fragments fragments, long label, Age age, List<Sender> senders, long backlogBytes)
+  record Put(
+      int group,
+      long run,
+      Fragments fragments,
+      long label,
+      Age age,
+      List<Sender> senders,
+      long backlogBytes)
       implements ToOwner {
     public static final long NO_LABEL = 0;
 
@@ -246,7 +253,8 @@ public sealed interface Request {
 
     /** With the same values in another buffer. */
     public Put withValues(ByteBuf values) {
-      return new Put(group, run, new Fragments(fragments.table(), values), label, age, senders, backlogBytes);
+      return new Put(
+          group, run, new Fragments(fragments.table(), values), label, age, senders, backlogBytes);
     }
   }
 
@@ -269,10 +277,12 @@ public sealed interface Request {
    * Reply.Shed}. A busy node sheds the events among them that it would not save in time.
    *
    * @param sentBytes of the puts that go before them, and are unanswered
-   * @param idleMs how long ago the client took its newest put, for any node. That shows whether it obeys the busy signal
+   * @param idleMs how long ago the client took its newest put, for any node. That shows whether it
+   *     obeys the busy signal
    */
   @Tag(23)
-  record Held(List<HeldBatch> batches, long sentBytes, long backlogBytes, long idleMs) implements Request {
+  record Held(List<HeldBatch> batches, long sentBytes, long backlogBytes, long idleMs)
+      implements Request {
     public static final int MAX_FRAGMENTS = 1 << 16;
 
     private static final long MAX_BYTES = 1L << 40;
@@ -525,16 +535,15 @@ public sealed interface Request {
   /**
    * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
    * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
-   * fragment that the group lacks, or {@code FULL} if its event is shed. A group
-   * that doesn't know whose a range is says {@code UNRULED}, and seeks a ruling.
+   * fragment that the group lacks, or {@code FULL} if its event is shed. A group that doesn't know
+   * whose a range is says {@code UNRULED}, and seeks a ruling.
    *
    * @param table the rows of {@link Fragments}
    * @param label that of a {@link Put} of this one fragment's very bytes. If the node has not seen
    *     it lately, a repeat of any bytes gets {@code ALIKE}.
    */
   @Tag(20)
-  record Compare(
-      int group, long run, byte[] table, long label, Age age, List<Sender> senders)
+  record Compare(int group, long run, byte[] table, long label, Age age, List<Sender> senders)
       implements ToOwner {
     public Compare(int group, long run, byte[] table, Age age, List<Sender> senders) {
       this(group, run, table, Put.NO_LABEL, age, senders);

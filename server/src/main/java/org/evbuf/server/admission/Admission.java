@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what a node works on when it can't do everything. Calls that need no room never come
  * here, or pass at once. Puts enter the log within a window, and otherwise wait in their group's
- * {@link PutQueue}; the {@link Intake} keeps a backlog in the clients; claims and reads wait
- * in the {@link WorkerQueue}. If an overload lasts, the {@link Shedder} gives up whole events.
+ * {@link PutQueue}; the {@link Intake} keeps a backlog in the clients; claims and reads wait in the
+ * {@link WorkerQueue}. If an overload lasts, the {@link Shedder} gives up whole events.
  */
 public final class Admission {
 
@@ -199,7 +199,8 @@ public final class Admission {
   /** Sheds what the node would not save in time, if it is overloaded. */
   public void shedAmong(ClientSession session, Request.Held held) {
     intake.onBacklog(session, held.backlogBytes());
-    boolean overloaded = rate.saturated() && overload.isIgnored(clockMs.getAsLong() - held.idleMs());
+    boolean overloaded =
+        rate.saturated() && overload.isIgnored(clockMs.getAsLong() - held.idleMs());
     double aheadBytes = (double) held.sentBytes();
     for (Request.HeldBatch batch : held.batches()) {
       PutQueue queue = movingQueueOf(batch.group());
@@ -408,7 +409,12 @@ public final class Admission {
       if (reply instanceof Reply.Answers) {
         long nowMs = clockMs.getAsLong();
         putDelay.onPut(put.heldUpMs(nowMs), put.queuedInClientMs());
-        rate.onCommitted(put.creditBytes, put.queuedInClientMs(), put.heldUpMs(nowMs), nowMs - put.admittedMs, nowMs);
+        rate.onCommitted(
+            put.creditBytes,
+            put.queuedInClientMs(),
+            put.heldUpMs(nowMs),
+            nowMs - put.admittedMs,
+            nowMs);
         overload.onCommitted(nowMs - put.admittedMs);
       }
     }

@@ -24,7 +24,9 @@ import org.evbuf.server.support.Invariant;
  * journal/intake.md.
  */
 final class Intake {
-  /** Of the usual wait in a client. Below 1, since the batches that it holds back count toward that. */
+  /**
+   * Of the usual wait in a client. Below 1, since the batches that it holds back count toward that.
+   */
   private static final double HORIZON = 0.8;
 
   /** Bytes that count half after each {@link Limits#CREDIT_LASTS_MS}. */
@@ -113,13 +115,14 @@ final class Intake {
 
   /** How many put bytes the link may have unanswered from now on. */
   int creditOf(ClientSession session) {
-    session.creditBytes = Math.max(1, (int) (shareOf(session, Account::weight) * rate.windowBytes()));
+    session.creditBytes =
+        Math.max(1, (int) (shareOf(session, Account::weight) * rate.windowBytes()));
     return session.creditBytes;
   }
 
   /**
-   * The age below which no batch may be sent to a busy node. A light readout needs hardly any credit,
-   * and would otherwise begin events seconds before the others, so that none could be shed.
+   * The age below which no batch may be sent to a busy node. A light readout needs hardly any
+   * credit, and would otherwise begin events seconds before the others, so that none could be shed.
    */
   int horizonMs() {
     return rate.saturated() ? (int) (HORIZON * rate.heldMs()) : 0;

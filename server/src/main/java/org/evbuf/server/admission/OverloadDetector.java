@@ -4,8 +4,9 @@ import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.support.Ticks;
 
 /**
- * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause. Waits are measured in parts of a put's time to its deadline, which is 5
- * s by default. See journal/lasting-overload.md.
+ * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause. Waits
+ * are measured in parts of a put's time to its deadline, which is 5 s by default. See
+ * journal/lasting-overload.md.
  */
 public final class OverloadDetector {
   /**
@@ -20,9 +21,7 @@ public final class OverloadDetector {
   /** The signal reaches every trigger within this, and one that obeys it has stopped. */
   private static final int OBEYED_WITHIN_MS = 500;
 
-  /**
-   * Far below the wait that shedding leaves, so that the signal stays up while that goes on.
-   */
+  /** Far below the wait that shedding leaves, so that the signal stays up while that goes on. */
   private static final double CALM_AT = 0.05;
 
   /**

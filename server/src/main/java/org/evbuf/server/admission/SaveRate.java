@@ -42,8 +42,8 @@ final class SaveRate {
   }
 
   /**
-   * The put had waited {@code heldMs} in its client when it was sent, {@code sinceSentMs} ago. Of that
-   * it spent {@code inLogMs} in the log.
+   * The put had waited {@code heldMs} in its client when it was sent, {@code sinceSentMs} ago. Of
+   * that it spent {@code inLogMs} in the log.
    */
   void onCommitted(int bytes, int heldMs, long sinceSentMs, long inLogMs, long nowMs) {
     sample.heldByteMs += (double) bytes * heldMs;

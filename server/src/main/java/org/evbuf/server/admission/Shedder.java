@@ -19,7 +19,9 @@ final class Shedder {
    */
   private static final double EARLIEST = 0.6;
 
-  /** It falls more slowly than the clock, so that a brief overload loses little more than it must. */
+  /**
+   * It falls more slowly than the clock, so that a brief overload loses little more than it must.
+   */
   private static final double FALL_PER_MS = 0.5;
 
   /** At the full size a node gets a range every 0.6 s, and may shed only one of several. */
@@ -48,8 +50,7 @@ final class Shedder {
     long run = batch.run();
     double timeoutMs = (double) batch.age().waitedMs() + batch.age().leftMs();
     boolean hopeless = savedAtMs > LATEST * timeoutMs;
-    boolean late =
-        savedAtMs > Math.max(EARLIEST * timeoutMs, LATEST * timeoutMs - fallMs(nowMs));
+    boolean late = savedAtMs > Math.max(EARLIEST * timeoutMs, LATEST * timeoutMs - fallMs(nowMs));
     FragmentTable rows = batch.rows();
     int shed = 0;
     for (int row = 0; row < rows.count(); row++) {

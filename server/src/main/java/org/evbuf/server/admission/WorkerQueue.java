@@ -176,7 +176,8 @@ public final class WorkerQueue {
     } else if (full) {
       return deliveryBytes < limits.workerWindow();
     }
-    boolean fits = deliveryBytes < (1 - (double) load.waitMs() / CLOSED_AT_MS) * limits.workerWindow();
+    boolean fits =
+        deliveryBytes < (1 - (double) load.waitMs() / CLOSED_AT_MS) * limits.workerWindow();
     // Squared, as a node that is nearly saturated can serve a whole farm with a few claims at a
     // time.
     double room = load.room();

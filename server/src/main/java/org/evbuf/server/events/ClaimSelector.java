@@ -89,12 +89,12 @@ public final class ClaimSelector {
    * Long.MAX_VALUE}.
    */
   public long oldestSinceMs(Queue queue, Optional<Runs> runs, boolean suspects) {
-    return turnMs(first(queue, runs, suspects));
+    return turnMs(queue, first(queue, runs, suspects));
   }
 
   /** The same among the ready events that are still in memory. */
   public long freshSinceMs(Optional<Runs> runs, boolean suspects) {
-    return turnMs(firstFresh(runs, suspects));
+    return turnMs(Queue.READY, firstFresh(runs, suspects));
   }
 
   public boolean oldestIsFresh(Queue queue, Optional<Runs> runs, boolean suspects) {
@@ -107,8 +107,10 @@ public final class ClaimSelector {
         index.waitingIn(Queue.READY).firstFresh(runs, suspects, index.payloads::isFresh));
   }
 
-  private long turnMs(@Nullable Event event) {
-    return event == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(EventQueue.turnMs(event));
+  private long turnMs(Queue queue, @Nullable Event event) {
+    return event == null
+        ? Long.MAX_VALUE
+        : index.clockMs.toLocalMs(index.waitingIn(queue).turnMs(event));
   }
 
   public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
@@ -141,7 +143,9 @@ public final class ClaimSelector {
     List<Event> events = new ArrayList<>();
     long bytes = 0;
     int rows = 0;
-    for (Event event = first.get(); event != null && events.size() < request.max(); event = first.get()) {
+    for (Event event = first.get();
+        event != null && events.size() < request.max();
+        event = first.get()) {
       bytes += bytesOf(event, request.with()) + event.result.length;
       rows += rowsOf(event, request.with());
       if (!events.isEmpty()
@@ -289,7 +293,7 @@ public final class ClaimSelector {
         Decision.of(event.streams(), event.result),
         event.failures.workers(),
         event.isWithFilter() && mayHaveKilled(event),
-        Math.max(0, index.clockMs.getAsLong() - event.sinceMs),
+        Math.max(0, index.clockMs.getAsLong() - index.counters.outages.backdated(event.sinceMs)),
         inline,
         rows,
         event.run.partialKeeps().forArchiver(event),

@@ -39,8 +39,8 @@ final class EventIndex {
   ClusterMap map = ClusterMap.NONE;
 
   final ResultRoom resultRoom = new ResultRoom(this);
-  final EventQueue ready = new EventQueue(Queue.READY, resultRoom);
-  final EventQueue kept = new EventQueue(Queue.KEPT, resultRoom);
+  final EventQueue ready = new EventQueue(Queue.READY, resultRoom, counters);
+  final EventQueue kept = new EventQueue(Queue.KEPT, resultRoom, counters);
   final EventList leased = new EventList();
 
   /** By {@link RecentCounts.Count}, until an owner's {@link RunSurvey} takes them. */

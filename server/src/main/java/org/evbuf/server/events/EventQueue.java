@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class EventQueue {
   private final Queue queue;
   private final ResultRoom resultRoom;
+  private final Counters counters;
 
   /** Every run that has events waiting. Runs whose lists have emptied leave it now and then. */
   private final List<Run> runs = new ArrayList<>();
 
-  EventQueue(Queue queue, ResultRoom resultRoom) {
+  EventQueue(Queue queue, ResultRoom resultRoom, Counters counters) {
+    this.counters = counters;
     this.queue = queue;
     this.resultRoom = resultRoom;
   }
@@ -67,7 +69,7 @@ final class EventQueue {
     return oldest;
   }
 
-  private static @Nullable Event earlier(@Nullable Event oldest, @Nullable Event event) {
+  private @Nullable Event earlier(@Nullable Event oldest, @Nullable Event event) {
     return event != null && (oldest == null || goesBefore(event, oldest)) ? event : oldest;
   }
 
@@ -83,12 +85,12 @@ final class EventQueue {
     return oldest;
   }
 
-  /** When it joined its queue in log time, less its run's head start. */
-  static long turnMs(Event event) {
-    return event.sinceMs - event.run.config().settings().headStartMs();
+  /** When it joined its queue in log time, less the outages since and its run's head start. */
+  long turnMs(Event event) {
+    return counters.outages.backdated(event.sinceMs) - event.run.config().settings().headStartMs();
   }
 
-  private static boolean goesBefore(Event event, Event other) {
+  private boolean goesBefore(Event event, Event other) {
     long leadMs = turnMs(other) - turnMs(event);
     return leadMs == 0 ? event.order < other.order : leadMs > 0;
   }

@@ -13,7 +13,8 @@ import org.evbuf.server.session.ClientSession;
 
 /**
  * Answers a client's list of the batches that it holds. A node that gets such lists is short of
- * time, and a packet costs it as much as a small put. So the reply travels with the link's next one.
+ * time, and a packet costs it as much as a small put. So the reply travels with the link's next
+ * one.
  */
 final class HeldHandler {
   /** A reply waits no longer for that, nor for a group that has just become stuck. */

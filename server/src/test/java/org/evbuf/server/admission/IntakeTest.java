@@ -31,7 +31,12 @@ class IntakeTest {
   private void saves(int bytesPerS, int commitMs, boolean queues) {
     for (int tick = 0; tick < 10 * Ticks.PER_SECOND; tick++) {
       nowMs += Ticks.TICK_MS;
-      rate.onCommitted(bytesPerS / Ticks.PER_SECOND, 0, commitMs + (queues ? SaveRate.QUEUE_MS : 0), commitMs, nowMs);
+      rate.onCommitted(
+          bytesPerS / Ticks.PER_SECOND,
+          0,
+          commitMs + (queues ? SaveRate.QUEUE_MS : 0),
+          commitMs,
+          nowMs);
       rate.tick();
     }
   }

@@ -21,7 +21,8 @@ class ClaimOrderTest {
   private static final int BACKLOG = 100;
   private static final int LENGTH = 8_000;
 
-  private final LoneNode node = LoneNode.formed(64 << 10, RunSettings.of(1).withRangeWidth(1 << 20));
+  private final LoneNode node =
+      LoneNode.formed(64 << 10, RunSettings.of(1).withRangeWidth(1 << 20));
   private long nextEvent;
 
   @BeforeEach
@@ -51,7 +52,8 @@ class ClaimOrderTest {
 
   @Test
   void withTimeToSpareItServesTheOldestFirst() {
-    assertThat(IntStream.range(0, 5).mapToLong(each -> claim())).containsExactly(0L, 1L, 2L, 3L, 4L);
+    assertThat(IntStream.range(0, 5).mapToLong(each -> claim()))
+        .containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
   @Test

@@ -438,6 +438,7 @@ final class Faults {
 
   /** A running node's clock is monotonic, so only a restart can set it back. */
   private void upsetClock(SimNode node) {
+    simulation.checker().onWrongClock();
     node.host().program().driftClock(random.between(90, Checker.FASTEST_CLOCK_PERCENT));
     node.setClockErrorMs(random.oneOf(-1, 1) * (long) random.spread(100, HOUR_MS));
     if (random.chance(0.5)) {

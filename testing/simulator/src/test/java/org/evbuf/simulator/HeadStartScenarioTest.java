@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
@@ -12,7 +13,8 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A run that goes ahead of others. */
 public class HeadStartScenarioTest {
@@ -65,9 +67,6 @@ public class HeadStartScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/outage-lengthens-a-head-start.md",
-      withExceptions = AssertionError.class)
   public void anOutageCountsAsTheOthersWait() {
     start(3, 5_000);
     scenario.save(0);
@@ -76,6 +75,49 @@ public class HeadStartScenarioTest {
     scenario.cluster.nodes().forEach(SimNode::start);
     saveExpress(expressEventsBesideEvent0().findFirst().orElseThrow());
     assertThat(filterOne()).as("the run that goes first").isEqualTo(RUN);
+  }
+
+  /** The second start finds the first outage in a checkpoint or in the log. */
+  @ParameterizedTest
+  @CsvSource({"50000, false", "90000, true"})
+  void outagesAddUpAndCountForNoMoreThanTheyLasted(int headStartMs, boolean passes) {
+    start(3, headStartMs);
+    scenario.save(0);
+    for (int outage = 0; outage < 2; outage++) {
+      scenario.cluster.nodes().forEach(SimNode::cutPower);
+      scenario.pass(20_000);
+      scenario.cluster.nodes().forEach(SimNode::start);
+      scenario.pass(15_000);
+    }
+    saveExpress(expressEventsBesideEvent0().findFirst().orElseThrow());
+    assertThat(filterOne()).isEqualTo(passes ? EXPRESS : RUN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15000, false", "60000, true"})
+  void aNodeThatKeptRunningGoesByItsOwnClock(int headStartMs, boolean passes) {
+    start(3, headStartMs);
+    SimNode ahead = scenario.cluster.nodes().get(0);
+    List<SimNode> others = scenario.cluster.nodes().subList(1, 3);
+    ahead.kill();
+    ahead.setClockErrorMs(90_000);
+    ahead.start();
+    scenario.pass(120_000);
+    scenario.save(0);
+    scenario.pass(1_000);
+    others.forEach(node -> node.host().program().pause());
+    scenario.pass(20_000);
+    others.forEach(node -> node.host().program().resume());
+    scenario.pass(3_000);
+    for (int change = 0; change < 2; change++) {
+      SimNode owner = scenario.cluster.ownerOf(scenario.groupOf(0)).orElseThrow();
+      owner.host().program().pause();
+      scenario.pass(3_000);
+      owner.host().program().resume();
+      scenario.pass(2_000);
+    }
+    saveExpress(expressEventsBesideEvent0().findFirst().orElseThrow());
+    assertThat(filterOne()).isEqualTo(passes ? EXPRESS : RUN);
   }
 
   /** In another group, a worker may get to the other event sooner. */

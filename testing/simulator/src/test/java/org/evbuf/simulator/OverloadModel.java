@@ -50,7 +50,8 @@ final class OverloadModel {
    * @param slowestSyncMs syncs take up to this long
    * @param obedient whether the trigger pauses while the busy signal is up
    */
-  record Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient, int diskMb) {
+  record Case(
+      int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient, int diskMb) {
     /** On nodes that hold about seven seconds of their capacity. */
     Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient) {
       this(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 100);

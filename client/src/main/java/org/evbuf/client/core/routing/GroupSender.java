@@ -194,8 +194,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
   private boolean isHeldUp(long nowMs) {
     return outage.outlastsElection()
-        || waitedMs(nowMs)
-            >= Math.min(RttEstimator.STUCK_MS, context.timeoutMs() / 2);
+        || waitedMs(nowMs) >= Math.min(RttEstimator.STUCK_MS, context.timeoutMs() / 2);
   }
 
   /** Forgets a batch that has no puts left. */

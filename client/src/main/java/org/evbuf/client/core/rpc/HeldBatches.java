@@ -72,7 +72,8 @@ public final class HeldBatches {
     List<Request.HeldBatch> requests = told.stream().map(Keys::request).toList();
     long untilMs = oldUntilMs();
     connection.send(
-        new Request.Held(requests, sentBytes, connection.queuedPutBytes, toldMs - context.newestBatchMs),
+        new Request.Held(
+            requests, sentBytes, connection.queuedPutBytes, toldMs - context.newestBatchMs),
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {

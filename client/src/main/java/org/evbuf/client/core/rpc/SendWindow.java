@@ -209,8 +209,8 @@ public final class SendWindow {
   }
 
   /**
-   * With no answer awaited, none would bring the credit for it. The question travels behind the puts
-   * that were given up, so the node's reply allows for them.
+   * With no answer awaited, none would bring the credit for it. The question travels behind the
+   * puts that were given up, so the node's reply allows for them.
    */
   private void askIfUnheard(RetryingCall oldest) {
     if (!asking && connection.mayTry() && sent.values().stream().allMatch(put -> put.givenUp)) {

@@ -55,6 +55,9 @@ public final class Checker {
 
     /** How many deleted events each group is sure to have the memory for. */
     long deletedEventsKept();
+
+    /** The highest that a running replica of the token's group has. */
+    long termOfIssuer(long token);
   }
 
   /** Is told what clients have learnt of payloads. */
@@ -88,7 +91,7 @@ public final class Checker {
     this.groups = groups;
     this.timeline = timeline;
     refusals = new RefusalRules(timeline);
-    headStarts = new HeadStartRule(timeline, clock);
+    headStarts = new HeadStartRule(timeline, clock, groups);
   }
 
   public RefusalRules refusals() {
@@ -103,6 +106,11 @@ public final class Checker {
 
   public void onClockJump() {
     clock.onJump(timeline.nowMs());
+  }
+
+  /** From now on the nodes' clocks may differ in their dates and speeds. */
+  public void onWrongClock() {
+    headStarts.onWrongClock();
   }
 
   public void onFull() {
@@ -346,8 +354,8 @@ public final class Checker {
   }
 
   /**
-   * A filter's claim that names no run. The result is each grant, if any. It may pass older events if
-   * a node without time to spare has meanwhile passed over its backlog.
+   * A filter's claim that names no run. The result is each grant, if any. It may pass older events
+   * if a node without time to spare has meanwhile passed over its backlog.
    */
   public Consumer<Grant> claimOfAnyRun() {
     long askedAt = ++moment;

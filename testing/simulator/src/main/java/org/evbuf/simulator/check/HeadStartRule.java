@@ -17,17 +17,29 @@ final class HeadStartRule {
   /** {@code turnMs} is its wait, plus its run's head start. */
   private record Given(long token, long askedAt, long askedMs, long turnMs) {}
 
+  /** A group's term, and the grant at which it was first seen. */
+  private record Term(long term, long seenMs) {}
+
   private final Timeline timeline;
   private final SimulatedClock clock;
   private final Map<Integer, List<Given>> givenByGroup = new HashMap<>();
+  private final Checker.Groups groups;
+  private final Map<Integer, Term> terms = new HashMap<>();
+  private boolean clocksDiffer;
 
-  HeadStartRule(Timeline timeline, SimulatedClock clock) {
+  HeadStartRule(Timeline timeline, SimulatedClock clock, Checker.Groups groups) {
+    this.groups = groups;
     this.timeline = timeline;
     this.clock = clock;
   }
 
+  void onWrongClock() {
+    clocksDiffer = true;
+  }
+
   /** For a claim that would have taken an event of any run. */
   void onFreeChoice(Grant grant, RunSettings settings, long askedAt, long askedMs) {
+    var unused = termSeenMs(grant);
     givenBeside(grant)
         .add(new Given(grant.token(), askedAt, askedMs, grant.ageMs() + settings.headStartMs()));
   }
@@ -40,9 +52,12 @@ final class HeadStartRule {
     if (settings.stages().claimAfterMs() > 0) {
       return;
     }
+    // A new owner's wrong clock may add any time to the waits, but can't shorten a head start.
+    long misjudgedMs = clocksDiffer ? termSeenMs(grant) : -1;
     for (Given other : givenBeside(grant)) {
       event.require(
           other.token > grant.token()
+              || (misjudgedMs >= other.askedMs && other.turnMs >= settings.headStartMs())
               || mayHaveHadItsTurn(other, grant, settings)
               || !orders.firstStageOpenSince(other.askedAt)
               || !event.keys.stream().allMatch(key -> key.storedBefore(other.askedAt)),
@@ -56,6 +71,13 @@ final class HeadStartRule {
     long longestWaitMs = other.turnMs - settings.headStartMs();
     return longestWaitMs >= 0
         && clock.mayHavePassed(other.askedMs, timeline.nowMs(), grant.ageMs() - longestWaitMs);
+  }
+
+  /** No earlier than the group's last change of owner. */
+  private long termSeenMs(Grant grant) {
+    int group = Tokens.groupOf(grant.token(), 0);
+    Term now = new Term(groups.termOfIssuer(grant.token()), timeline.nowMs());
+    return terms.merge(group, now, (last, any) -> last.term == now.term ? last : now).seenMs;
   }
 
   private List<Given> givenBeside(Grant grant) {

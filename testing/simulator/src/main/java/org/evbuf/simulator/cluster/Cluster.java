@@ -14,6 +14,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.Tokens;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.replica.Replica;
@@ -118,6 +119,16 @@ public final class Cluster implements Checker.Groups {
   public int[] groupsOf(long run) {
     ClusterMap map = map();
     return map.groupListOf(map.run(run).orElseThrow());
+  }
+
+  @Override
+  public long termOfIssuer(long token) {
+    int group = Tokens.groupOf(token, map().clusterId());
+    return upNodes().stream()
+        .flatMap(node -> node.replicas().stream())
+        .filter(replica -> replica.group == group)
+        .mapToLong(Replica::term)
+        .reduce(0, Math::max);
   }
 
   @Override

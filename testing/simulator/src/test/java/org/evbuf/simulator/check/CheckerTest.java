@@ -54,6 +54,11 @@ class CheckerTest {
     public long deletedEventsKept() {
       return 100;
     }
+
+    @Override
+    public long termOfIssuer(long token) {
+      return 1;
+    }
   }
 
   private final Timeline timeline = new Timeline(null);
