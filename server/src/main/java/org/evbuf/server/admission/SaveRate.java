@@ -9,7 +9,7 @@ import org.evbuf.server.support.ByteLimits;
  */
 final class SaveRate {
   /** Enough for a node never to idle while its answers bring further puts. */
-  static final int QUEUE_MS = 400;
+  static final int QUEUE_MS = 600;
 
   /** Several commits, and at the full size about one range. */
   private static final int SAMPLE_MS = 250;
@@ -51,7 +51,7 @@ final class SaveRate {
     sample.bytes += bytes;
     sample.commitMs += inLogMs;
     sample.puts++;
-    sample.queuedBytes += sinceSentMs > QUEUE_MS / 2 ? bytes : 0;
+    sample.queuedBytes += sinceSentMs > QUEUE_MS / 3 ? bytes : 0;
     committedMs = nowMs;
   }
 

@@ -53,12 +53,12 @@ class IntakeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 400, 16_000})
-  void allCreditsComeToHalfASecondOfTheNodesRateHoweverManyLinksItHas(int count) {
+  void allCreditsComeToUnderASecondOfTheNodesRateHoweverManyLinksItHas(int count) {
     saves(20 * MB, 100, true);
     List<ClientSession> links = links(count);
     links.forEach(link -> intake.onPut(link, BATCH, 10 * BATCH));
 
-    assertThat(links.stream().mapToLong(intake::creditOf).sum()).isBetween(9L * MB, 10L * MB);
+    assertThat(links.stream().mapToLong(intake::creditOf).sum()).isBetween(13L * MB, 14L * MB);
   }
 
   @Test
@@ -103,13 +103,13 @@ class IntakeTest {
       ask(links.get(link), MB, 400 - link);
     }
     intake.grant(0, false);
-    assertThat(granted).isEqualTo(links.subList(0, 10));
+    assertThat(granted).isEqualTo(links.subList(0, 14));
 
     links.subList(0, 5).forEach(link -> intake.onPut(link, MB, MB));
     intake.grant(5 * MB, false);
-    assertThat(granted).as("while those are unanswered").hasSize(10);
+    assertThat(granted).as("while those are unanswered").hasSize(14);
     intake.grant(0, false);
-    assertThat(granted).isEqualTo(links.subList(0, 15));
+    assertThat(granted).isEqualTo(links.subList(0, 19));
   }
 
   @Test
