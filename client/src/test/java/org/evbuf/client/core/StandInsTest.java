@@ -80,6 +80,17 @@ class StandInsTest {
     assertThat(putAt(home)).containsExactly(events[0], events[1], events[0] + 1);
   }
 
+  @Test
+  void aNewRangeLeavesAFrozenHomeThatCannotSayThatItIsStuck() {
+    answer(standIn, event -> SAVED);
+    home.freeze();
+    var fresh = put(events[1]);
+    loop.pass(1_200);
+
+    assertThat(fresh).isCompletedWithValueMatching(PutResult::saved);
+    assertThat(putAt(standIn)).containsExactly(events[1]);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 200", "false, 1200"})
   void aNewRangeLeavesADeadOrSilentHomeAndAStrandedOneStays(boolean dead, int withinMs) {

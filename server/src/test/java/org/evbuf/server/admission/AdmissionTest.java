@@ -198,6 +198,14 @@ class AdmissionTest {
   }
 
   @Test
+  void aBusyNodeTellsAReadoutThatIsAheadToWaitForTheOthers() {
+    assertThat(((Reply.Answers) node.call(node.put(0, 1, 1))).horizonMs()).isZero();
+    overload(1500);
+    saturate();
+    assertThat(((Reply.Answers) node.call(node.put(1, 1, 1))).horizonMs()).isBetween(2000, 2900);
+  }
+
+  @Test
   void aBusyNodeShedsNothingThatItWillSaveInTime() {
     overload(1500);
     saturate();
@@ -213,6 +221,12 @@ class AdmissionTest {
   @Test
   void nothingIsShedBeforeTheTriggerCouldHaveObeyedTheBusySignal() {
     saturate();
+    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+  }
+
+  @Test
+  void aShortRushOfLatePutsShedsNothing() {
+    overload(500);
     assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
   }
 

@@ -87,6 +87,20 @@ class WorkerQueueTest {
   }
 
   @Test
+  void aNodeWithRoomServesOldestFirstWhileItHasTimeToSpare() {
+    pass(1_000);
+    assertThat(queue.servesOldestFirst()).isTrue();
+
+    putsWaitMs = SATURATED_MS;
+    pass(1_000);
+    assertThat(queue.servesOldestFirst()).isFalse();
+
+    putsWaitMs = 0;
+    pass(1_000);
+    assertThat(queue.servesOldestFirst()).isTrue();
+  }
+
+  @Test
   void workersDoNotYieldInAFullBuffer() {
     putsWaitMs = SATURATED_MS;
     full = true;

@@ -167,7 +167,7 @@ class SlowNodeScenarioTest {
   @Test
   void aSlowProcessorIsNoReasonToHandOver() {
     slow.setCost(new CpuCost(600, 0.05));
-    for (int passedMs = 0; passedMs < 8_000; passedMs += 5) {
+    for (int passedMs = 0; passedMs < 24_000; passedMs += 5) {
       scenario.readout.put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
       scenario.pass(5);
       if (passedMs % 500 == 0) {

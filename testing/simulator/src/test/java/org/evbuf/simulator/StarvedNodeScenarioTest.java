@@ -139,7 +139,7 @@ class StarvedNodeScenarioTest {
       value = "Without stand-ins, only an unfit node is relieved",
       withExceptions = AssertionError.class)
   void soTheyDoInASmallCluster() {
-    assertThat(longestPutMsBesideANarrowLink(6, 2_000)).isLessThan(1_000);
+    assertThat(longestPutMsBesideANarrowLink(6, 2_000)).isLessThan(500);
   }
 
   /** The link's queue stays too short for a verdict. */

@@ -41,6 +41,19 @@ class PutCreditTest extends PutFixture {
   }
 
   @Test
+  void aBatchWaitsUntilItIsAsOldAsTheNodesHorizon() {
+    Reply.Answers saved = new Reply.Answers(new byte[] {Answer.SAVED.code()}, 0, "");
+    scriptPuts(saved.withCredit(1 << 20, 800), saved);
+    loop.await(put());
+    CompletableFuture<PutResult> ahead = client.put(RUN, event + 1, 0, new byte[1]);
+    loop.pass(700);
+    assertThat(owner.received(Request.Put.class)).hasSize(1);
+
+    loop.pass(300);
+    assertThat(ahead).isCompletedWithValueMatching(PutResult::saved);
+  }
+
+  @Test
   void aStuckGroupSoonLeavesTheCreditToTheNodesOtherGroups() {
     cluster.elect(GROUP + 1, owner);
     long other = cluster.firstEventOf(GROUP + 1);

@@ -1,0 +1,53 @@
+# Fault tests that changed for 0.17.0
+
+A fault test may be replaced only with one as strict, unless the design now demands other behaviour. A model that wrote none of the changes read each one's difference from 9de33592.
+It ran the old form where the reason for a change was in doubt. The tests that it added or restored have had no second reader.
+
+## Weaker without need, and mended
+
+| Test | What had changed | Now |
+|---|---|---|
+| `RaftGroupTest.aReplicaSaysNothingUntilItsNewStateIsDurable` | It allowed an `Ack`, where it had allowed nothing. So it would have passed a replica that confirms a state which it has not saved | The old assertion passes, and has yet to be put back |
+| `AdmissionTest`, a readout that is ahead | It went with `runsAhead`, and no test named the horizon that replaces that | `aBusyNodeTellsAReadoutThatIsAheadToWaitForTheOthers`, and `PutCreditTest.aBatchWaitsUntilItIsAsOldAsTheNodesHorizon`. Each fails without its side of the horizon |
+| `AdmissionTest.aShortRushOfLatePutsShedsNothing` | One late put had taken the place of its rush of 500 ms | Both are there |
+| `WorkerQueueTest` | It didn't check that a node with time to spare serves oldest first, on which the checker now relies | `aNodeWithRoomServesOldestFirstWhileItHasTimeToSpare`, which fails without that rule |
+| `StandInsTest`, a silent home | The home now says that it is stuck, since no timer gives credit back. A frozen one can't say so | That stays. `aNewRangeLeavesAFrozenHomeThatCannotSayThatItIsStuck` has the old limit of 1.2 s |
+| `SlowNodeScenarioTest.aSlowProcessorIsNoReasonToHandOver` | It watched for 8 s, not 24 | 24 s |
+| `StarvedNodeScenarioTest.soTheyDoInASmallCluster` | Its limit was 1 s, where the test that it continues had 0.5 s | 0.5 s. It is expected to fail either way |
+
+## Weaker, with an open bug
+
+| Test | What changed |
+|---|---|
+| `OverloadModelTest.everySeedFinishesWholeEventsAtNearlyTheCapacity` | It has its old seeds and limits, but is expected to fail: [a real step back](bugs/full-buffer-in-an-overload-splits-events.md) once the buffer is full. Its two loads are now one test, so a gain in only one won't show. The new test with room asks for more whole events, on three seeds of the six for twice the load. It doesn't ask that they finish, as workers now yield for as long as there is room |
+| `StarvedNodeScenarioTest`, a fit node with a narrow link | Loans kept puts under 0.5 s on six nodes. That case is now [expected to fail](bugs/small-cluster-waits-for-a-slow-node.md), in one phase of its four. The passing one has nine nodes with stand-ins, and allows 1 s |
+
+## Weaker, as the design demands
+
+| Test | What changed, and why |
+|---|---|
+| `Checker.claimOfAnyRun` | It excuses a claim if a node has meanwhile passed over its backlog, as [the ladder](../docs/flow-control.md#the-ladder) allows. That is wider than the rule: any node's pass excuses it, and the checker takes the node's word that it had no time to spare. Nor does it check that the oldest go once a second. Counting passes by node would narrow it |
+| `HeadStartRule` | Once a seed has upset a clock, it doesn't bound the growth of an age across a change of owner. [Outages now count by the date](log-time.md#outages-in-an-events-turn), so it can't. Otherwise it is stricter, since ages include outages |
+| `WorkerQueueTest` | The tests of the workers' debt went with it, as no put may be refused so that workers go on. What is left for them is a call a second, and no yielding in a full buffer. The other cases saturate the node with five times the wait |
+| `AdmissionTest`, shedding | It is asked for by a list of held batches, and needs a saturated node too. The same events are shed, and a second readout must get the same answer |
+| `OverloadDetectorTest` | The detector no longer sheds, so those assertions went. `AdmissionTest` has the new conditions. The busy signal's limits are the same |
+| `PutOutageTest`, `PutCreditTest`, a stuck group | The node must say that a group is stuck, since no timer may give credit back. The limits are the same, and the fake node says so after the real one's 0.5 s |
+| `StarvedNodeScenarioTest`, handovers | Groups leave within 2 to 2.5 s, not 0.3 to 1, and not at all in an idle cluster: [only seconds of unfitness move one](ownership-stays-put.md). It now also demands puts under 0.3 s in that wait, and the groups' return in 3 s, not 100 |
+| `SlowNodeScenarioTest`, rests and borrowers | Those cases went with loans. A recovered node gets its group in 5 s, not 250, and relieves another in 10 s, not 90 |
+
+## As strict, or stricter
+
+| Test | What changed |
+|---|---|
+| `PutCreditTest`, the rest | One put fewer may be sent within the credit, and there are new cases |
+| `PutRefusalTest` | A constant's name, and new cases |
+| `RaftGroupTest`, the rest | One case syncs its new term before it is asked for a pre-vote. A new case covers the time before that sync |
+| `ReturnScenarioTest`, `DeposedHeirScenarioTest`, `ForgottenRunScenarioTest`, `SalvageScenarioTest` | Those that need nodes outside the controller have three zones, so that it still has three voters. The assertions are the same, and `salvagedControllerKeepsItsRunsAndOpensNewOnes` now salvages one of five |
+| `ForgottenRunScenarioTest`, a group that stops; `StoppedGroupScenariosTest` | They kill two members of a given group, which five voters always outlast. The first used to kill every node outside the controller. The assertions are the same |
+| `HalfCutControllerScenarioTest` | Three cut links on five nodes became three on six, and so cut off two voters, not one. The old case was run: its owner now lacks a majority, and loses the role. It is then replaced, like any node that reaches only one neighbour |
+| `MembershipScenarioTest` | The controller grows at the fifth zone, not the seventh. The learner's case withholds a payload from the spare, as commits would otherwise not wait, and its puts must end in 0.5 s, not 2 |
+| `HostKeysTest` | A case about issuers was expected to fail. `AccessTest.redisCliTakesOnlyTheKeyOfTheHostWhoseFileItTrusts` tries the real program instead |
+| `test_ending.py` | A case that was expected to fail went, as [its bug](bugs/odd-endings-of-python-lose-the-buffer.md) became a limit. That lowers the aim, but no passing check went. `test_unclosed.py` demands that the same ending is reported |
+| `VolumesTest` | Its tables have the form of `mountinfo`. The old cases keep their assertions, and one new case is [expected to fail](bugs/folder-of-the-same-path-passes.md) |
+| `Scenario.worker` | It is an operator, as it both filters and archives. Beside its rights, that changes only the priority of its handshakes. The seeds' clients have their real roles |
+| `DrainCommandTest`, `NodeCommandsTest` | A drain fails beside any silent disk, which includes the removed case of one after a salvage. A test that was expected to fail now passes |
