@@ -16,14 +16,14 @@ These ten decisions shaped the rest. Read them in this order, after [the archite
 | 5 | [How do 2,000 workers find the oldest events?](claim-routing.md) | Each waits at a few nodes, which wake it |
 | 6 | [How does a lease outlive its owner?](log-time.md) | Time is kept in the log |
 | 7 | [What if a disk forgets what it synced?](restart-wait.md) | A restarted replica first compares logs |
-| 8 | [What happens when puts come too fast?](admission.md) | They wait in the clients, and then whole events are shed |
-| 9 | [What about the slowest of 500 machines?](slow-nodes.md) | It hands groups to its followers |
+| 8 | [What happens when puts come too fast?](admission.md) | They wait in the clients until [a node can save them](intake.md), and then whole events are shed |
+| 9 | [What about the slowest of 500 machines?](slow-nodes.md) | It gets no new ranges, and [hands over only if it is unfit](ownership-stays-put.md) |
 | 10 | [How do we know that the answers are right?](simulator.md) | The real code runs under seeded faults, judged by what clients see |
 
 Older entries use some older words. Their *deck* is a run's list of groups, and a *seat* is a slot in it. A *beat* is a linger,
 a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/terms.md) has today's.
 
-[The bugs found in and after 0.6.0](bugs/README.md) have an index of their own, and [the fault tests that changed with them](changed-fault-tests.md) a list. [Loosened tests](loosened-tests.md) were traced and restored. [What the fixes cost](cost-of-the-fixes.md) is timed together. All other entries follow, by subject.
+[The bugs found in and after 0.6.0](bugs/README.md) have an index of their own, and [the fault tests that changed with them](changed-fault-tests.md) a list, as have [those of 0.17.0](changed-fault-tests-0.17.md). [Loosened tests](loosened-tests.md) were traced and restored. [What the fixes cost](cost-of-the-fixes.md) is timed together. All other entries follow, by subject.
 
 ## Design
 
@@ -68,10 +68,20 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [What frees a copy](what-frees-a-copy.md): the proof behind each removal in a node.
 - [A fence after a salvage](salvage-fence.md): lineages, and the nodes that they shut out.
 - [Telling histories apart](telling-histories-apart.md): digests and roll calls.
+- [Keeping the puts that a replica drops](dropped-puts.md): also the echo, and why a replica is not set aside where roll calls can't tell.
+- [Telling a repeat from a conflict](fingerprints.md): keyed fingerprints, labels, and the layouts of a put's row and an event's record.
+- [Levels](levels.md): one number for wire, disk and rules, and what is left for rolling upgrades.
+- [A run's identity](run-identity.md): telling two runs of one number apart.
+- [Elections and handovers on slow disks](slow-syncs.md): timeouts that allow for syncs.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 
 ## Speed and scale
 
+- [The intake](intake.md): a node takes only what it can save.
+- [The ladder](ladder.md): who yields to whom on a busy node.
+- [Ownership stays where it was planned](ownership-stays-put.md): the end of loans, weights and rests.
+- [A group with a dead member and a starved one](crawling-member.md): going on at the starved one's pace.
+- [Where the time goes](where-the-time-goes.md): what a run's machines spend it on.
 - [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
 - [Balancing by open runs](balance-by-open-runs.md): tiers of groups, and the first follower.
 - [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
@@ -146,6 +156,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - Tests of 0.10.0 on real processes: [the full buffer](full-buffer-test.md), [salvage](salvage-test.md) and [the smaller fixes](tests-of-0.10.md).
 - [Fuzzing](fuzzing.md): what the fuzzers can and can't see.
 - [The load generator's limit](load-limit.md): why it hung, and what it carries.
+- [Measuring a collapse, and where the time goes](measuring-where-time-goes.md): events saved whole, waste, capacity in a closed loop, and ending a failed run.
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.
 - [Checking the promises of 0.5.0](promises-before-release.md): fresh seeds, what the audit leaves out, and two findings.
 - [Checking the promises of 0.9.0](promises-of-0.9.md): an independent record of 3.9 million calls, and two stalls.
@@ -161,6 +172,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 
 - [An output folder's volume](absent-volumes.md): telling a mount from the folder beneath it.
 - [A bare order is as old as its connection](age-of-a-bare-order.md): stock Redis clients' late orders.
+- [Archivers have their own role](archivers-role.md): each action says which queue it may touch.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
 - [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Logs come from comparing snapshots](change-log.md): each change once, at any cluster size.

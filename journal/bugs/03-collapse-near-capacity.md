@@ -4,6 +4,8 @@ Status: open
 
 Harm: stall
 
+Meanwhile: Obey the busy signal.
+
 **Found by** an audit of the known limits, in the record of [lasting overload](../lasting-overload.md#the-figures).
 
 **How it showed.** A minute at 9,000 or 10,000 events/s had a third of its puts refused. `main --scale 5.5` left 17% unsaved in one run of three, when the disk slowed.

@@ -4,6 +4,8 @@ Status: open
 
 Harm: stall
 
+Meanwhile: Give all nodes one size.
+
 **Found by** the developers, models, who stated it as a limit. The tester who kept the record of requests, a model, showed it on real processes.
 
 **How it shows.** While a small node is away, its group's index outgrows its heap or disk. It returns, and can't take the state. If another

@@ -4,6 +4,8 @@ Status: open
 
 Harm: crash
 
+Meanwhile: Allow [the bounds' sum](../../docs/operations.md#size).
+
 **Found by** an audit of the known limits, by adding up the bounds.
 
 **How it showed.** Only in its test. Buffers could reach 724M and 10M for each peer, where the sizing rule allows about 512M. A node of 2G stayed under 890M in all for 110 minutes.

@@ -4,7 +4,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 
 ## Open
 
-[The README](../../README.md#known-issues) lists them, worst first.
+[Known issues](../../docs/known-issues.md) lists them, worst first. `tools/known-issues` writes that page from each file's title, `Status:`, `Harm:` and `Meanwhile:`.
 
 ## Limits
 
@@ -25,7 +25,9 @@ No program can prevent these. Each file says why.
 | | [Whoever has a role's key has all its rights, until the set is replaced](holders-of-a-key-look-alike.md) |
 | | [Once ledgers fill a node, the oldest go before their two hours are over](ledgers-that-fill-a-node-go-early.md) |
 | | [Once finished events' numbers fill a node, a series that lags among them gets `TOO_LATE`](numbers-that-fill-a-node-are-merged.md) |
+| | [Some unusual endings of a Python or C++ program lose its writer's unconfirmed fragments](odd-endings-of-python-lose-the-buffer.md) |
 | | [A mover can't tell whether a copier has yet to fill some tables of a file from 0.13.0 or earlier](old-files-have-unchecked-tables.md) |
+| | [A replay can't tell two runs of one number apart if 0.16.0 or earlier opened both](old-runs-have-no-identity.md) |
 | | [If the clocks are set during an outage in which the controller's machines reboot, a run's stopped time is off by that step](only-the-date-spans-a-reboot.md) |
 | | [A node answers `SAVED` for about a second while its file is being overwritten](overwrite-outruns-any-check.md) |
 | | [Quarantine can't tell a farm that breaks on its last events from events that kill it](quarantine-errs-both-ways.md) |
@@ -35,7 +37,7 @@ No program can prevent these. Each file says why.
 | | [A salvage can't name a run that no survivor has heard of](salvage-cannot-name-an-unknown-run.md) |
 | | [A `--ship` command that exits with 0 after a failed upload loses its file](ship-command-is-trusted.md) |
 | | [A `--ship` command that hangs on one stream's file holds up the others until its timeout](ship-command-runs-alone.md) |
-| | [A machine that is restored with its memory serves old data until the other holder returns](snapshot-with-memory-forks-a-group.md) |
+| | [A machine that is restored with its memory serves old data, if no running node heard what it has lost](snapshot-with-memory-forks-a-group.md) |
 | | [A stranger at most of a client's seeds, or at the client's own address, can keep it out](strangers-can-stop-some-clients.md) |
 | | [A timeout marks the events of a readout that was waiting for another group](timeouts-cannot-know-why-a-readout-is-late.md) |
 | | [A summary counts a refusal whose answer never reached its readout](unheard-refusals-count.md) |
@@ -43,7 +45,7 @@ No program can prevent these. Each file says why.
 | | [Past the retry window, a repeat is answered by its event's fate](what-a-full-node-forgets.md) |
 | | [With a wrong clock, an earlier heir of the controller shuts out the later](wrong-clock-picks-the-earlier-heir.md) |
 
-## Cases of an open bug
+## Cases of another bug or limit
 
 | | Bug |
 |--:|---|
@@ -453,6 +455,7 @@ No program can prevent these. Each file says why.
 | | [A batch within the stated limits is refused](batch-within-the-limits-is-refused.md) |
 | | [The benchmark charged puts for stopped groups to its load machine](benchmark-blames-its-load-for-stopped-groups.md) |
 | | [Two benchmarks on one machine could take the same ports](benchmarks-take-the-same-ports.md) |
+| | [A bind mount hides that the archive's volume is absent](bind-mount-hides-an-absent-volume.md) |
 | | [A test of the bounds fails if a call overtakes the reply before it](bounds-test-outruns-an-io-thread.md) |
 | | [A keep or pass got `FULL` in a nearly empty buffer, during a burst](burst-of-results-gets-full.md) |
 | | [A burst took a run far past its share of a small node](burst-overshoots-a-share.md) |
@@ -478,6 +481,7 @@ No program can prevent these. Each file says why.
 | | [A dense block's ledger doesn't list its one missing event](dense-block-lists-no-missing-event.md) |
 | | [A volume at `.partial` stops all archiving](drafts-folder-on-its-own-volume.md) |
 | | [`node drain` calls a node empty that has the only copies of events](drain-calls-a-shut-out-node-empty.md) |
+| | [`node drain` exits with 0 for a stopped or lost node whose folder has the only copies of events](drain-succeeds-beside-an-unseen-disk.md) |
 | | [`drain --undo` of a zone or server skipped the nodes that weren't back yet](drain-undo-skips-late-nodes.md) |
 | | [A dump confirms doubtful keeps, omits marks, and has refused puts](dump-misreads-unapplied-entries.md) |
 | | [`dump` gave nothing from a file that had lost its end](dump-refuses-a-shortened-file.md) |
@@ -493,8 +497,10 @@ No program can prevent these. Each file says why.
 | | [The status called a farm too slow beside the finding that its workers fail](failing-farm-is-also-called-slow.md) |
 | | [A failing stream, stage or run passes for healthy while others work](failing-workers-hide-behind-working-ones.md) |
 | | [One batch of far-apart event numbers switched a run's stand-ins off](far-numbers-end-stand-ins.md) |
+| | [A filter's credentials can delete kept events, which the ledger counts as archived](filter-deletes-kept-events.md) |
 | | [Final ledgers kept an empty run busy](final-ledgers-fill-a-share.md) |
 | | [A run's first round was ruled at its start, and so stranded long after a failure](first-round-is-ruled-at-the-start.md) |
+| | [A value that was made to collide with the saved one gets `SAVED` if that is deleted or damaged, or in an overload](forged-values-pass-as-identical.md) |
 | | [A few nodes of a former cluster confirm a new client's puts](former-cluster-confirms-puts.md) |
 | | [After all nodes froze for 4 s, a machine with thousands of TLS links lost puts for half a minute](frozen-cluster-costs-every-handshake.md) |
 | | [An archiver writes beneath a volume that fstab names through a link](fstab-volume-behind-a-link.md) |
@@ -515,6 +521,7 @@ No program can prevent these. Each file says why.
 | | [After a salvage, JavaScript's Redis clients round tokens](javascript-rounds-tokens.md) |
 | | [A kill stalled the puts of seven starved nodes for 14 s](kill-stalls-seven-starved-nodes.md) |
 | | [Large events outlast a worker's timeout, and fail unseen](large-events-outlast-the-timeout.md) |
+| | [After a machine was restored with its memory, the last puts that a crashed node saved could vanish unreported](last-put-before-a-restore.md) |
 | | [A stock Redis client's late mark or take-back acted again after it had been repeated](late-bare-orders-act.md) |
 | | [A block that became final long after its neighbours lost its ledger at once](late-block-loses-its-ledger.md) |
 | | [A late grant goes to a later claim](late-grant-goes-to-a-later-claim.md) |
@@ -535,6 +542,8 @@ No program can prevent these. Each file says why.
 | | [The manual's Java readout dropped refused fragments](manuals-readout-drops-refusals.md) |
 | | [A late repeat of a saved put got `TOO_LATE` in a drained run that often used stand-ins](many-yields-make-repeats-too-late.md) |
 | | [The map's versions outrun their era](map-versions-outrun-their-era.md) |
+| | [A mass resend overloads the cluster](mass-resend-overloads.md) |
+| | [A gateway of another release made writers drop fragments](mismatched-releases-drop-fragments.md) |
 | | [A misplaced block at a segment's end stops a node at every start](misplaced-header-crashes-a-start.md) |
 | | [`--move-only` exits with 0 if its folder vanishes, or if a failing command removes its file](missing-path-passes-for-moved.md) |
 | | [Quarantined events' results wedge a full buffer](moved-results-refill-the-reserve.md) |
@@ -561,6 +570,7 @@ No program can prevent these. Each file says why.
 | | [A range got two holders if a judge lost a ruling](one-range-has-two-holders.md) |
 | | [`--move-only` on one run's folder ignores the manifests that it is owed](one-runs-move-ignores-owed-manifests.md) |
 | | [Only copies lie in files that no manifest lists](only-copies-in-no-manifest.md) |
+| | [After an outage, a run with a head start passes events that have waited longer than that](outage-lengthens-a-head-start.md) |
 | | [In an overload, a cluster sometimes finished a sixth fewer events](overload-sometimes-finishes-less.md) |
 | | [An owner that has both values compares only their hashes](owner-compares-only-hashes.md) |
 | | [Workers' pipelines stop a gateway for good](pipelined-reads-stop-a-gateway.md) |
@@ -577,10 +587,12 @@ No program can prevent these. Each file says why.
 | | [A read timed out at a distant new owner that was still fetching](read-ends-at-a-distant-new-owner.md) |
 | | [Each reconnect of a C++ or Python worker begins its claims' longest hold anew](reconnects-renew-a-hung-claim.md) |
 | | [A data file that had grown past 4G opened only beside its `capacity` note](recovered-file-needs-its-capacity-note.md) |
+| | [`redis-cli` takes any host's key for any gateway's, so one host can collect the passwords meant for another](redis-cli-takes-any-hosts-key.md) |
 | | [After a node's outage, two dead nodes could stop a group and its stand-in together](repair-puts-stand-ins-beside-their-homes.md) |
 | | [The benchmark let a repeat of a saved put get `FULL`](repeat-in-an-overload-got-full.md) |
 | | [A range got two holders if a restored disk brought back a ruling that was never committed](replaced-ruling-comes-back.md) |
 | | [A replay counts events that have no fragment](replay-counts-empty-events.md) |
+| | [A replay builds events from two different runs that had the same number](replay-merges-two-runs-of-one-number.md) |
 | | [A replay takes tables that read as zeros for empty fragments](replay-takes-a-hole-for-empty-fragments.md) |
 | | [A replay takes two values for one if each ends in its own CRC](replay-takes-two-values-for-one.md) |
 | | [A replay exits with 0 for events that it did not put](replay-vouches-by-counts.md) |
@@ -622,6 +634,7 @@ No program can prevent these. Each file says why.
 | | [A frozen gateway hid the busy signal until puts were refused](silent-gateway-outlasts-the-signals-lead.md) |
 | | [A silent readout paused every trigger, though its run had a share or was closed](silent-share-pauses-other-runs.md) |
 | | [The simulator's operator leaves a disk whose replica of a forked group can't be read](simulated-operator-leaves-an-unreadable-disk.md) |
+| | [The simulator's operator ended a trial when it read a disk that had no intact superblock](simulated-operator-reads-a-disk-without-superblocks.md) |
 | | [One hung drive keeps a server from restarting its other drives' nodes](slow-drive-blocks-the-server.md) |
 | | [A node with a slow uplink kept its groups while another member was dead or cut off](slow-uplink-keeps-groups-beside-a-dead-node.md) |
 | | [After a machine's snapshot is restored, the intact holder is overwritten unnoticed](snapshot-overwrites-the-intact-holder.md) |
@@ -663,6 +676,7 @@ No program can prevent these. Each file says why.
 | | [A close in a signal handler lost the buffer if the writer's thread needed a lock of the interrupted code](try-close-needs-the-allocator.md) |
 | | [Two archivers ship one manifest at once, and spoil it](two-archivers-ship-one-manifest.md) |
 | | [Two cut-off clients made a healthy node of an idle cluster give up its groups](two-clients-unseat-an-idle-node.md) |
+| | [In five or six zones, two dead nodes can stop all repair and every order](two-dead-nodes-stop-the-controller.md) |
 | | [After a machine was restored with its memory, some second histories overwrote the first unnoticed](two-histories-go-unnoticed.md) |
 | | [Two shipping movers in one folder lost a file](two-movers-spoil-a-shipped-file.md) |
 | | [In a full buffer, runs whose results nobody took could stop another](two-stuck-runs-stop-a-third.md) |

@@ -4,6 +4,8 @@ Status: open
 
 Harm: stall
 
+Meanwhile: Send all of an event's fragments at once.
+
 **Found by** the tester of [offers and grants](../full-buffer.md), a model, and by an older test of the loans.
 
 **How it shows.** Half-built events fill the buffer. A late readout serves several subdetectors, and sends each fragment until it is saved before it sends the next.

@@ -4,6 +4,8 @@ Status: open
 
 Harm: stall
 
+Meanwhile: Log to a file.
+
 **Found by** a developer, a model, as a limit of [an earlier fix](stalled-log-freezes-nodes.md).
 
 **How it showed.** A node logged to a full pipe, and served. After `kill -QUIT` it answered nothing.
