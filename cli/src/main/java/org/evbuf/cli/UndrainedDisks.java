@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.SalvageState;
 
@@ -37,13 +38,18 @@ record UndrainedDisks(ClusterStatus status, Set<String> addresses, Set<String> a
     return unseen().stream().filter(address -> !accepted.contains(address)).toList();
   }
 
-  /** Those that report dropped puts which the cluster may yet turn out to lack. */
+  /** Those with puts that the cluster may yet turn out to lack: dropped, or still in a log. */
   private List<String> undecided() {
     return DrainCommand.up(status).stream()
-        .filter(node -> node.dropped().undecided() > 0)
+        .filter(node -> node.dropped().undecided() > 0 || hasLogOfEvents(node))
         .map(NodeReport::address)
         .filter(addresses::contains)
         .toList();
+  }
+
+  private static boolean hasLogOfEvents(NodeReport node) {
+    return node.replicas().stream()
+        .anyMatch(replica -> replica.group() != ClusterMap.CONTROLLER && replica.lastIndex() > 0);
   }
 
   /** What "empty" doesn't cover. */
@@ -72,7 +78,7 @@ record UndrainedDisks(ClusterStatus status, Set<String> addresses, Set<String> a
               .formatted(String.join(", ", unanswered()), String.join(",", unanswered())));
     } else if (!undecided().isEmpty()) {
       throw new Failure(
-          "don't empty %s: the cluster has yet to show that it has the puts and keeps that were dropped there at a failover. Drain it again later, or stop it and run `evbuf dump DIR --out FOLDER`. The drain stays ordered"
+          "don't empty %s: the cluster has yet to show that it has all the puts and keeps that are left there. Drain it again later, or stop it and run `evbuf dump DIR --out FOLDER`. The drain stays ordered"
               .formatted(String.join(", ", undecided())));
     }
   }

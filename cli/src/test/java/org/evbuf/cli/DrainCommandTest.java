@@ -44,17 +44,25 @@ class DrainCommandTest {
 
   @Test
   void norIsOneWhoseGroupsHaveYetToSayWhetherTheyLackThem() {
-    UndrainedDisks undecided = disksWith(new DroppedPuts(3, 0, 0, 0, 1));
+    UndrainedDisks undecided = disksOf(reportWith(new DroppedPuts(3, 0, 0, 0, 1)));
     assertThat(undecided.awaitReports()).isTrue();
     assertThatThrownBy(undecided::requireNone).hasMessageContaining("don't empty n7");
 
-    UndrainedDisks settled = disksWith(new DroppedPuts(3, 0, 0, 0, 0));
+    UndrainedDisks settled = disksOf(reportWith(new DroppedPuts(3, 0, 0, 0, 0)));
     assertThat(settled.awaitReports()).isFalse();
     settled.requireNone();
   }
 
-  private static UndrainedDisks disksWith(DroppedPuts dropped) {
-    Reply.Heard heard = new Reply.Heard(reportWith(dropped), 0);
+  @Test
+  void norIsOneThatHasYetToDropTheLogOfAGroupThatItHasLeft() {
+    UndrainedDisks disks = disksOf(LossesTest.logging(7, 9, Membership.NONE));
+
+    assertThat(disks.awaitReports()).isTrue();
+    assertThatThrownBy(disks::requireNone).hasMessageContaining("don't empty n7");
+  }
+
+  private static UndrainedDisks disksOf(NodeReport node) {
+    Reply.Heard heard = new Reply.Heard(node, 0);
     ClusterStatus status = new ClusterStatus(LossesTest.mapOf(1), 1, List.of(heard));
     return new UndrainedDisks(status, Set.of("n7"), Set.of());
   }
