@@ -19,7 +19,7 @@ class HardwareTest {
       8,  256, 4, 1000, 4, 3600
       2,  8,   1, 50,   1, 45
       # The memory limits the capacity, and then the nodes too.
-      32, 64,  4, 4000, 8, 2300
+      32, 64,  4, 4000, 8, 1770
       64, 16,  1, 100,  5, 90
       """)
   void nodesFollowTheCoresMemoryAndDrives(
