@@ -20,6 +20,7 @@ Meanwhile: start the missing workers, or hold their stage. Deleting or discardin
 4. The last run's verdicts are refused from then on.
 
 At `413a240f`, 19 of about 20,000 fresh seeds ended with the same complaint. Those were not traced.
+At `2e935baf`, seed 336 was traced, and is like the eight: its index may take 156 KB, and two stuck runs owe 1,696 of a reserve's 2,048 bytes.
 
 By arithmetic, a real node with the least default heap and 24 groups gets there with results of 16 KiB and about seven stuck runs, if small events have filled its heap. That was not run.
 
