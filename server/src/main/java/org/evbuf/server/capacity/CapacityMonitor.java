@@ -162,7 +162,9 @@ public final class CapacityMonitor {
     long excessOnDisk = (long) (2.0 * index.goneSnapshotBytes() * excessBytes / (goneBytes + 1));
     // Payloads and states that have yet to come have their room set aside, ahead of new events.
     comingBytes = lackingBytes + space.awaitedBytes();
-    long onDisk = storedBytes + comingBytes + index.heldBytes();
+    // The index's heap stands for its room on disk, but that of runs is many times as large.
+    long onDisk =
+        storedBytes + comingBytes + Math.min(index.heldBytes(), space.takenByWholeIndexBytes());
     long diskRoomBytes = diskRoomBytes();
     long inMemory = index.heldBytes() + space.index.awaited().heapBytes();
     indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
@@ -217,8 +219,7 @@ public final class CapacityMonitor {
       shownPermille = Math.max(shownPermille, Math.min(steadyPermille, BusySignal.FALL_PERMILLE));
     }
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
-    intake = NodeHealth.Intake.ALL;
-    narrowIntake(refusing, lateBytes());
+    intake = intakeAllowed(refusing, lateBytes());
     overfull = space.surveyOverfull(lateBytes(), builtBytes, builtEvents == 0 && rests());
   }
 
@@ -274,16 +275,17 @@ public final class CapacityMonitor {
     return space.roomForNewBytes() - comingBytes;
   }
 
-  private void narrowIntake(boolean refusing, long lateBytes) {
+  private NodeHealth.Intake intakeAllowed(boolean refusing, long lateBytes) {
     long copiesBytes = space.takenByCopiesBytes(lateBytes);
     if (space.roomForCompletingBytes() <= copiesBytes) {
-      intake = NodeHealth.Intake.NONE;
+      return NodeHealth.Intake.NONE;
     } else if (space.roomForBegunBytes() <= copiesBytes
         || space.roomAboveReserveBytes(lackingBytes()) <= space.keptForFirstEventsBytes()) {
-      intake = NodeHealth.Intake.COMPLETING;
+      return NodeHealth.Intake.COMPLETING;
     } else if (refusing || space.roomForNewBytes() <= copiesBytes) {
-      intake = NodeHealth.Intake.BEGUN_EVENTS;
+      return NodeHealth.Intake.BEGUN_EVENTS;
     }
+    return NodeHealth.Intake.ALL;
   }
 
   private static long lendable(long usedBytes, long roomBytes) {
@@ -301,13 +303,13 @@ public final class CapacityMonitor {
 
   /** It also tells the node's ledger what is free. */
   public NodeHealth health() {
-    if (intake == NodeHealth.Intake.ALL && diskRoomBytes() <= 0) {
-      // A new segment counts at once, but the garbage in the one that it closed only in a survey.
-      survey();
-    }
     long lateBytes = lateBytes();
     // Between two surveys, a burst could use up the room that is kept for events that have begun.
-    narrowIntake(diskRoomBytes() <= 0, lateBytes);
+    // But only a survey may refuse puts: a new segment counts at once, and what was emptied into it
+    // or left as garbage before it does not.
+    if (intakeAllowed(diskRoomBytes() <= 0, lateBytes).compareTo(intake) > 0) {
+      survey();
+    }
     RoomLedger ledger = replicas.ledger;
     tellWhatIsFree(ledger, lateBytes);
     Room ordinary = ledger.ordinaryRoom();

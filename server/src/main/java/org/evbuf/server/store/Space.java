@@ -348,6 +348,11 @@ public final class Space {
     return 2 * withWaste(snapshotBytes);
   }
 
+  /** What all of the index takes. */
+  public long takenByWholeIndexBytes() {
+    return takenByIndexBytes(reserve.presentBytes());
+  }
+
   /** The headroom once a checkpoint has freed what it can. */
   private long headroomSoonBytes() {
     return budgetBytes() - APPEND_SEGMENTS * segmentBytes + deadBytes + shrunkBytes();

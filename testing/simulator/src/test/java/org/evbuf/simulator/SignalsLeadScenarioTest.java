@@ -17,7 +17,9 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,10 +32,14 @@ class SignalsLeadScenarioTest {
   /** How long the C++ and Python watches go on saying "clear" after their gateway's last word. */
   private static final int SILENCE_MS = 600;
 
-  private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4));
-  private final EvbufClient readout =
-      scenario.simulation.newClient(Role.READOUT, 20_000).unchecked();
   private final List<CompletableFuture<PutResult>> puts = new ArrayList<>();
+  private Scenario scenario;
+  private EvbufClient readout;
+
+  @BeforeEach
+  void start() {
+    startFrom(1);
+  }
 
   @Test
   void noPutIsRefusedIfItHearsAtOnce() {
@@ -41,8 +47,11 @@ class SignalsLeadScenarioTest {
     assertAllAreSaved();
   }
 
-  @Test
-  void theSignalLeadsByMoreThanASilentGatewayHidesIt() {
+  /** In some seeds a node is copying survivors forward just then. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void theSignalLeadsByMoreThanASilentGatewayHidesIt(int seed) {
+    startFrom(seed);
     triggerUntilBusy();
     triggerFor(SILENCE_MS);
     assertAllAreSaved();
@@ -151,6 +160,13 @@ class SignalsLeadScenarioTest {
     endAfter(9_000, cutOffReadout());
     triggerUntilBusy();
     assertAllAreSaved();
+  }
+
+  private void startFrom(long seed) {
+    scenario =
+        new Scenario(
+            new Simulation(seed, Layout.of(3, 1), null), RunSettings.of(1).withRangeWidth(4));
+    readout = scenario.simulation.newClient(Role.READOUT, 20_000).unchecked();
   }
 
   private Runnable cutOffReadout() {
