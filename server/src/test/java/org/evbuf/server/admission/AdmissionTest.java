@@ -24,6 +24,7 @@ import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts that come faster than the disk takes them. */
 class AdmissionTest {
@@ -238,5 +239,38 @@ class AdmissionTest {
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
     assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/bulk-backlog-sheds-a-light-run.md",
+      withExceptions = AssertionError.class)
+  void aFewBytesAreNotShedForAnotherClientsBacklog() {
+    overload(1500);
+    saturate();
+    node.ask(node.connect(), new Request.Held(List.of(), 0, HOPELESS_BYTES, 0));
+    assertThat(held(0, 1, 1)).containsExactly(Reply.Answers.AGAIN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/overload-on-slow-disks-ends-in-doubt.md",
+      withExceptions = AssertionError.class)
+  void aWaitingPutIsRefusedOnceACommitWouldOutlastItsDeadline() {
+    Link link = node.connect();
+    for (int event = 0; event < 8; event++) {
+      node.stallDisk(true);
+      putEach(link, event, 1);
+      pass(1500);
+      node.stallDisk(false);
+      node.tick();
+    }
+    node.stallDisk(true);
+    putEach(link, 8, 40);
+    Supplier<Reply> late = node.ask(link, aged(node.put(48, 1, LENGTH), 2800));
+    pass(1500);
+    node.stallDisk(false);
+    node.tick();
+    assertThat(((Reply.Answers) late.get()).codes()).containsExactly(FULL);
   }
 }

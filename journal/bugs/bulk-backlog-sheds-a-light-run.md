@@ -1,0 +1,18 @@
+# Another client's backlog gets a light run's puts refused, though they would cost the nodes almost nothing
+
+Status: open
+
+Harm: stall
+
+Meanwhile: let the light run obey the busy signal or resend, or keep few of a bulk load's puts unanswered.
+
+**Found by** a tester, a model, on real processes.
+
+**How it shows.** Twenty clients with a deadline of 60 s keep 700 MB unanswered at three nodes whose syncs take 200 ms. Another client puts two fragments of 296 bytes a second into another run, with the default deadline, and ignores the busy signal.
+Of its 85 puts, 38 got `FULL` with `OVERLOADED`. On 0.16.0 all 96 were saved, the slowest in 4.1 s. That is one run of each. When it obeyed the signal, none was refused.
+
+**Cause.** `Intake` shares the node's rate by each link's backlog, so `msFor` expects the smallest backlog to take as long as all of them together. `Shedder` then sheds whoever has the shortest deadline, however little that frees.
+
+**What is left to try.** Sharing the rate among runs first, and by backlog only within a run, whose readouts must move together.
+
+**Tests.** `AdmissionTest.aFewBytesAreNotShedForAnotherClientsBacklog`, which is expected to fail.

@@ -1,0 +1,26 @@
+# Where a commit takes a second, an overload leaves many puts in doubt
+
+Status: open
+
+Harm: stall
+
+Meanwhile: obey the busy signal, or let writers resend, as they do by default.
+
+**Found by** a tester, a model, on real processes.
+
+**How it shows.** Two clients each offer 40 events a second, of eight fragments of 200 KB, to three nodes whose syncs take 300 ms. A commit then takes about a second. There is no fault, and they ignore the busy signal.
+Each row is one run of 20 s, on two cores of a crowded host.
+
+| | `SAVED` | `FULL` | `UNKNOWN` |
+|---|--:|--:|--:|
+| 0.16.0 | 5,238 | 7,436 | 1,998 |
+| With the intake | 4,000 | 8,806 | 1,794 |
+| The same again | 3,806 | 8,813 | 2,005 |
+| Refusing a waiting put that has under 1.5 commits left | 3,777 | 9,372 | 1,427 |
+
+Eight Python writers, on disks that were slower still, lost nothing. They saved 13.5 MB/s, and 18.6 MB/s on 0.16.0.
+
+**Cause,** in part. `Admission` lets a waiting put into the log until 90% of its time is spent, however long a commit takes. The last row tried another limit, which ends under a third of the doubt, so it was not kept.
+The puts in doubt that were traced had been sent 2 to 4.7 s before their deadline. Why they stayed unanswered so long, and why fewer are saved than on 0.16.0, is not known.
+
+**Tests.** `AdmissionTest.aWaitingPutIsRefusedOnceACommitWouldOutlastItsDeadline`, which is expected to fail. It shows only the known part.
