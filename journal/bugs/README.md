@@ -611,6 +611,7 @@ No program can prevent these. Each file says why.
 | | [After root's `dump --release` the node wouldn't start, and `inspect` said INTACT](roots-receipt-stops-a-node.md) |
 | | [`rsync` passes over a step of new credentials, and clients are then refused](rsync-skips-a-step-of-the-credentials.md) |
 | | [The constructor of Java's `RunSettings` took a full-after time of 30 s for never, and a retry window of 5 minutes for the default](run-settings-have-sentinels.md) |
+| | [With many open runs, a drained buffer stayed full](runs-heap-counts-as-disk.md) |
 | | [A final block ledger changes after a salvage, and doesn't say so](salvage-changes-a-final-ledger-unmarked.md) |
 | | [A salvage gives no account of a run that its heir has not heard of](salvage-gives-no-account-of-runs-it-never-heard-of.md) |
 | | [A salvage ends in doubt after 3 s, whatever its timeout](salvage-gives-up-before-its-timeout.md) |
@@ -639,6 +640,7 @@ No program can prevent these. Each file says why.
 | | [A node with a slow uplink kept its groups while another member was dead or cut off](slow-uplink-keeps-groups-beside-a-dead-node.md) |
 | | [After a machine's snapshot is restored, the intact holder is overwritten unnoticed](snapshot-overwrites-the-intact-holder.md) |
 | | [Archiving small blocks under many kept spans fills the buffer](span-streams-fill-the-tallies.md) |
+| | [A node refused puts for a moment, with an eighth of its room left](stale-survey-refuses-puts.md) |
 | | [Many senders that stopped inside large batches held other batches up](stalled-batches-hold-others-up.md) |
 | | [An archiver with the manual's heap runs out of memory while its disk stalls](stalled-disk-exhausts-the-archiver.md) |
 | | [A stalled log stops shipping](stalled-log-stops-shipping.md) |
