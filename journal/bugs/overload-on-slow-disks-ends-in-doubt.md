@@ -18,6 +18,7 @@ Each row is one run of 20 s, on two cores of a crowded host.
 | The same again | 3,806 | 8,813 | 2,005 |
 | Refusing a waiting put that has under 1.5 commits left | 3,777 | 9,372 | 1,427 |
 
+With syncs of 100 ms and 90 events a second, only 46 puts ended in doubt, but 10,248 were saved, and 12,725 on 0.16.0.
 Eight Python writers, on disks that were slower still, lost nothing. They saved 13.5 MB/s, and 18.6 MB/s on 0.16.0.
 
 **Cause,** in part. `Admission` lets a waiting put into the log until 90% of its time is spent, however long a commit takes. The last row tried another limit, which ends under a third of the doubt, so it was not kept.
