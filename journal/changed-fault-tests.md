@@ -507,3 +507,24 @@ Another model read the other changes that removed a line of a test, through 50d1
 | `AdminDeadlineTest`, `RemoteLoopTest`, `BlameTest`, `DiagnosisTest`, `HandshakeTest`, `FillWarningTest`, `NodeLivenessTest`, `SimNode`, `JudgedSlot` | New arguments and versions | As strict |
 
 That model's [own changes](loosened-tests.md) restore limits and tighten rules. **Nobody has checked them.**
+
+## In 0.17.0
+
+A model that didn't write these changes read them against 9de33592. [Other changes](changed-fault-tests-0.17.md) had another reader. It ran only `TwoHistoriesScenarioTest` and `ReturningFullScenarioTest`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TwoHistoriesScenarioTest`'s older cases | The echo is zeroed | As strict: the same faults and assertions, without a defence that they never had. Only one of them also runs with the echo |
+| `theHolderNeverLearntOfItsLastCommit` | It demands a put that can be dumped, not two histories | Demands less, with need: [no replica can tell](dropped-puts.md#the-problem) that case from a failover. The old form was expected to fail. The new one passes, with exact counts and the value. One of its four cases accepts no warning |
+| `OperatorOnCall` | It empties a disk without superblocks, where it threw | As strict towards the product. The throw was the operator's own, and the other conditions for emptying stay |
+| `ReturningFullScenarioTest` | 300 to 800 events are 230 to 613 | As strict. An event of 40 fragments takes 1,368 bytes of index, not 1,048, so each case is within one event of its old size. The same disk does hold 23% fewer such events |
+| `SpaceScenarioTest.anOverfullReplica...` | 330 and 350 events are 243 and 258 | As strict. It puts in tens, so 250 and 260, at 3,048 bytes for 2,248. That is 3% and 1% more index |
+| `NodeTest.aMalformedFrameCostsOnlyItsLink` | It spoils frames over 200 bytes, not 100 | As strict. The same put is cut at the same byte, and the small one must still be saved |
+| `HandshakeTest`'s two cases of versions, now in `ReleasesTest` | Levels replace versions | As strict or stricter for the refusal, whose whole text is checked at both ends. Clients and nodes no longer have versions of their own, and 0.16.0's greetings are tried for both. The old case had an unreadable introduction, which is rightly gone: a later release must now keep its beginning |
+| `PreflightTest` | Two of 200 nodes may be dead | The tool's rule changed, and both sides of the new bound are checked. Which node counts as dead is now checked only by `FarmIT` |
+| `FarmIT`'s workload | `readout_memory_ms` is 5,000, not 2,000 | As strict for the older cases, of which none asserts a lossless run. The new case of steps does, and 5 s is the audit's limit for a kill |
+
+That model then changed two cases of `TwoHistoriesScenarioTest` itself, with [the fix](bugs/fork-outlasts-its-evidence.md). **Nobody has checked these.** A return is now recorded before the put, so no later roll call tells the holder's disk of the commit within 60 ms.
+
+- `theHolderCrashedBeforeItsReturnWasRecorded` is `theHolderCrashedJustAfterItsReturn`. A second put tells of the commit, and the assertions stay. It no longer reaches the comparison of events, which now has only a unit test.
+- `andItsEventHasLongFinishedWithAnotherValue` demanded two histories after 60 ms. It now demands that after 1 s, and a put that can be dumped after 0 and 60 ms. Those two failed before the fix.

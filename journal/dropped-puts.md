@@ -68,4 +68,4 @@ The plan was to set a replica aside wherever the group's record of it has run ou
 
 Of the 164, 14 had events that the new state no longer listed, and would have been set aside. So would each of the 78 that held an event. That is an operator's work after ordinary failovers, so it was not built.
 
-Instead a replica compares its committed fragments with a state before it takes that. One that the state lacks or has another value for proves a second history, and nothing else counts. That catches a holder that crashed just after its return, [but not every fork](bugs/fork-outlasts-its-evidence.md).
+Instead a replica compares its committed fragments with a state before it takes that. One that the state lacks or has another value for proves a second history, and nothing else counts. That catches a holder that crashed just after its return, [but not every fork](bugs/fork-outlasts-its-evidence.md). The rest were [closed later](telling-histories-apart.md#closing-the-gaps).

@@ -1,21 +1,19 @@
-# After a machine is restored with its memory, a returning node can give up a short history unreported
+# After a machine was restored with its memory, a returning node could give up a short history unreported
 
-Status: open
-
-Harm: loss
-
-Meanwhile: Never resume a node's machine from a snapshot of its memory. Boot it from the snapshot's disk instead.
+Status: fixed
 
 **Found by** a fixer, a model, by reasoning, as the rest of [another bug](last-put-before-a-restore.md). Another model showed it in the simulator.
 
-**How it shows.** A and C save puts, C learns that they are committed, and C crashes. A is put back to a snapshot with its memory, and goes on with B. C later gives those puts up if all of this holds:
+**How it showed.** A and C save puts, C learns that they are committed, and C crashes. A is put back to a snapshot with its memory, and goes on with B. No [echo](../dropped-puts.md#the-echo) stops A, and the events finish and leave their retry window. C then gave those puts up, if the group's [roll calls](../telling-histories-apart.md) couldn't tell.
 
-1. No [echo](../dropped-puts.md#the-echo) stops A.
-2. The group's [roll calls](../telling-histories-apart.md) can't tell. Either C crashed within about 200 ms of its return from an absence. Or the first history is under a second long, and its digests are lost. Or the group has had 64 other nodes since.
-3. The events can't tell either. They have finished in the second history and left their retry window, or the group has ever been salvaged. Or C has been replaced, and so is sent no state to compare.
+**Cause and fix.** They couldn't in three cases, and [each is closed](../telling-histories-apart.md#closing-the-gaps):
 
-**What was tried.** Setting C's replica aside wherever the roll calls can't tell would close it. But [they can't after many ordinary failovers](../dropped-puts.md#where-the-roll-calls-cant-tell), each of which would then need an operator.
+| The gap | Now |
+|---|---|
+| C crashed within about 200 ms of its return from an absence | An absent member helps to commit nothing before the roll call of its return |
+| The second history had lost its digests before it called C absent | A replica saves the digests of the entries that some member may lack |
+| Other leavers had crowded C out of the record | The record holds far more. If it does run out, the group says so, and C sets its replica aside |
 
-**What might end it.** Most of those cases are trails that are too short, since an owner has only the digests of the entries that it still tracks. If every replica saved its last thousand, setting aside might become rare enough.
+**What is left.** A put whose commit never reached C's disk is [a dropped put](last-put-before-a-restore.md), which may be kept without a warning. Setting aside is a false alarm if no machine was restored, but takes 64 later nodes, or leavers with 4,096 digests. A fork from before 0.17.0 has only the evidence that was recorded then.
 
-**Test.** `TwoHistoriesScenarioTest.andItsEventHasLongFinishedWithAnotherValue` is expected to fail.
+**Tests.** In `TwoHistoriesScenarioTest`, one for each row: `andItsEventHasLongFinishedWithAnotherValue`, `theEntriesAfterTheForkAreGoneBeforeTheHolderIsCalledAbsent` and `fourOthersHaveLeftTheGroupSince`. Each failed before the fix. `HistoryTest` and `aReplicaWhoseGroupCannotTellIsSetAside` cover a record that runs out.

@@ -152,7 +152,7 @@ final class SalvageFindings {
           Finding.standing(
                   "set aside",
                   aside.size(),
-                  "%s %s set aside events that salvaged %s may lack"
+                  "%s %s set aside events that %s may lack"
                       .formatted(
                           named("node", nodes), verb(nodes.size(), "has", "have"), groupsOf(aside)),
                   "One node at a time: stop it, run evbuf dump DIR --out FOLDER --release, and start it again. Until then those events take room, and it is no copy of those groups.")

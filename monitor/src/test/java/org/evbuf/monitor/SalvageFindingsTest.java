@@ -101,7 +101,7 @@ class SalvageFindingsTest {
   void aReplicaThatIsSetAsideIsToBeDumped() {
     assertFinding(
         findings(Stage.SET_ASIDE),
-        "node buffer3:7400 has set aside events that salvaged groups 1, 2 and 3 may lack",
+        "node buffer3:7400 has set aside events that groups 1, 2 and 3 may lack",
         "evbuf dump DIR --out FOLDER --release");
   }
 

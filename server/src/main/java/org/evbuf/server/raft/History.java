@@ -13,7 +13,8 @@ import org.evbuf.server.raft.RaftState.Position;
  *
  * <p>A replica that has committed as far as that roll call must have the same as its own last one.
  * One that stopped short of it must be on its trail. So no number of elections or entries hides a
- * second history. server/rollback.md has the argument.
+ * second history, and where other nodes have crowded the record out, it says so. server/rollback.md
+ * has the argument.
  *
  * @param presences the latest first
  * @param forks where it went on without the word of a witness, the latest first
@@ -22,7 +23,7 @@ public record History(List<Presence> presences, List<Forks.Fork> forks) {
   public static final History NONE = new History(List.of(), List.of());
 
   private static final int KEPT_NODES = 64;
-  private static final int KEPT_TRAILS = 4;
+  private static final int KEPT_DIGESTS = 4096;
   private static final int KEPT_FORKS = 40;
 
   /** A node came or went with the roll call that has this index and digest. */
@@ -62,7 +63,12 @@ public record History(List<Presence> presences, List<Forks.Fork> forks) {
 
   /** Whether the last roll call that named the node said the same. */
   boolean says(long node, boolean present) {
-    return of(node).filter(presence -> presence.present == present).isPresent();
+    for (Presence presence : presences) {
+      if (presence.node == node) {
+        return presence.present == present;
+      }
+    }
+    return false;
   }
 
   /** Whether the node has committed what this log lacks. This one must have committed as far. */
@@ -71,6 +77,13 @@ public record History(List<Presence> presences, List<Forks.Fork> forks) {
         || of(node)
             .map(presence -> presence.contradicts(tip))
             .orElse(tip.rollCallDigest != 0 && presences.size() < KEPT_NODES);
+  }
+
+  /** Whether it has given up the part of its record that {@link #leftOut} would need. */
+  boolean forgot(long node, Tip tip) {
+    return of(node)
+        .map(last -> !last.present && last.trail.isEmpty() && last.index > tip.at.index())
+        .orElse(presences.size() >= KEPT_NODES);
   }
 
   History after(RollCall call, long index, long digest) {
@@ -83,10 +96,11 @@ public record History(List<Presence> presences, List<Forks.Fork> forks) {
             .filter(presence -> !says(presence.node, presence.present))
             .toList();
     List<Presence> all = new ArrayList<>(latest);
-    int absent = 0;
+    int digests = latest.stream().mapToInt(presence -> presence.trail.size()).sum();
     for (Presence old : presences) {
       if (latest.stream().noneMatch(presence -> presence.node == old.node)) {
-        all.add(old.present || ++absent < KEPT_TRAILS ? old : old.withoutTrail());
+        digests += old.trail.size();
+        all.add(digests <= KEPT_DIGESTS ? old : old.withoutTrail());
       }
     }
     for (int i = all.size() - 1; i >= 0 && all.size() > KEPT_NODES; i--) {

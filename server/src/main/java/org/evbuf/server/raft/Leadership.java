@@ -64,7 +64,6 @@ public final class Leadership<E extends LogEntry> {
   private long successor;
   private int transferTicksLeft;
   private boolean successorAsked;
-  private long rollCallIndex;
   private long recordedIndex;
   private long quietIndex;
   private int quietTicks;
@@ -87,12 +86,10 @@ public final class Leadership<E extends LogEntry> {
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
     attendance = new Attendance(self, log, followers, limits);
-    rollCallIndex = firstIndex;
-    log.append(host.writeRollCall(firstIndex, term, attendance.first(voted)));
+    write(attendance.first(voted));
     choice = new FollowerChoice(log, policy, limits, followers.all, firstIndex);
     holders = new PayloadHolders(self, log, host, policy, followers.all);
     idle = new IdleTimer(host);
-    releasedIndex = firstIndex;
   }
 
   /**
@@ -126,6 +123,9 @@ public final class Leadership<E extends LogEntry> {
   public void propose(E entry) {
     Invariant.check(serving() && entry.term() == term, "a proposal out of turn");
     log.append(entry);
+    if (attendance.pressing()) {
+      callRoll();
+    }
   }
 
   /**
@@ -357,7 +357,9 @@ public final class Leadership<E extends LogEntry> {
     }
     choice.tick(durableIndex, releasedIndex);
     choiceDue = true;
-    callRoll();
+    if (serving()) {
+      callRoll();
+    }
     recordCommit();
     idle.tick(
         successor == 0
@@ -369,16 +371,15 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private void callRoll() {
-    if (serving() && log.commit() >= rollCallIndex) {
-      attendance
-          .due()
-          .ifPresent(
-              call -> {
-                rollCallIndex = log.lastIndex() + 1;
-                log.append(host.writeRollCall(rollCallIndex, term, call));
-                releasedIndex = rollCallIndex;
-              });
+    if (successor == 0) {
+      attendance.due().ifPresent(this::write);
     }
+  }
+
+  private void write(RollCall call) {
+    releasedIndex = log.lastIndex() + 1;
+    log.append(host.writeRollCall(releasedIndex, term, call));
+    attendance.onWritten(releasedIndex, call);
   }
 
   /**
@@ -403,8 +404,9 @@ public final class Leadership<E extends LogEntry> {
     return successor == 0 && idle.quiesced();
   }
 
+  /** No replica needs these entries or their digests. A leaver's trail may need any. */
   long heldByAll() {
-    return followers.heldByAll();
+    return attendance.owesLeaver() ? 0 : followers.heldByAll();
   }
 
   boolean hasMajority() {
@@ -442,7 +444,7 @@ public final class Leadership<E extends LogEntry> {
   private void heartbeat() {
     heartbeatDue = false;
     round++;
-    long heldByAll = followers.heldByAll();
+    long heldByAll = heldByAll();
     boolean quiescing = successor == 0 && idle.announcing();
     CopyDemand copies = choice.demand();
     for (Progress follower : followers.all) {
@@ -492,6 +494,9 @@ public final class Leadership<E extends LogEntry> {
     // A follower may know of commits that this leader has yet to repeat.
     log.commitThrough(Math.min(ack.commit(), log.lastIndex()), host::apply);
     advanceCommit();
+    if (follower.agreed && attendance.says(from, false)) {
+      callRoll();
+    }
     if (from == successor) {
       transferIfReady();
     }
@@ -566,7 +571,7 @@ public final class Leadership<E extends LogEntry> {
     if (waitingChange != null) {
       settle(waitingChange);
     }
-    long index = followers.reachedByMajority(durableIndex, Progress::counted);
+    long index = followers.reachedByMajority(durableIndex, attendance::counted);
     if (index >= firstIndex && waitingChange == null) {
       log.commitThrough(index, host::apply);
     }

@@ -86,7 +86,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public RaftState state() {
-    return syncState.state(term(), hardState.votedFor());
+    return syncState.state(term(), hardState.votedFor(), limits.trailEntries());
   }
 
   public RaftLog<E> log() {
@@ -179,6 +179,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (tick % 8 == 0) {
       follower.trim(Math.max(heldByAll, log.commit() - policy.keptEntries()));
+      log.forgetDigestsBefore(heldByAll);
     }
   }
 
@@ -293,6 +294,7 @@ public final class RaftGroup<E extends LogEntry> {
       diverge(from);
       return false;
     }
+    guard.noteIfForgottenBy(state);
     return true;
   }
 

@@ -1,17 +1,23 @@
 package org.evbuf.server.raft;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Invariant;
 
 /** The entries that a replica still tracks: all unapplied ones, and those that a peer may need. */
 public final class RaftLog<E extends LogEntry> {
+  private static final int KEPT_DIGESTS = ByteLimits.DEFAULT.trailEntries();
+
   private final List<E> entries = new ArrayList<>();
+
+  /** The low bits of the digests of the last entries before {@link #baseIndex}. */
+  private final IntArrayList trimmed = new IntArrayList();
 
   private final RunningTotal bytes = new RunningTotal();
   private final RunningTotal bareBytes = new RunningTotal();
@@ -28,6 +34,8 @@ public final class RaftLog<E extends LogEntry> {
 
   void reset(RaftState state) {
     entries.clear();
+    trimmed.clear();
+    trimmed.addAll(state.trail());
     bytes.truncate(0);
     bareBytes.truncate(0);
     baseIndex = state.index();
@@ -91,11 +99,14 @@ public final class RaftLog<E extends LogEntry> {
         history.of(self).map(History.Presence::digest).orElse(0L));
   }
 
-  /** For a {@link RollCall}: at most so many of the last entries. */
-  List<Integer> trail(int most) {
-    return LongStream.rangeClosed(Math.max(baseIndex, lastIndex() - most + 1), lastIndex())
-        .mapToObj(index -> (int) digestAt(index))
-        .toList();
+  /** The low bits of the digests of at most so many entries up to {@code last}, trimmed or not. */
+  List<Integer> trail(long last, int most) {
+    long oldest = baseIndex - trimmed.size();
+    IntArrayList trail = new IntArrayList();
+    for (long index = Math.max(oldest, last - most + 1); index <= last; index++) {
+      trail.add(index < baseIndex ? trimmed.getInt((int) (index - oldest)) : (int) digestAt(index));
+    }
+    return trail;
   }
 
   /** The newest membership, committed or not: the one in force. */
@@ -121,6 +132,11 @@ public final class RaftLog<E extends LogEntry> {
   boolean leftOut(long node, History.Tip tip) {
     long index = tip.at().index();
     return index < baseIndex ? history.leftOut(node, tip) : lacks(index, tip.digest());
+  }
+
+  /** Whether {@link #leftOut} can't tell. */
+  boolean forgot(long node, History.Tip tip) {
+    return tip.at().index() < baseIndex && history.forgot(node, tip);
   }
 
   E get(long index) {
@@ -182,13 +198,23 @@ public final class RaftLog<E extends LogEntry> {
     long last = Math.min(index, commit);
     if (last > baseIndex) {
       int count = offset(last + 1);
+      for (long each = baseIndex; each < last; each++) {
+        trimmed.add((int) digestAt(each));
+      }
       baseTerm = termAt(last);
       baseDigest = digestAt(last);
       baseIndex = last;
       entries.subList(0, count).clear();
       bytes.dropFirst(count);
       bareBytes.dropFirst(count);
+      forgetDigestsBefore(baseIndex - KEPT_DIGESTS);
     }
+  }
+
+  void forgetDigestsBefore(long index) {
+    long kept = Math.max(0, Math.min(baseIndex - index, trimmed.size()));
+    trimmed.removeElements(0, trimmed.size() - (int) kept);
+    trimmed.trim(2 * KEPT_DIGESTS);
   }
 
   /** How many entries are held up to the index. */

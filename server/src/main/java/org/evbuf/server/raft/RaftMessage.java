@@ -103,7 +103,9 @@ public sealed interface RaftMessage {
     /** It has yet to get as far, or is of another generation. */
     UNKNOWN,
     CONTINUES,
-    LEFT_OUT
+    LEFT_OUT,
+    /** It has got as far, and can no longer tell. */
+    FORGOTTEN
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.evbuf.server.raft;
 
+import java.util.List;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.wire.FormerComponents;
 
@@ -8,6 +9,8 @@ import org.evbuf.protocol.wire.FormerComponents;
  *
  * @param index 0 if the replica is blank: it keeps its term and vote, and nothing else
  * @param digest see {@link Digests}
+ * @param trail the low bits of the digests of the entries just before it, for a later {@link
+ *     RollCall}
  */
 public record RaftState(
     long term,
@@ -16,8 +19,21 @@ public record RaftState(
     long indexTerm,
     long digest,
     Membership members,
-    History history) {
+    History history,
+    List<Integer> trail) {
   public static final RaftState BLANK = startingAt(Position.NONE, Membership.NONE, History.NONE);
+
+  @FormerComponents(before = 14)
+  public RaftState(
+      long term,
+      long votedFor,
+      long index,
+      long indexTerm,
+      long digest,
+      Membership members,
+      History history) {
+    this(term, votedFor, index, indexTerm, digest, members, history, List.of());
+  }
 
   @FormerComponents(before = 12)
   public RaftState(

@@ -53,6 +53,9 @@ public final class RollbackGuard {
   private long comparedTerm;
   private int ticksUnwanted = UNWANTED_TICKS;
 
+  /** Where the committed log ended when a peer last could not tell whether it has all of that. */
+  private long forgottenCommit;
+
   /** An uncommitted entry that can no longer be read. */
   private Position unreadable = Position.NONE;
 
@@ -105,6 +108,11 @@ public final class RollbackGuard {
         && membersIndex <= Math.max(agreedMembersIndex, log.committedMembers().index());
   }
 
+  /** Whether its group can no longer tell if this log is a part of its own. */
+  public boolean forgotten() {
+    return forgottenCommit == log.commit();
+  }
+
   /** Asks for a peer's summary. */
   public void ask(long peer) {
     host.send(peer, question());
@@ -139,6 +147,12 @@ public final class RollbackGuard {
   boolean isLeftOutOf(RaftState state) {
     return Generation.ofIndex(state.index()) == Generation.ofIndex(log.commit())
         && state.history().leftOut(self, log.tipOf(self));
+  }
+
+  void noteIfForgottenBy(RaftState state) {
+    if (state.history().forgot(self, log.tipOf(self))) {
+      forgottenCommit = log.commit();
+    }
   }
 
   void diverge(long peer) {
@@ -220,8 +234,10 @@ public final class RollbackGuard {
     } else if (Generation.ofIndex(index) != Generation.ofIndex(log.commit())
         || (index > log.commit() && !leads)) {
       return Kinship.UNKNOWN;
+    } else if (log.leftOut(peer, tip)) {
+      return Kinship.LEFT_OUT;
     }
-    return log.leftOut(peer, tip) ? Kinship.LEFT_OUT : Kinship.CONTINUES;
+    return log.forgot(peer, tip) ? Kinship.FORGOTTEN : Kinship.CONTINUES;
   }
 
   private Summary summary() {
@@ -286,7 +302,8 @@ public final class RollbackGuard {
       if (summary.owner() || summary.tip().at().compareTo(log.positionAt(log.commit())) >= 0) {
         diverge(from);
       }
-    } else if (summary.kinship() == Kinship.CONTINUES) {
+    } else if (summary.kinship() != Kinship.UNKNOWN) {
+      forgottenCommit = summary.kinship() == Kinship.FORGOTTEN ? log.commit() : forgottenCommit;
       agreedMembersIndex = Math.max(agreedMembersIndex, summary.committedMembers().index());
       comparedTerm = Math.max(comparedTerm, summary.owner() ? summary.term() : 0);
     }
@@ -306,6 +323,7 @@ public final class RollbackGuard {
   /** The replica has a new state, or none. */
   void onStateReplaced() {
     diverged = false;
+    forgottenCommit = 0;
     divergedPeers.clear();
     contestedTicks = 0;
   }

@@ -29,7 +29,7 @@ final class SyncState<E extends LogEntry> {
     return installing;
   }
 
-  RaftState state(long term, long votedFor) {
+  RaftState state(long term, long votedFor, int trailEntries) {
     long index = log.commit();
     return new RaftState(
         term,
@@ -38,7 +38,8 @@ final class SyncState<E extends LogEntry> {
         log.termAt(index),
         log.digestAt(index),
         log.committedMembers(),
-        log.history());
+        log.history(),
+        log.trail(index - 1, trailEntries));
   }
 
   void install(RaftState state) {

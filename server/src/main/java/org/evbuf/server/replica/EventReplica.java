@@ -322,7 +322,7 @@ public final class EventReplica extends Replica {
     public boolean mayReplace() {
       Remains remains = new Remains(events());
       long generation = Generation.ofTerm(term());
-      if (state.isVouchedForBy(generation, self, log()) || remains.areAccountedForIn(next)) {
+      if (isVouchedForBy(generation) || remains.areAccountedForIn(next)) {
         return true;
       } else if (!blank()) {
         discard(generation);

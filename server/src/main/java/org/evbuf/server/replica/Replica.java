@@ -384,8 +384,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
    */
   void discard(long generation) {
     CoverageMark.REPLICA_DISCARDED.reached();
-    boolean vouchedFor = replicaState.isVouchedForBy(generation, self, raft.log());
-    boolean keeps = !vouchedFor && keepEvents();
+    boolean keeps = !isVouchedForBy(generation) && keepEvents();
     epoch++;
     raft.discard();
     if (keeps) {
@@ -394,6 +393,10 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
       replicaState.clear();
       onStateReplaced();
     }
+  }
+
+  final boolean isVouchedForBy(long generation) {
+    return replicaState.isVouchedForBy(generation, self, log()) && !rollbackGuard().forgotten();
   }
 
   /**

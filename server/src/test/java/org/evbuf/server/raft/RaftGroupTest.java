@@ -169,6 +169,21 @@ class RaftGroupTest {
     assertThat(five.applied).containsExactly(2L);
   }
 
+  @Test
+  void anAbsentFollowerHelpsToCommitOnlyWithTheRollCallOfItsReturn() {
+    Leadership<FakeHost.Entry> leadership = host.win(2);
+    host.sync();
+    host.ack(2, 0, 2);
+    leadership.propose(host.write(3, 1, null));
+    host.sync();
+
+    host.ack(3, 0, 3);
+    assertThat(host.applied).containsExactly(2L);
+    host.sync();
+    host.ack(3, 0, 4);
+    assertThat(host.applied).containsExactly(2L, 3L, 4L);
+  }
+
   /** Figure 8 of the Raft paper, and the dissertation's erratum on changes of members. */
   @Test
   void anOlderTermsEntryCommitsOnlyWithOneOfTheLeadersOwn() {

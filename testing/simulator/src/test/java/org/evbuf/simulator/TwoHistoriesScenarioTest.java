@@ -7,14 +7,16 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SalvageState;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An owner's machine is resumed from a snapshot of its memory. Two simulations with one seed are
@@ -42,8 +44,19 @@ class TwoHistoriesScenarioTest {
     }
 
     /** Its peers only notice by its silence. */
-    void vanish(SimNode node) {
-      scenario.simulation.network().isolate(List.of(node.host()));
+    Runnable vanish(SimNode node) {
+      return scenario.simulation.network().isolate(List.of(node.host()));
+    }
+
+    void saveAnotherEvent() {
+      assertThat(scenario.put(1, 0, Scenario.bytes("first"))).isEqualTo(Answer.SAVED);
+    }
+
+    /** Nothing is left of its events to compare. */
+    void finishAndForget() {
+      scenario.drain();
+      scenario.pass(330_000);
+      restartAllBut(holder);
     }
 
     /** Only what the last checkpoint left over remains of the logs. */
@@ -128,29 +141,33 @@ class TwoHistoriesScenarioTest {
     assertThatTheHolderKeeps(1);
   }
 
-  /** No roll call tells the histories apart, so only their events can. */
+  /** It crashes as soon as a second put has told its disk of the first one's commit. */
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void theHolderCrashedBeforeItsReturnWasRecorded(int later) {
+  void theHolderCrashedJustAfterItsReturn(int later) {
     forkAtTheHoldersReturn();
+    first.saveAnotherEvent();
     second.save(later, "second");
     second.restartAllBut(second.holder);
 
     assertThatTheHolderKeeps(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/fork-outlasts-its-evidence.md",
-      withExceptions = AssertionError.class)
-  void andItsEventHasLongFinishedWithAnotherValue() {
+  /** With no second put, it knows of the commit only once the owner has recorded that. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "60, false", "1000, true"})
+  void andItsEventHasLongFinishedWithAnotherValue(int crashAfterMs, boolean knowsOfTheCommit) {
     forkAtTheHoldersReturn();
+    first.scenario.pass(crashAfterMs);
     second.save(1, "second");
-    second.scenario.drain();
-    second.scenario.pass(330_000);
-    second.restartAllBut(second.holder);
+    second.finishAndForget();
 
-    assertThatTheHolderKeeps(1);
+    if (knowsOfTheCommit) {
+      assertThatTheHolderKeeps(1);
+    } else {
+      bringTheHolderOverWithoutEcho();
+      assertThatTheFirstPutCanBeDumped();
+    }
   }
 
   private void forkAtTheHoldersReturn() {
@@ -160,11 +177,98 @@ class TwoHistoriesScenarioTest {
     first.vanish(first.other);
     first.holder.start();
     first.save(1, "first");
-    first.scenario.pass(60);
 
     second = new World(3);
     second.holder.kill();
     second.scenario.pass(3_000);
+  }
+
+  /** Large puts bring a checkpoint, and then all restart before they miss the holder. */
+  @Test
+  void theEntriesAfterTheForkAreGoneBeforeTheHolderIsCalledAbsent() {
+    forkWithOnePut(3);
+    Runnable heal = second.vanish(second.holder);
+    second.save(14, "second".repeat(4_000));
+    second.scenario.pass(100);
+    second.scenario.cluster.upNodes().forEach(SimNode::kill);
+    heal.run();
+    second.scenario.cluster.nodes().stream()
+        .filter(node -> node != second.holder)
+        .forEach(SimNode::start);
+    second.scenario.pass(3_000);
+    second.finishAndForget();
+
+    assertThatTheHolderKeeps(1);
+  }
+
+  @Test
+  void fourOthersHaveLeftTheGroupSince() {
+    forkWithOnePut(9);
+    second.holder.kill();
+    second.save(20, "second");
+    second.scenario.drain();
+    for (int left = 0; left < 4; left++) {
+      second.scenario.pass(30_000);
+      second.scenario.followersOf(0).get(0).kill();
+    }
+    second.scenario.pass(30_000);
+
+    assertThatTheHolderKeeps(1);
+  }
+
+  /** A record takes dozens of leavers to run out, so here the answers are changed to say so. */
+  @Test
+  void aReplicaWhoseGroupCannotTellIsSetAside() {
+    forkWithOnePut(5);
+    second.holder.kill();
+    second.save(20, "second");
+    second.scenario.pass(30_000);
+    second
+        .scenario
+        .simulation
+        .network()
+        .distort(
+            packet ->
+                withoutEcho(packet)
+                    .with(
+                        packet.messages().stream()
+                            .map(TwoHistoriesScenarioTest::forgetful)
+                            .toList()));
+    bringTheHolderOver();
+
+    assertThat(second.copyOn(second.holder))
+        .returns(SalvageState.Stage.SET_ASIDE, copy -> copy.salvage().stage())
+        .returns(1L, NodeReport.Replica::heldEvents);
+  }
+
+  private static PeerMessage forgetful(PeerMessage message) {
+    if (message instanceof PeerMessage.Raft raft
+        && raft.message() instanceof RaftMessage.Summary said
+        && said.kinship() == RaftMessage.Kinship.LEFT_OUT) {
+      return new PeerMessage.Raft(
+          raft.group(),
+          new RaftMessage.Summary(
+              said.term(),
+              said.nonce(),
+              said.trust(),
+              said.discarded(),
+              said.ownersLastIndex(),
+              said.last(),
+              said.members(),
+              said.committedMembers(),
+              said.mapsMembersIndex(),
+              said.tip(),
+              RaftMessage.Kinship.FORGOTTEN));
+    }
+    return message;
+  }
+
+  private void forkWithOnePut(int nodes) {
+    first = new World(nodes);
+    first.vanish(first.other);
+    first.save(1, "first");
+    first.scenario.pass(500);
+    second = new World(nodes);
   }
 
   /** What becomes of the event in the second history. */
@@ -199,6 +303,10 @@ class TwoHistoriesScenarioTest {
     assertThat(second.holder.report().dropped())
         .isEqualTo(new DroppedPuts(1, sequel == Sequel.OTHER_VALUE_LONG_FINISHED ? 0 : 1, 0, 0, 0));
     assertThat(second.scenario.scanAll().answer()).isEqualTo(Answer.OK);
+    assertThatTheFirstPutCanBeDumped();
+  }
+
+  private void assertThatTheFirstPutCanBeDumped() {
     second.holder.cutPower();
     assertThat(second.holder.droppedPuts())
         .singleElement()
@@ -297,9 +405,13 @@ class TwoHistoriesScenarioTest {
         packet.messages());
   }
 
-  private void assertThatTheHolderKeeps(long events) {
+  private void bringTheHolderOverWithoutEcho() {
     second.scenario.simulation.network().distort(TwoHistoriesScenarioTest::withoutEcho);
     bringTheHolderOver();
+  }
+
+  private void assertThatTheHolderKeeps(long events) {
+    bringTheHolderOverWithoutEcho();
 
     assertThat(second.copyOn(second.holder))
         .returns(NodeReport.Trust.DIVERGED, NodeReport.Replica::trust)
