@@ -21,6 +21,8 @@ import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.wire.Leveled;
+import org.evbuf.protocol.wire.Release;
 
 /**
  * Makes well-formed messages of any type, by reflection, so that new ones are covered unasked. Most
@@ -130,9 +132,12 @@ public final class Nonsense {
           type.getDeclaredConstructor(
               Arrays.stream(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
-      return Optional.of(
-          constructor.newInstance(
-              Arrays.stream(parts).map(part -> value(part.getGenericType())).toArray()));
+      Object[] values = Arrays.stream(parts).map(part -> value(part.getGenericType())).toArray();
+      if (Leveled.class.isAssignableFrom(type)) {
+        // It comes first, and no byte stands for a level that the release lacks.
+        values[0] = Release.FIRST_LEVEL;
+      }
+      return Optional.of(constructor.newInstance(values));
     } catch (InvocationTargetException refused) {
       // The record's own checks refuse these values, so the wire couldn't carry them either.
       return Optional.empty();

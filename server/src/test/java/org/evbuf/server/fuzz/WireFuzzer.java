@@ -16,8 +16,6 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
-import org.evbuf.protocol.wire.Release;
-import org.evbuf.server.events.Stamped;
 import org.evbuf.server.peer.Packet;
 
 /**
@@ -53,12 +51,7 @@ public final class WireFuzzer {
 
   private static <T> byte[] seed(int kind, Class<T> type, Nonsense nonsense) {
     ByteBuf seed = Unpooled.buffer().writeByte(kind);
-    T value = nonsense.of(type);
-    // No byte stands for a level that the release lacks.
-    if (value instanceof Stamped entry) {
-      value = type.cast(new Stamped(Release.FIRST_LEVEL, entry.timeMs(), entry.command()));
-    }
-    Codec.of(type).write(seed, value);
+    Codec.of(type).write(seed, nonsense.of(type));
     return ByteBufUtil.getBytes(seed);
   }
 
