@@ -7,7 +7,7 @@ It ran the old form where the reason for a change was in doubt. The tests that i
 
 | Test | What had changed | Now |
 |---|---|---|
-| `RaftGroupTest.aReplicaSaysNothingUntilItsNewStateIsDurable` | It allowed an `Ack`, where it had allowed nothing. So it would have passed a replica that confirms a state which it has not saved | The old assertion passes, and has yet to be put back |
+| `RaftGroupTest.aReplicaSaysNothingUntilItsNewStateIsDurable` | It allowed an `Ack`, where it had allowed nothing. So it would have passed a replica that confirms a state which it has not saved | The old assertion passes, and is back |
 | `AdmissionTest`, a readout that is ahead | It went with `runsAhead`, and no test named the horizon that replaces that | `aBusyNodeTellsAReadoutThatIsAheadToWaitForTheOthers`, and `PutCreditTest.aBatchWaitsUntilItIsAsOldAsTheNodesHorizon`. Each fails without its side of the horizon |
 | `AdmissionTest.aShortRushOfLatePutsShedsNothing` | One late put had taken the place of its rush of 500 ms | Both are there |
 | `WorkerQueueTest` | It didn't check that a node with time to spare serves oldest first, on which the checker now relies | `aNodeWithRoomServesOldestFirstWhileItHasTimeToSpare`, which fails without that rule |

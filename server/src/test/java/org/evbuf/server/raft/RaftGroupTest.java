@@ -250,7 +250,7 @@ class RaftGroupTest {
     raft.step(2, new Heartbeat(1, 1, 10, 0, false, CopyDemand.LATE, true));
     raft.step(3, new VoteRequest(2, false, 10, 1));
     host.sync();
-    assertThat(host.take(RaftMessage.class)).hasOnlyElementsOfType(Ack.class);
+    assertThat(host.take(RaftMessage.class)).isEmpty();
   }
 
   @Test
