@@ -23,6 +23,7 @@ import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.scheduler.PutDelay;
+import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.ByteLimits;
@@ -80,6 +81,7 @@ public final class Admission {
       Load load,
       Stats stats,
       PutDelay putDelay,
+      SyncDelay syncDelay,
       String address,
       PutHandler puts,
       Function<Replica, @Nullable OwnerState> ownerOf,
@@ -95,7 +97,7 @@ public final class Admission {
     this.load = load;
     this.ownerOf = ownerOf;
     workers = new WorkerQueue(limits, load, clockMs);
-    rate = new SaveRate(limits);
+    rate = new SaveRate(limits, syncDelay::longestSyncMs);
     intake = new Intake(rate, clockMs);
     shedder = new Shedder(clockMs);
   }

@@ -1,5 +1,6 @@
 package org.evbuf.server.admission;
 
+import java.util.function.IntSupplier;
 import org.evbuf.server.support.ByteLimits;
 
 /**
@@ -29,6 +30,7 @@ final class SaveRate {
   }
 
   private final ByteLimits limits;
+  private final IntSupplier syncMs;
   private Sample sample = new Sample();
   private long committedMs = Long.MIN_VALUE / 2;
   private double bytesPerMs;
@@ -36,7 +38,8 @@ final class SaveRate {
   private double heldMs;
   private boolean saturated;
 
-  SaveRate(ByteLimits limits) {
+  SaveRate(ByteLimits limits, IntSupplier syncMs) {
+    this.syncMs = syncMs;
     this.limits = limits;
     bytesPerMs = (double) limits.putWindow() / QUEUE_MS;
   }
@@ -51,7 +54,9 @@ final class SaveRate {
     sample.bytes += bytes;
     sample.commitMs += inLogMs;
     sample.puts++;
-    sample.queuedBytes += sinceSentMs > QUEUE_MS / 3 ? bytes : 0;
+    // A commit waits for the sync under way, and then for its own.
+    long diskMs = Math.min(inLogMs, 2L * syncMs.getAsInt());
+    sample.queuedBytes += sinceSentMs - diskMs > QUEUE_MS / 3 ? bytes : 0;
     committedMs = nowMs;
   }
 
@@ -68,7 +73,10 @@ final class SaveRate {
     }
   }
 
-  /** Whether most bytes of the last sample queued, in the network, the sockets or the node. */
+  /**
+   * Whether most bytes of the last sample queued, in the network or at a node. Slow syncs don't
+   * count, since a slow disk may well take more at once.
+   */
   boolean saturated() {
     return saturated;
   }

@@ -306,6 +306,7 @@ final class ActiveNode implements NodeState {
             load,
             stats,
             putDelay,
+            syncDelay,
             settings.address(),
             new PutHandler(
                 clockMs, space, store.reader(), groupCommit, stats, putDelay, lateReadouts),

@@ -89,14 +89,19 @@ class AdmissionTest {
     }
   }
 
-  /** A late put takes long to commit, so it is the node that is the limit. */
+  /** A late put lies long in its socket, so it is the node that is the limit. */
   private void saturate() {
-    node.stallDisk(true);
-    Supplier<Reply> reply = node.ask(node.connect(), aged(node.put(200_000, 1, LENGTH), 2900));
-    pass(300);
-    node.stallDisk(false);
+    Link link = node.connect();
+    for (int inSocketMs : new int[] {0, SaveRate.QUEUE_MS}) {
+      Request.Put put = node.put(200_000 + inSocketMs, 1, inSocketMs * 500);
+      Request.Age age = new Request.Age(2900, 2100, 1_000_000);
+      pass(inSocketMs);
+      assertThat(
+              node.ask(
+                  link, new Request.Put(put.group(), put.run(), put.fragments(), age, List.of())))
+          .matches(AdmissionTest::saved);
+    }
     node.tick();
-    assertThat(reply).matches(AdmissionTest::saved);
   }
 
   @Test

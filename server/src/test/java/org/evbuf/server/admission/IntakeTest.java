@@ -20,7 +20,8 @@ class IntakeTest {
   private static final int MB = 1_000_000;
 
   private long nowMs;
-  private final SaveRate rate = new SaveRate(ByteLimits.DEFAULT);
+  private int syncMs;
+  private final SaveRate rate = new SaveRate(ByteLimits.DEFAULT, () -> syncMs);
   private final Intake intake = new Intake(rate, () -> nowMs);
   private final List<ClientSession> granted = new ArrayList<>();
 
@@ -65,6 +66,15 @@ class IntakeTest {
   void aSlowTriggerDoesNotNarrowTheWindow() {
     saves(40 * MB, 100, true);
     saves(MB, 100, false);
+
+    assertThat(rate.windowBytes()).isGreaterThan(18 * MB);
+  }
+
+  @Test
+  void norDoesASlowDisk() {
+    saves(40 * MB, 100, true);
+    syncMs = 400;
+    saves(MB, 2 * syncMs, false);
 
     assertThat(rate.windowBytes()).isGreaterThan(18 * MB);
   }
