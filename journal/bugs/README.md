@@ -523,6 +523,7 @@ No program can prevent these. Each file says why.
 | | [Large events outlast a worker's timeout, and fail unseen](large-events-outlast-the-timeout.md) |
 | | [After a machine was restored with its memory, the last puts that a crashed node saved could vanish unreported](last-put-before-a-restore.md) |
 | | [After a machine was restored with its memory, a returning node could give up a short history unreported](fork-outlasts-its-evidence.md) |
+| | [A distant operator's close ended in doubt beside a near client's orders](distant-close-times-out.md) |
 | | [A stock Redis client's late mark or take-back acted again after it had been repeated](late-bare-orders-act.md) |
 | | [A block that became final long after its neighbours lost its ledger at once](late-block-loses-its-ledger.md) |
 | | [A late grant goes to a later claim](late-grant-goes-to-a-later-claim.md) |

@@ -18,6 +18,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.OrderOrigin;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.controller.AdminCommands;
 import org.evbuf.server.controller.GroupLosses;
@@ -348,6 +349,16 @@ public final class ControllerService {
       waiting.add(new WaitingCommand(request, send, term, lasts, caller));
       editNext();
     }
+  }
+
+  /** Whether the order only asks how a close is getting on. Call it only on the owner. */
+  public boolean repeatsAClose(Request.Order order) {
+    return order instanceof Request.CloseRun close
+        && records()
+            .map()
+            .run(close.run())
+            .filter(run -> run.state() != RunRecord.State.OPEN)
+            .isPresent();
   }
 
   private void takeCommands(NodeLiveness current) {

@@ -185,7 +185,10 @@ public final class RequestDispatcher {
       term = replica.term();
     }
     Tickets.Permit permit = send == null ? null : tickets.spend(send, term);
-    if (permit == null) {
+    if (permit == null && send != null && controller.repeatsAClose(order)) {
+      // It changes nothing, so a distant client need not fetch a ticket for each look.
+      toOwner(session, (Request.ToOwner) order, null, caller);
+    } else if (permit == null) {
       caller.accept(send == null ? tickets.issue(term) : turns.reissue(send, term));
     } else if (order instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, permit, caller.andThen(reply -> permit.onAnswered()));
