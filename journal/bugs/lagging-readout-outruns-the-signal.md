@@ -28,4 +28,4 @@ Counting any silent readout as holding its whole buffer, of 64 MiB, would do the
 
 **What is left to try.** The trigger could say what it has triggered. That needs a new call in all three libraries, and helps no program that doesn't make it. For the links that are taken to be left, each client could have an identity, about which a node asks its neighbours.
 
-**Tests.** `SignalsLeadScenarioTest.theSignalAllowsForAReadoutThatIsSecondsBehind`, whose readout is cut off after its first put. `SilentReadoutScenarioTest.andIfAnotherOfItsNameBeginsMeanwhile` and `andIfANeighbourRestartsMeanwhile`. All three are expected to fail.
+**Tests.** `SignalsLeadScenarioTest.theSignalAllowsForAReadoutThatIsSecondsBehind`, whose readout is cut off after its first put. `SilentReadoutScenarioTest.andIfAnotherOfItsNameBeginsMeanwhile`. Both are expected to fail. `andIfANeighbourRestartsMeanwhile` has passed since 0.17.0. Nothing was aimed at it and the reason is untraced, so that case may remain in other seeds.

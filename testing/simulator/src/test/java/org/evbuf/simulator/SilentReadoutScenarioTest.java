@@ -75,9 +75,6 @@ class SilentReadoutScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lagging-readout-outruns-the-signal.md",
-      withExceptions = AssertionError.class)
   void andIfANeighbourRestartsMeanwhile() {
     startSecondReadout("muon");
     triggerFor(2_000);
