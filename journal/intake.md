@@ -62,6 +62,20 @@ The load had 12 four-core machines. All runs were on one set, in this order, **o
 **Where the rest goes,** from one node's figures of each second. After the kill its rate fell to 4 to 10 MB/s for some 15 s, while it was partly idle, and then it saved 55 to 60. The guess is that repairs' bytes queue in the tunnel, ahead of puts. The intake takes that for its own queue and backs off, while repairs don't.
 With the window at its floor, many batches must then be asked for. Readouts also asked its groups' owners up to 700 times a second, about starved neighbours.
 
+## At low rates
+
+`2d55c143` and 0.16.0 took turns on a quiet machine of 32 cores, with files in memory. All twelve runs were `ok`. The figures are of all changes since 0.16.0 together, the fingerprints among them.
+
+| | 0.16.0 | `2d55c143` |
+|---|---|---|
+| `steady`: nodes' CPU, ms an event | 1.88; 1.55; 1.66 | 1.90; 1.79; 1.68 |
+| Its put p99, ms | 10.3; 8.7; 9.6 | 10.4; 10.0; 9.3 |
+| `main`: nodes' CPU | 2.65; 2.83; 2.74 | 3.01; 3.05; 2.98 |
+| Its clients' CPU | 1.65; 1.78; 1.72 | 1.86; 1.90; 1.86 |
+| Its put p99 | 15.5; 17.2; 16.3 | 20.2; 19.3; 19.0 |
+
+So `main` costs a tenth more. Which change does that is untraced. The machine's cores also waited three times as long for their host in the newer runs.
+
 ## Left to do
 
 1. Put repairs and late copies below puts on the network too, or keep them out of the measure.

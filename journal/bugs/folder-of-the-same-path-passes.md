@@ -14,4 +14,6 @@ Meanwhile: Give a container the folder by its path on the volume, as in `-v /big
 
 **Getting the files back.** Bind the host's root to another folder, and move them from there.
 
+**What is left to try.** A marker file in the volume's folder, made once by an operator, could replace the rule about paths. The folder beneath has none. That would cover NFS too, and needs an upgrade step.
+
 **Test.** `VolumesTest.aContainerGetsNoOtherDisksFolderOfTheSamePath`.
