@@ -33,6 +33,22 @@ At first a bind mount's line in fstab took any folder, and kept its mount point 
 
 **Cost.** Older lists and lines name no folder, so whoever binds one is refused once, and told the line to add.
 
+## A marker in place of the path
+
+Two disks can have a folder of one path, and NFS names no folder at all. So [300 of 300 events were lost a third time](bugs/folder-of-the-same-path-passes.md). Rejecting the marker for its one manual step had been the wrong guess: the rule about paths came to need a manual line in fstab anyway, and a harder one. That rule is in `9e6de39c`. The other options were only reasoned.
+
+| Option | Verdict |
+|---|---|
+| The archiver makes the marker at its first start | A first start without the volume marks the folder beneath, and in a container every start looks like the first |
+| A folder that has an archiver's files counts | Spares the upgrade step, but the folders beneath that 0.16.0 wrote to have such files too |
+| Every `--out` needs a marker, and fstab and the lists go | One rule, and no limit left. But the manual's first command and every plain disk would need the step |
+| Name the network file systems that need one | One that is missing from the list would pass |
+| **An operator marks each mount that isn't a whole file system on a device, in memory or of ZFS** | Plain disks need nothing. fstab and the lists say only that something must be mounted |
+
+The option `x-evbuf.folder`, and the merging of what fstab and the lists said of it, are gone. The search for other paths to a folder stays, as it lets `evbuf mark-volume` refuse on a host what a container can't see.
+
+**Cost.** One command for each bind mount of a folder and each network mount, a home on NFS included. And one case is weaker. A host's list used to refuse a bound folder once a whole volume had taken its place. If that folder keeps its marker, it now passes.
+
 ## Limits
 
 **What it can't know** is a volume that no fstab lists, and that this user has never written to: its mount point is then a folder like any other. A container that loses its lists at each restart would be in that position each time, so [its first start is refused](bugs/container-forgets-its-volumes.md).

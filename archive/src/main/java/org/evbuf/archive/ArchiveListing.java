@@ -60,7 +60,7 @@ record ArchiveListing(
     @Override
     public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
       try {
-        mounts.require(folder);
+        mounts.requireToRead(folder);
         mounts.vanishedBelow(folder).forEach(this::missVolume);
         if (isSkipped(folder)) {
           return FileVisitResult.SKIP_SUBTREE;
@@ -90,7 +90,7 @@ record ArchiveListing(
                 : Leaving.nameOf(file).endsWith(".h5") || Manifest.isAt(file);
         if (wanted) {
           // This fails for a link that leads nowhere, as its volume may be away.
-          mounts.require(file);
+          mounts.requireToRead(file);
           files.computeIfAbsent(Identity.of(file), first -> new ArrayList<>()).add(file);
         }
         return FileVisitResult.CONTINUE;

@@ -17,6 +17,10 @@ import java.util.stream.Collectors;
  * here ends in a slash, so the root's is empty.
  */
 record MountInfo(List<Mount> mounts) {
+  /** File systems that a reboot or a new container empties. */
+  private static final Set<String> FLEETING =
+      Set.of("overlay", "fuse.fuse-overlayfs", "tmpfs", "ramfs");
+
   /** Stands for the root where that isn't listed, as in a chroot. */
   private static final Mount UNLISTED_ROOT = new Mount("", "", "", "", "", "", "");
 
@@ -46,6 +50,20 @@ record MountInfo(List<Mount> mounts) {
           MountTable.path(fields.get(4)),
           last.get(0),
           last.get(1));
+    }
+
+    /** What an absent volume leaves is never that. A file server may export it as a whole. */
+    boolean showsAWholeLocalFileSystem() {
+      return folder.isEmpty() && (source.startsWith("/dev/") || type.equals("zfs") || isFleeting());
+    }
+
+    boolean isFleeting() {
+      return FLEETING.contains(type);
+    }
+
+    /** For a person. */
+    String shown() {
+      return folder.isEmpty() ? source : "the folder %s of %s".formatted(folder, source);
     }
 
     /** Where a path at or below the mount point lies in the file system. */

@@ -19,7 +19,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.archive.MountInfo.Mount;
-import org.evbuf.archive.MountTable.Wanted;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * Keeps files from being written beneath a volume that is not mounted, where the next mount would
  * hide them, and such a volume from passing for empty. An empty mount point looks like any folder,
  * so this goes by the machine's fstab and by lists of the volumes that this user has written to. A
- * bind mount can put such an empty folder at any mount point, so what is mounted counts too. Any
- * thread may call it.
+ * bind mount or a file server can put such an empty folder at any mount point, so an archive there
+ * needs a {@link VolumeMarker} too. Any thread may call it.
  */
 public final class Volumes {
   private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
@@ -36,35 +35,21 @@ public final class Volumes {
   /** A look at another volume's path hangs if that is a dead network mount. */
   private static final long LOOKUP_MS = 5_000;
 
-  /** File systems that a reboot or a new container empties. */
-  private static final Set<String> FLEETING =
-      Set.of("overlay", "fuse.fuse-overlayfs", "tmpfs", "ramfs");
-
   private static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-fstab", true));
 
   /** A file can be renamed only within one. */
   public record Volume(String mountPoint, Object device) {}
 
-  /** What has to be mounted at a point, and the files that say so. */
-  private record Expected(Wanted wanted, String files) {
-    Expected and(Expected other) {
-      return new Expected(wanted.equals(other.wanted) ? wanted : Wanted.WHOLE, filesWith(other));
-    }
+  /** A marker's path, and the disk or server that has it. */
+  public record Marked(String marker, String place) {}
 
-    /** Unless the other takes any folder, and so says nothing of which is right. */
-    Expected overruledBy(Expected other) {
-      return new Expected(
-          other.wanted.folder().isPresent() ? other.wanted : wanted, filesWith(other));
-    }
-
-    private String filesWith(Expected other) {
-      return files + " and " + other.files;
-    }
-  }
-
-  /** The volumes that are expected at one moment, by their mount points. */
-  record Mounts(Path table, Map<String, Expected> expected) {
+  /**
+   * The volumes that are expected at one moment.
+   *
+   * @param expected by mount point, the files that list it
+   */
+  record Mounts(Path table, Map<String, String> expected) {
     /**
      * What is mounted, with a folder in sight that needn't exist. Fails if its volume is absent.
      */
@@ -73,11 +58,13 @@ public final class Volumes {
       // Only now, since that look has mounted a volume that is mounted on demand.
       MountInfo mounted = MountInfo.read(table);
       List<MountInfo.Way> ways = mounted.waysTo(real);
-      for (Map.Entry<String, Expected> each : expected.entrySet()) {
+      for (Map.Entry<String, String> each : expected.entrySet()) {
         String point = each.getKey();
-        String files = each.getValue().files;
-        if (MountInfo.holds(point, real)) {
-          require(point, each.getValue(), mounted.volumeOf(point));
+        String files = each.getValue();
+        if (MountInfo.holds(point, real) && !mounted.volumeOf(point).point().equals(point)) {
+          throw new IOException(
+              "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
+                  .formatted(point, files));
         }
         if (ways.stream().anyMatch(way -> way.passes(point))) {
           throw new IOException(
@@ -88,21 +75,12 @@ public final class Volumes {
       return mounted;
     }
 
-    private static void require(String point, Expected expected, Mount found) throws IOException {
-      if (!found.point().equals(point)) {
-        throw new IOException(
-            "the volume at %s is not mounted. If it is gone for good, take its line out of %s, and start again"
-                .formatted(point, expected.files));
-      } else if (!expected.wanted.isMetBy(found)) {
-        throw new IOException(
-            "the volume at %s is not mounted: only the folder %s of %s is bound there. If that is meant, put the line 'none %s none noauto,%s' last in %s, and start again"
-                .formatted(
-                    point,
-                    found.folder(),
-                    found.source(),
-                    MountTable.escape(point),
-                    MountTable.optionFor(found),
-                    expected.files));
+    /** Likewise for an archive. One that nothing lists may be a copy that can't be marked. */
+    void requireToRead(Path path) throws IOException {
+      Path real = realPath(path);
+      Mount holder = require(path).volumeOf(real.toString());
+      if (expected.containsKey(holder.point())) {
+        VolumeMarker.require(holder, real);
       }
     }
 
@@ -121,14 +99,11 @@ public final class Volumes {
   private final MountTable fstab;
   private final List<MountTable> used;
 
-  /** By mount point. */
-  private final Map<String, Expected> expected = new ConcurrentHashMap<>();
+  /** By mount point, the files that list it. */
+  private final Map<String, String> expected = new ConcurrentHashMap<>();
 
-  /** The mount points whose lines in fstab are sure to tell a later start what belongs there. */
-  private final Set<String> inFstab = ConcurrentHashMap.newKeySet();
-
-  /** Likewise those in a list that lasts, each with what was found there. */
-  private final Map<String, Wanted> noted = new ConcurrentHashMap<>();
+  /** The mount points that a later start will find, in fstab or in a list that lasts. */
+  private final Set<String> known = ConcurrentHashMap.newKeySet();
 
   /** Where the paths in fstab lead, as they may pass through links. */
   private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
@@ -172,18 +147,39 @@ public final class Volumes {
     return noteVolumes(folder, mounts().require(folder));
   }
 
-  /** Likewise, for the only copies of data: it also fails if a later start wouldn't know of it. */
+  /**
+   * Likewise, for the only copies of data: it also fails without a marker that is due, or if a
+   * later start wouldn't know of the volume.
+   */
   Volume requireNoted(Path folder) throws IOException {
     requireAList();
     MountInfo mounted = mounts().require(folder);
+    Path real = realPath(folder);
+    Mount holder = mounted.volumeOf(real.toString());
+    VolumeMarker.require(holder, real);
     Volume volume = noteVolumes(folder, mounted);
-    Mount holder = mounted.volumeOf(realPath(folder).toString());
     if (!isKnown(holder)) {
       throw new IOException(
-          "can't note the volume at %s, so a later start might write beneath it. List it in %s with the option %s, or point XDG_STATE_HOME at a lasting folder that this user may write to, on the machine's own disk or a volume in that file"
-              .formatted(holder.point(), fstab.file(), MountTable.optionFor(holder)));
+          "can't note the volume at %s, so a later start might write beneath it. List it in %s, or point XDG_STATE_HOME at a lasting folder that this user may write to, on the machine's own disk or a volume in that file"
+              .formatted(holder.point(), fstab.file()));
     }
     return volume;
+  }
+
+  /**
+   * Takes an operator's word that a folder is on its volume.
+   *
+   * @throws IOException if it doesn't exist, or is known to lie beneath one
+   */
+  public Marked mark(Path folder) throws IOException {
+    ArchiveFolder.checkName(folder);
+    MountInfo mounted = mounts().require(folder);
+    if (!Files.isDirectory(folder)) {
+      throw new IOException(folder + " is not a folder. Is its volume mounted?");
+    }
+    Path real = realPath(folder);
+    return new Marked(
+        VolumeMarker.makeIn(real).toString(), mounted.volumeOf(real.toString()).shown());
   }
 
   private Volume noteVolumes(Path folder, MountInfo mounted) throws IOException {
@@ -195,9 +191,7 @@ public final class Volumes {
   }
 
   private boolean isKnown(Mount volume) {
-    return volume.point().isEmpty()
-        || inFstab.contains(volume.point())
-        || Wanted.as(volume).equals(noted.get(volume.point()));
+    return volume.point().isEmpty() || known.contains(volume.point());
   }
 
   /** A list on an absent volume reads as empty, so it takes another that lasts. */
@@ -222,24 +216,22 @@ public final class Volumes {
 
   Mounts mounts() throws IOException {
     // A volume is listed only after it has been mounted, so the lists are read first.
-    Map<String, Expected> listed = new HashMap<>();
+    Map<String, String> listed = new HashMap<>();
     for (MountTable list : used) {
-      String file = list.file().toString();
-      list.lines()
-          .forEach((point, line) -> listed.merge(point, new Expected(line, file), Expected::and));
+      list.points().forEach(point -> addSource(listed, point, list));
     }
     List<String> mounted = MountInfo.read(mounts).mounts().stream().map(Mount::point).toList();
-    for (Map.Entry<String, Wanted> line : fstab.lines().entrySet()) {
-      String point = line.getKey();
+    for (String point : fstab.points()) {
       String real = mounted.contains(point) ? point : realPoint(point);
-      listed.merge(
-          real, new Expected(line.getValue(), fstab.file().toString()), Expected::overruledBy);
-      if (line.getValue().folder().isPresent()) {
-        inFstab.add(real);
-      }
+      addSource(listed, real, fstab);
+      known.add(real);
     }
     expected.putAll(listed);
     return new Mounts(mounts, Map.copyOf(expected));
+  }
+
+  private static void addSource(Map<String, String> listed, String point, MountTable table) {
+    listed.merge(point, table.file().toString(), (files, file) -> files + " and " + file);
   }
 
   /** Only the first call for a path waits for it. */
@@ -290,13 +282,13 @@ public final class Volumes {
    */
   private boolean outlasts(MountTable list, Mount volume) throws IOException {
     return !realPath(list.file()).startsWith(volume.point())
-        && (lasts(list) || FLEETING.contains(volume.type()));
+        && (lasts(list) || volume.isFleeting());
   }
 
   private boolean lasts(MountTable list) throws IOException {
     Mount holder = MountInfo.read(mounts).volumeOf(realPath(list.file()).toString());
-    return !FLEETING.contains(holder.type())
-        && (holder.point().isEmpty() || fstab.lines().containsKey(holder.point()));
+    return !holder.isFleeting()
+        && (holder.point().isEmpty() || fstab.points().contains(holder.point()));
   }
 
   private synchronized void note(Mount volume) {
@@ -306,9 +298,9 @@ public final class Volumes {
     for (MountTable list : used) {
       try {
         if (outlasts(list, volume)) {
-          list.add(volume);
-          expected.put(volume.point(), new Expected(Wanted.as(volume), list.file().toString()));
-          noted.put(volume.point(), Wanted.as(volume));
+          list.add(volume.point());
+          expected.put(volume.point(), list.file().toString());
+          known.add(volume.point());
         }
       } catch (IOException failure) {
         LOG.debug("Can't note the volume at {} in {}", volume.point(), list.file(), failure);

@@ -2,7 +2,6 @@ package org.evbuf.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
 class VolumesTest {
@@ -134,57 +134,100 @@ class VolumesTest {
     enterAContainer();
     mount(ROOT, "sda", "ext4", "/data", point);
     assertThatThrownBy(() -> start(kept))
-        .hasMessageContaining(point + " is not mounted: only the folder /data of /dev/sda");
+        .hasMessageContainingAll(point + " is not mounted", "the folder /data of /dev/sda");
+  }
+
+  /** Leaves an empty mount point, and returns where the volume's contents went. */
+  private Path takeContentsAway() throws IOException {
+    Path away = Files.move(point, top.resolve("away"));
+    Files.createDirectory(point);
+    return away;
   }
 
   @Test
-  void aContainerMayGetTheFolderThatItsFstabNames() throws IOException {
+  void aBoundFolderTakesNothingUntilItIsMarked() throws IOException {
+    unmount();
+    mount(ROOT, "sdb", "xfs", "/a, b", point);
+    assertThatThrownBy(() -> start(kept))
+        .hasMessageContaining("the folder /a, b of /dev/sdb")
+        .hasMessageEndingWith("evbuf mark-volume '" + point + "'");
+    assertThat(point).isEmptyDirectory();
+
+    volumes().mark(point);
+    ArchiveFolder running = start(kept);
+    Files.move(kept, point.resolve("earlier"));
+    assertThat(storeIn(running)).isNotEmptyFile();
+  }
+
+  @Test
+  void aContainerGetsNoOtherDisksFolderOfTheSamePath() throws IOException {
     writeFstab("none " + field(point) + " none noauto\n");
     enterAContainer();
-    mount(ROOT, "sdb", "xfs", "/a, b", point);
-    String advice = catchThrowableOfType(IOException.class, () -> start(kept)).getMessage();
-    Files.writeString(top.resolve("fstab"), advice.split("'", -1)[2], StandardOpenOption.APPEND);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-
-    enterAContainer();
-    mount(ROOT, "sda", "ext4", "/data/a, b", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/folder-of-the-same-path-passes.md")
-  void aContainerGetsNoOtherDisksFolderOfTheSamePath() throws IOException {
-    writeFstab("none " + field(point) + " none noauto,x-evbuf.folder=/data\n");
-    enterAContainer();
     mount(ROOT, "sdb", "xfs", "/data", point);
-    start(kept);
+    volumes().mark(point);
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    takeContentsAway();
     enterAContainer();
     mount(ROOT, "sda", "xfs", "/data", point);
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+    assertThat(point).isEmptyDirectory();
   }
 
-  @Test
-  void aListKnowsWhichFolderWasBound() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"nfs4 store:/data", "cifs //store/data", "virtiofs data"})
+  void aServerMayExportTheFolderBeneathItsVolume(String typeAndSource) throws IOException {
     unmount();
-    mount(ROOT, "sdb", "xfs", "/kept", point);
-    start(kept);
+    String line = "2 1 0:50 / %s rw - %s rw\n".formatted(field(point), typeAndSource);
+    Files.writeString(top.resolve("mounts"), line, StandardOpenOption.APPEND);
+    volumes().mark(point);
     ArchiveFolder running = start(kept);
-    unmount();
-    mount(ROOT, "sda", "ext4", "/data/kept", point);
+    Path away = takeContentsAway();
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
     assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
+    assertThatThrownBy(() -> new ReplaySource(List.of(point), volumes()))
+        .hasMessageContaining("is not mounted");
+
+    Files.delete(point);
+    Files.move(away, point);
+    assertThat(storeIn(running)).isNotEmptyFile();
   }
 
   @Test
-  void aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace() throws IOException {
+  void aMarkerCountsOnlyOnTheWayFromTheMountPoint() throws IOException {
+    unmount();
+    mount(ROOT, "sdb", "xfs", "/data", point);
+    volumes().mark(top);
+    volumes().mark(Files.createDirectory(point.resolve("other")));
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("no marker");
+    volumes().mark(Files.createDirectory(kept));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void filesThatWentBeneathAVolumeAreNoMarker() throws IOException {
+    storeIn(start(kept));
     unmount();
     mount(ROOT, "sda", "ext4", "/data", point);
-    ArchiveFolder running = start(kept);
-    mountAt(point);
-    assertThat(storeIn(running)).isNotEmptyFile();
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("no marker");
+  }
+
+  @Test
+  void noMarkerIsMadeWhereTheVolumeIsKnownToBeAbsent() throws IOException {
+    writeFstab("/dev/sdb /big xfs rw\n/big/data " + field(point) + " none bind\n");
+    assertThatThrownBy(() -> volumes().mark(kept)).hasMessageContaining("is not a folder");
     unmount();
-    mount(ROOT, "sda", "ext4", "/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+    assertThatThrownBy(() -> volumes().mark(point)).hasMessageContaining("is not mounted");
+    mount(ROOT, "sda", "ext4", "/big/data", point);
+    assertThatThrownBy(() -> volumes().mark(point)).hasMessageContaining("/big is not mounted");
+    assertThat(point).isEmptyDirectory();
+  }
+
+  @Test
+  void aCopyThatNothingListsIsReadWithoutAMarker() throws IOException {
+    unmount();
+    Path file = storeIn(start(kept));
+    mount(ROOT, "sdb", "xfs", "/copy", point);
+    assertThat(ArchiveListing.of(kept, volumes().mounts()).files()).containsExactly(List.of(file));
   }
 
   @Test
@@ -198,32 +241,24 @@ class VolumesTest {
 
     mountAt(Path.of("/big"));
     mount(ROOT, "sdb", "xfs", "/data", point);
+    volumes().mark(point);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
   @Test
-  void aBindInFstabMustShowWhatItDidBefore() throws IOException {
+  void aBindInFstabNeedsAMarkerToo() throws IOException {
     writeFstab("/tank/data " + field(point) + " none bind\n");
     unmount();
     mount(ROOT, "sdb", "zfs", "/data", point);
+    volumes().mark(point);
     ArchiveFolder running = start(kept);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
 
+    takeContentsAway();
     unmount();
     mount(ROOT, "sda", "ext4", "/tank/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("only the folder /tank/data");
+    assertThatThrownBy(() -> start(kept)).hasMessageContaining("the folder /tank/data");
     assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
-  }
-
-  @Test
-  void withoutAListItsLineMustNameTheFolder() throws IOException {
-    writeFstab("/tank/data " + field(point) + " none bind\n");
-    enterAContainer();
-    mount(ROOT, "sdb", "zfs", "/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("x-evbuf.folder=/data");
-
-    writeFstab("/tank/data " + field(point) + " none bind,x-evbuf.folder=/data\n");
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class Main implements Runnable {
           BookkeepingCommands.TakeSample.class,
           GatewayCommand.class,
           ArchiveCommand.class,
+          MarkVolumeCommand.class,
           ReplayCommand.class,
           WebCommand.class,
           InspectCommand.class,
