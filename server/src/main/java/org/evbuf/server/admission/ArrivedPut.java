@@ -50,8 +50,8 @@ final class ArrivedPut {
   private boolean replyHeld;
   private @Nullable Reply heldReply;
 
-  /** How many bytes of its values went into the log. */
-  int appendedBytes = PutHandler.NO_ENTRY;
+  /** Whether any of it went into the log. */
+  boolean appended;
 
   ArrivedPut(ClientSession session, Request.Put request, Consumer<Reply> caller, long arrivedMs) {
     this.session = session;

@@ -22,12 +22,13 @@ import org.evbuf.server.store.Space;
  * only granted fragments, and the last ones of an event that has begun. The others are ordinary.
  */
 final class PutRoom {
+  final RunConfig config;
+  final NodeHealth health;
   private final PutQueue queue;
   private final OwnerState owner;
   private final long run;
   private final FragmentTable rows;
   private final Space space;
-  private final NodeHealth health;
   private final boolean shareUsedUp;
 
   /** As a rule there is ordinary room for the whole put, and no row is looked at. */
@@ -47,15 +48,11 @@ final class PutRoom {
 
   /** {@code toStore} tests a row. */
   PutRoom(
-      PutQueue queue,
-      NodeHealth health,
-      Space space,
-      RunConfig config,
-      Fragments fragments,
-      IntPredicate toStore) {
+      PutQueue queue, Space space, RunConfig config, Fragments fragments, IntPredicate toStore) {
     this.queue = queue;
     owner = queue.owner;
-    this.health = health;
+    health = owner.health();
+    this.config = config;
     this.space = space;
     run = config.run();
     rows = fragments.rows();
@@ -158,7 +155,7 @@ final class PutRoom {
 
   /** The condition of the replicas that must be able to write its entry at once. */
   NodeHealth writers() {
-    return health.intake() == Intake.ALL ? health : owner.healthOfFollowing();
+    return health.intake() == Intake.ALL ? health : owner.members.ofFollowing();
   }
 
   /** Whether it has ordinary fragments for which room would have to be set aside. */

@@ -25,7 +25,7 @@ final class RowHolders {
   }
 
   static RowHolders of(OwnerState owner, long run, FragmentTable rows) {
-    RunConfig config = owner.loggedOrMappedConfig(run);
+    RunConfig config = owner.runs.loggedOrMapped(run);
     if (config == null || !config.judged()) {
       return ALL_HERE;
     }

@@ -59,6 +59,10 @@ final class EventKeys {
     }
   }
 
+  boolean isEmpty() {
+    return wordsByRun.isEmpty();
+  }
+
   void clear() {
     wordsByRun.clear();
     lastKey = NO_KEY;

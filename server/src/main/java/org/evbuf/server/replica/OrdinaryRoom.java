@@ -16,11 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrdinaryRoom {
   private final LongSupplier clockMs;
   private final Reservations reservations;
-
-  // What the replicas' health may not count yet.
-  private long bytes;
-  private long earlierBytes;
-  private long earlierIndex;
+  private final Unseen bytes = new Unseen();
 
   private @Nullable Reservation reservation;
   private boolean wanted;
@@ -36,7 +32,7 @@ public final class OrdinaryRoom {
   }
 
   private boolean isInShare(Room needed, NodeHealth health) {
-    return bytes + earlierBytes + needed.diskBytes() <= health.ordinaryBytes()
+    return bytes.total() + needed.diskBytes() <= health.ordinaryBytes()
         && needed.heapBytes() <= Math.max(0, health.indexCreditBytes());
   }
 
@@ -68,17 +64,13 @@ public final class OrdinaryRoom {
     if (isSetAside(taken)) {
       release();
     } else {
-      bytes += taken.diskBytes();
+      bytes.add((double) taken.diskBytes());
     }
   }
 
-  /** As {@link IndexCredit#age}. It also lets go of room that no put waits for any more. */
+  /** See {@link Unseen#age}. It also lets go of room that no put waits for any more. */
   void age(RaftLog<?> log) {
-    if (log.commit() >= earlierIndex) {
-      earlierIndex = log.lastIndex();
-      earlierBytes = bytes;
-      bytes = 0;
-    }
+    bytes.age(log);
     if (!wanted) {
       release();
     }

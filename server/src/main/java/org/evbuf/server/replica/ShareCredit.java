@@ -13,23 +13,24 @@ import org.evbuf.server.store.Room;
  * IndexCredit} does for the index. Each {@code whole} is the room of the group's smallest node.
  */
 public final class ShareCredit {
-  private static final class Period {
-    /** By run, how much of its share was taken. */
-    final Map<Long, Double> permilles = new HashMap<>();
+  /** What one run has lately taken. */
+  private static final class Taken {
+    final Unseen permille = new Unseen();
+    EventKeys begun = new EventKeys();
+    EventKeys begunEarlier = new EventKeys();
 
-    /** By run, if any of its events began. */
-    final Map<Long, EventKeys> begun = new HashMap<>();
-
-    boolean began(long run, long event) {
-      EventKeys events = begun.get(run);
-      return events != null && events.contains(run, event);
+    /** Says whether nothing is left of it. */
+    boolean age(RaftLog<?> log) {
+      if (permille.age(log)) {
+        begunEarlier = begun;
+        begun = new EventKeys();
+      }
+      return permille.total() == 0;
     }
   }
 
   private final LongToDoubleFunction likelyPermille;
-  private Period present = new Period();
-  private Period earlier = new Period();
-  private long earlierIndex;
+  private final Map<Long, Taken> byRun = new HashMap<>();
 
   /** {@code likelyPermille} is what a run's gauge may show once it has caught up. */
   ShareCredit(LongToDoubleFunction likelyPermille) {
@@ -46,12 +47,13 @@ public final class ShareCredit {
     }
     long run = config.run();
     long indexBytes = 0;
-    if (!begun && !present.began(run, event) && !earlier.began(run, event)) {
-      boolean first = !present.begun.containsKey(run) && !earlier.begun.containsKey(run);
+    Taken taken = takenBy(run);
+    if (!begun && !taken.begun.contains(run, event) && !taken.begunEarlier.contains(run, event)) {
+      boolean first = taken.begun.isEmpty() && taken.begunEarlier.isEmpty();
       if (!first && isSpent(run)) {
         return false;
       }
-      present.begun.computeIfAbsent(run, key -> new EventKeys()).add(run, event);
+      taken.begun.add(run, event);
       indexBytes = Footprint.ofEvent(config.settings().subdetectors());
     }
     count(config, new Room(length + indexBytes, indexBytes), whole);
@@ -60,7 +62,11 @@ public final class ShareCredit {
 
   void count(RunConfig config, Room taken, Room whole) {
     double permille = 1000 * taken.partOf(whole) * 100 / config.settings().maxFillPercent();
-    present.permilles.merge(config.run(), permille, Double::sum);
+    takenBy(config.run()).permille.add(permille);
+  }
+
+  private Taken takenBy(long run) {
+    return byRun.computeIfAbsent(run, first -> new Taken());
   }
 
   boolean isSpent(long run) {
@@ -69,16 +75,12 @@ public final class ShareCredit {
 
   /** How much of the run's share this owner has taken that the gauges may not show yet. */
   double unseenPermille(long run) {
-    return present.permilles.getOrDefault(run, 0.0) + earlier.permilles.getOrDefault(run, 0.0);
+    Taken taken = byRun.get(run);
+    return taken == null ? 0 : taken.permille.total();
   }
 
-  /** As {@link IndexCredit#age}. */
+  /** See {@link Unseen#age}. */
   void age(RaftLog<?> log) {
-    if (log.commit() >= earlierIndex
-        && !(present.permilles.isEmpty() && earlier.permilles.isEmpty())) {
-      earlierIndex = log.lastIndex();
-      earlier = present;
-      present = new Period();
-    }
+    byRun.values().removeIf(taken -> taken.age(log));
   }
 }

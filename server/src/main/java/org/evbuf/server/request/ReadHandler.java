@@ -59,7 +59,7 @@ public final class ReadHandler {
   /** A new owner of a home has heard no rulings, and a closed run has none, but its events show. */
   private static long roundsHeld(OwnerState owner, Request.FindHolder find) {
     long run = find.run();
-    RunConfig config = owner.loggedOrMappedConfig(run);
+    RunConfig config = owner.runs.loggedOrMapped(run);
     if (config == null || !config.judged() || find.event() == find.lastEvent()) {
       return holds(owner, run, find.event()) ? 1 : 0;
     }

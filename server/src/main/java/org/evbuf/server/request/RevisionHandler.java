@@ -18,10 +18,10 @@ final class RevisionHandler {
     RunConfig applied = owner.queries().config(request.run());
     boolean logged =
         (applied != null && applied.revision() >= request.revision())
-            || owner.hasEnded(request.run());
+            || owner.runs.hasEnded(request.run());
     boolean waitsForRoom =
-        owner.lacksRoomFor(request.run())
-            && owner.mapRevisionOfUnknown(request.run()) >= request.revision();
+        owner.runs.lacksRoomFor(request.run())
+            && owner.runs.mapRevisionOfUnknown(request.run()) >= request.revision();
     if (!logged && !waitsForRoom) {
       caller.accept(
           new Reply.Busy(
@@ -31,7 +31,7 @@ final class RevisionHandler {
       caller.accept(Refusals.NO_ROOM);
     } else if (waitsForRoom) {
       // The group takes no put of the run before its config, and that will come from no older map.
-      owner.requireMap(caller);
+      owner.runs.requireMap(caller);
     } else {
       // What timers proposed under the old settings may follow the change in the log, but not this.
       owner.propose(new Command.Tick(), caller);
