@@ -73,6 +73,7 @@ class DelaysTest {
     return new Delays(
         List.of(new SlowPut(0, tookMs, 1, 4, 2, "readout", sent, Optional.of(STAGES))),
         List.of(new ElectionStages(4, 2, electedMs, false, 300, 310, 320, 330)),
+        List.of(),
         List.of(1L));
   }
 }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Fitness.Reason;
+import org.evbuf.protocol.NodeDecision;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.fitness.Observation;
@@ -45,6 +47,7 @@ public final class FitnessMonitor {
   private final PutDelay putDelay;
   private final SyncDelay syncDelay;
   private final IntSupplier clients;
+  private final Consumer<NodeDecision> decisions;
   private final ProcessorMeter processor = new ProcessorMeter(Assessor.PERIOD_MS);
   private final Assessor assessor = new Assessor();
   private final long coldUntilMs;
@@ -65,7 +68,8 @@ public final class FitnessMonitor {
       Load load,
       PutDelay putDelay,
       SyncDelay syncDelay,
-      IntSupplier clients) {
+      IntSupplier clients,
+      Consumer<NodeDecision> decisions) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.peers = peers;
@@ -74,6 +78,7 @@ public final class FitnessMonitor {
     this.putDelay = putDelay;
     this.syncDelay = syncDelay;
     this.clients = clients;
+    this.decisions = decisions;
     coldUntilMs = clockMs.getAsLong() + (replicas.held().isEmpty() ? 0 : COLD_MS);
   }
 
@@ -104,6 +109,8 @@ public final class FitnessMonitor {
     if (fitness.reason() == before.reason()) {
       return false;
     } else if (!fitness.fit()) {
+      decisions.accept(
+          NodeDecision.verdict(nowMs, NodeDecision.Kind.OWN_VERDICT, fitness, peers.selfId()));
       LOG.warn(
           "This node is unfit to own groups: {}. It gets {}% of a core, syncs take {} ms, round trips {} ms, and its uplink has shown {} kB/s",
           fitness.reason().text(),

@@ -183,7 +183,10 @@ public final class Reporter {
 
   public Delays delays() {
     return new Delays(
-        stats.slowestPuts.list(clockMs.getAsLong()), stats.elections(), turns.turnsByMs());
+        stats.slowestPuts.list(clockMs.getAsLong()),
+        stats.elections(),
+        stats.decisions(),
+        turns.turnsByMs());
   }
 
   public NodeReport report() {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
@@ -14,6 +15,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeDecision;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
@@ -67,6 +69,8 @@ public final class PeerTable {
   /** By node, for how long this one has been behind with reading its data. */
   private final LongToIntFunction backlogMs;
 
+  private final Consumer<NodeDecision> decisions;
+
   private final Long2ObjectMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Peer> waiting = new LinkedHashSet<>();
   private NodeHealth health = NodeHealth.UNKNOWN;
@@ -88,7 +92,8 @@ public final class PeerTable {
       LogWriter log,
       MapMachine map,
       LongSupplier clockMs,
-      LongToIntFunction backlogMs) {
+      LongToIntFunction backlogMs,
+      Consumer<NodeDecision> decisions) {
     this.self = self;
     this.rollbackDetector = rollbackDetector;
 
@@ -97,6 +102,7 @@ public final class PeerTable {
     this.map = map;
     this.clockMs = clockMs;
     this.backlogMs = backlogMs;
+    this.decisions = decisions;
     detours = new PeerDetours(self.id(), this::ranMs);
   }
 
@@ -514,6 +520,9 @@ public final class PeerTable {
       if (!peer.loggedSick) {
         LOG.info("{} works again", peer.address);
       } else {
+        decisions.accept(
+            NodeDecision.verdict(
+                clockMs.getAsLong(), NodeDecision.Kind.PEER_VERDICT, peer.fitness(), peer.id));
         LOG.warn(
             "{} is heard, but counts as down: {}", peer.address, peer.fitness().reason().text());
       }

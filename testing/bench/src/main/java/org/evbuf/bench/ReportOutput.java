@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.evbuf.bench.report.Decisions;
 import org.evbuf.bench.report.Failovers;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.workload.BenchException;
@@ -85,6 +86,9 @@ final class ReportOutput {
     report.delays().putCauses().forEach(count -> lines.add("CAUSE " + count.sentence()));
     failovers.failovers().forEach(failover -> lines.add("FAULT " + failover.sentence()));
     failovers.firstFalseElections().forEach(sentence -> lines.add("FALSE ELECTION " + sentence));
+    Decisions decisions = report.delays().decisions();
+    decisions.handoverReasons().forEach(count -> lines.add("HANDOVER " + count.sentence()));
+    decisions.verdicts().forEach(count -> lines.add("VERDICT " + count.sentence()));
     report.violations().forEach(sentence -> lines.add("VIOLATION " + sentence));
     report.shortfalls().forEach(sentence -> lines.add("SHORTFALL " + sentence));
     lines.add(report.summary());

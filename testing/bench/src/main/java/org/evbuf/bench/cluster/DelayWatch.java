@@ -1,5 +1,6 @@
 package org.evbuf.bench.cluster;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,15 +13,18 @@ import java.util.stream.IntStream;
 import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.Conditions;
+import org.evbuf.bench.record.Decided;
 import org.evbuf.bench.record.Election;
 import org.evbuf.client.Admin;
 import org.evbuf.monitor.TurnTimes;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.ElectionStages;
+import org.evbuf.protocol.NodeDecision;
 import org.evbuf.protocol.NodeReport;
 
 /**
- * Collects the nodes' elections and turns as a run goes, since a node that is killed forgets them.
+ * Collects the nodes' elections, decisions and turns as a run goes, since a node that is killed
+ * forgets them.
  */
 final class DelayWatch {
   private static final long ASK_EVERY_NANOS = 5_000_000_000L;
@@ -33,6 +37,7 @@ final class DelayWatch {
 
   private static final class Watched {
     final Set<ElectionStages> elections = new HashSet<>();
+    final Set<NodeDecision> decisions = new HashSet<>();
     long askedNanos;
     long electionsWon;
     List<Long> turns = List.of();
@@ -91,6 +96,7 @@ final class DelayWatch {
 
   private synchronized void onDelays(Watched node, Delays delays, long askedNanos) {
     node.elections.addAll(delays.elections());
+    node.decisions.addAll(delays.decisions());
     List<Long> before = node.turns;
     List<Long> counted = node.countedTurns;
     List<Long> now = delays.turnsByCpuMs();
@@ -139,8 +145,17 @@ final class DelayWatch {
               .filter(election -> election.servedUs() >= 0)
               .sorted(Comparator.comparingLong(Election::servedUs))
               .toList();
+      List<Decided> decisions = new ArrayList<>();
+      nodes.forEach(
+          (address, node) ->
+              node.decisions.forEach(
+                  made ->
+                      decisions.add(
+                          new Decided(address, timeUs(address, made.atMs(), clock), made))));
+      decisions.removeIf(each -> each.atUs() < 0);
       return new ClusterFigures.Delays(
           elections,
+          decisions,
           TurnTimes.of(nodes.values().stream().map(node -> node.countedTurns).toList()),
           Map.copyOf(addresses),
           conditions);

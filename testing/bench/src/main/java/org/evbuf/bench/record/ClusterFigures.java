@@ -26,6 +26,7 @@ public record ClusterFigures(
   /** What the nodes recalled of the run, with their {@code addresses} by id. */
   public record Delays(
       List<Election> elections,
+      List<Decided> decisions,
       TurnTimes turns,
       Map<Long, String> addresses,
       Conditions conditions) {}

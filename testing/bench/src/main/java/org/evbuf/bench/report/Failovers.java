@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Failovers(
     List<Failover> failovers, int handovers, int falseElections, List<String> firstFalseElections) {
   /** A fault's elections begin before its end, or this soon after. */
-  private static final long AFTERMATH_US = 5_000_000;
+  static final long AFTERMATH_US = 5_000_000;
 
   /** How far from its planned time a fault from outside is looked for. */
   private static final long OUTSIDE_US = 1_000_000;

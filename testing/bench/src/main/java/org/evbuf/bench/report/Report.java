@@ -105,6 +105,7 @@ public record Report(
       List<String> slowPuts,
       List<Long> longestPutMsByShare,
       @JsonUnwrapped Failovers failovers,
+      @JsonUnwrapped Decisions decisions,
       TurnTimes turnCpuMs) {}
 
   /** What only a benchmark that ran the nodes itself can tell. */
@@ -188,7 +189,7 @@ public record Report(
             + " lossless=%s violations=%d events_per_s=%s finished=%d/%d"
             + " put_ms=%.1f/%.1f/%.1f send_lag_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
             + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
-            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d false_elections=%d handovers=%d turn_cpu_ms=%d/%d leases_lost=%d node_deaths=%d%s%s",
+            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d false_elections=%d handovers=%d unexplained_handovers=%d unexplained_verdicts=%d turn_cpu_ms=%d/%d leases_lost=%d node_deaths=%d%s%s",
         workload,
         ok,
         saving.eventsSavedWhole(),
@@ -221,6 +222,8 @@ public record Report(
         nodes.elections,
         delays.failovers.falseElections(),
         delays.failovers.handovers(),
+        delays.decisions.unexplainedHandovers(),
+        delays.decisions.unexplainedVerdicts(),
         delays.turnCpuMs.p999(),
         delays.turnCpuMs.max(),
         claims.leasesLost,

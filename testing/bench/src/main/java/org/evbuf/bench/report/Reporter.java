@@ -228,6 +228,7 @@ public final class Reporter {
         SlowPuts.of(history),
         totals().map(totals -> totals.longestPutWaitUs() / 1000).toList(),
         Failovers.of(cluster, workload, putSeconds() - 1, second -> !abnormal.get(second)),
+        Decisions.of(cluster),
         cluster.delays().turns());
   }
 

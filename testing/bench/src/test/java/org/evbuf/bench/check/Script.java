@@ -251,7 +251,7 @@ final class Script {
             false,
             0,
             new ClusterFigures.Delays(
-                List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN),
+                List.of(), List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN),
             Milestones.UNKNOWN,
             List.of());
     return new History(

@@ -34,7 +34,7 @@ class FailoversTest {
       @Nullable List<Hit> hits, IntPredicate normal, Election... elections) {
     var delays =
         new ClusterFigures.Delays(
-            List.of(elections), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
+            List.of(elections), List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
     return Failovers.of(
         new ClusterFigures(0, null, null, null, false, 0, delays, Milestones.UNKNOWN, hits),
         WorkloadReader.parse(WORKLOAD),

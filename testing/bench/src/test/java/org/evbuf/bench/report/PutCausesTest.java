@@ -68,7 +68,7 @@ class PutCausesTest {
         new Conditions(fitness, Map.of(1, List.of(new Change<>(0, List.of("a", "b", "c")))));
     return new PutCauses(
             new ClusterFigures.Delays(
-                elections, new TurnTimes(0, 0, 0), Map.of(2L, "b"), conditions))
+                elections, List.of(), new TurnTimes(0, 0, 0), Map.of(2L, "b"), conditions))
         .count(tally.toTotals(List.of()).heldPuts());
   }
 

@@ -115,7 +115,8 @@ class TimeReportTest {
             3,
             List.of(new Change<>(13_000, new Copies(true, List.of("n3", "n4", "n5")))));
     var delays =
-        new ClusterFigures.Delays(List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
+        new ClusterFigures.Delays(
+            List.of(), List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
     var kill = new Hit(Workload.Fault.Kind.KILL, 12_000_000, List.of("n0"), List.of(), null);
     return new ClusterFigures(
         0, null, null, null, true, 0, delays, new Milestones(holdings, copies), List.of(kill));
