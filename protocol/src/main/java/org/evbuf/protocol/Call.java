@@ -1,6 +1,8 @@
 package org.evbuf.protocol;
 
+import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Envelope;
 
 /**
  * A client's frame. The node answers it once, under the same id, in any order.
@@ -10,7 +12,8 @@ import org.evbuf.protocol.wire.Codec;
  * @param dialled the address that the client dialled, once on each link, and otherwise empty. If
  *     that is another node's, the node says so with an unasked {@link Reply.Busy}
  */
-public record Call(long id, long clusterId, long lineage, String dialled, Request request) {
+public record Call(long id, long clusterId, long lineage, String dialled, Request request)
+    implements Envelope {
   public static final Codec<Call> CODEC = Codec.ofUnit(Call.class);
 
   public Call(long id, long clusterId, Request request) {
@@ -19,5 +22,10 @@ public record Call(long id, long clusterId, long lineage, String dialled, Reques
 
   public Call(long id, long clusterId, String dialled, Request request) {
     this(id, clusterId, Lineage.FIRST.id(), dialled, request);
+  }
+
+  @Override
+  public List<?> contents() {
+    return List.of(request);
   }
 }

@@ -87,6 +87,7 @@ final class Outbox {
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       throw new OversizeFrameException(frameBytes);
     }
+    SentMeter.onFrame(message, Integer.BYTES + frameBytes, start == 0);
   }
 
   /**

@@ -1,7 +1,9 @@
 package org.evbuf.server.peer;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Envelope;
 import org.evbuf.protocol.wire.Leveled;
 import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.raft.RaftMessage;
@@ -29,7 +31,7 @@ public record Packet(
     NodeHealth health,
     Work work,
     List<PeerMessage> messages)
-    implements Leveled {
+    implements Leveled, Envelope {
   public static final Codec<Packet> CODEC = Codec.ofUnit(Packet.class);
 
   /** At the release's lowest level. */
@@ -84,6 +86,15 @@ public record Packet(
         health,
         work,
         others);
+  }
+
+  @Override
+  public List<?> contents() {
+    List<Object> contents = new ArrayList<>(messages.size());
+    for (PeerMessage message : messages) {
+      contents.add(message instanceof PeerMessage.Raft raft ? raft.message() : message);
+    }
+    return contents;
   }
 
   /** Whether the sender waits for the receiver's word on a log. */

@@ -96,6 +96,7 @@ public final class Meter {
     }
     long queuedMs = Long.parseLong(read(folder.resolve("schedstat")).split(" ", -1)[1]) / 1_000_000;
     add(Count.QUEUED_MS, queuedMs);
+    add(Count.WAKE_UPS, field(folder.resolve("status"), "voluntary_ctxt_switches:"));
     if (DECIDING.matcher(stat.name).matches()) {
       add(Count.DECIDING_USER_MS, stat.userMs);
       add(Count.DECIDING_SYSTEM_MS, stat.systemMs);

@@ -15,6 +15,8 @@ import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.SentCounts;
+import org.evbuf.protocol.net.SentMeter;
 
 /** Gathers {@link Totals}. Any thread may use it, and no prompt put waits for another. */
 public final class Tally {
@@ -33,6 +35,7 @@ public final class Tally {
   private final LongAccumulator firstRefusalUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   private final LatePutLog latePuts = new LatePutLog();
+  private SentCounts sentBefore = SentMeter.counts();
 
   public Tally(Plan plan, int shares) {
     Arrays.stream(Count.values()).forEach(count -> counts.put(count, new LongAdder()));
@@ -40,6 +43,11 @@ public final class Tally {
     int digits = shares <= FEW_SHARES ? 2 : 1;
     putWaits = new WaitLog(secondOf(lastDueUs) + 1, digits);
     seconds = new SecondsLog(secondOf(lastDueUs) + 1, digits);
+  }
+
+  /** Leaves out what this process has sent so far. */
+  public synchronized void countSentFromNow() {
+    sentBefore = SentMeter.counts();
   }
 
   public SecondsLog seconds() {
@@ -110,7 +118,8 @@ public final class Tally {
         seconds.toSeconds(),
         saved,
         firstFullUs.get(),
-        firstRefusalUs.get());
+        firstRefusalUs.get(),
+        SentMeter.counts().since(sentBefore));
   }
 
   private static int secondOf(long timeUs) {

@@ -2,6 +2,8 @@ package org.evbuf.bench.record;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.evbuf.protocol.SentCounts;
 
 /**
  * One share's counts and waits. Histograms are HdrHistogram's encoding, in microseconds.
@@ -12,6 +14,7 @@ import java.util.Map;
  * @param firstFullUs when the first put was due that found the buffer 85% full, or {@link
  *     Long#MAX_VALUE}
  * @param firstRefusalUs when the first refusal arrived, or {@link Long#MAX_VALUE}
+ * @param sent by its process, from the start on
  */
 public record Totals(
     Map<Count, Long> counts,
@@ -25,7 +28,12 @@ public record Totals(
     Seconds seconds,
     List<SavedSamples> saved,
     long firstFullUs,
-    long firstRefusalUs) {
+    long firstRefusalUs,
+    SentCounts sent) {
+  public Totals {
+    // Older records lack it.
+    sent = Objects.requireNonNullElse(sent, SentCounts.NONE);
+  }
 
   public enum Count {
     SAVED_BYTES,

@@ -42,11 +42,14 @@ public record Usage(
     MACHINE_DISK_BUSY_MS,
     /** Of TCP, in and out. */
     MACHINE_PACKETS,
-    MACHINE_RESENT_PACKETS
+    MACHINE_RESENT_PACKETS,
+    /** How often one of evbuf's own threads went to sleep. */
+    WAKE_UPS
   }
 
   public long get(Count count) {
-    return counts[count.ordinal()];
+    // Older records lack the last counts.
+    return count.ordinal() < counts.length ? counts[count.ordinal()] : 0;
   }
 
   /** Of what {@link #since} gives. For a time, that is a number of cores. */

@@ -158,6 +158,7 @@ public final class Pass implements AutoCloseable {
     clock = started;
     load.start(clock);
     clock.sleepUntil(0);
+    load.tally().countSentFromNow();
     sampleInto(usage);
   }
 

@@ -70,6 +70,7 @@ public record Workload(
       int bunch,
       Numbering numbering,
       long eventSpacing,
+      long rangeWidth,
       Readouts readouts,
       Size size,
       Flaws flaws) {
@@ -83,6 +84,7 @@ public record Workload(
           bunch,
           numbering,
           eventSpacing,
+          rangeWidth,
           readouts,
           size,
           flaws);
@@ -271,6 +273,8 @@ public record Workload(
             like.bunch,
             new Numbering(0, 1, 0, 0, 0),
             1,
+            // Its numbers are consecutive.
+            like.rangeWidth / Math.max(1, like.numbering.step),
             new Readouts(
                 like.readouts.subdetectors, like.readouts.count, like.readouts.turnEvents, 0, 0),
             like.size,

@@ -138,6 +138,7 @@ public final class WorkloadReader {
             numbering.whole("jump_every", 0, 0, Long.MAX_VALUE),
             numbering.unsigned("jump_by", 0, 0)),
         run.whole("event_spacing", 0, 0, Limits.MAX_EVENT_SPACING),
+        run.whole("range_width", 0, 0, Limits.MAX_RANGE_WIDTH),
         readouts(run),
         new Workload.Size(
             size.number("mean", 2048, 0, Limits.MAX_FRAGMENT_BYTES),

@@ -46,6 +46,13 @@ class WorkloadReaderTest {
   }
 
   @Test
+  void aRunIsOpenedWithItsRangeWidth() {
+    Workload density = WorkloadReader.read(Path.of("../../workloads/density-3.json"));
+
+    assertThat(new Plan(density).runs().get(0).settings().rangeWidth()).isEqualTo(128);
+  }
+
+  @Test
   void theDocumentedDefaultsAreTheRealOnes() throws IOException {
     String manual = Files.readString(Path.of("../benchmark.md"));
     int start = manual.indexOf("```jsonc") + "```jsonc".length();
