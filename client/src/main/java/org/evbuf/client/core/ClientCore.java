@@ -109,6 +109,7 @@ public final class ClientCore implements EvbufClient {
     router = new Router(context, connections, maps);
     runs = new RunResolver(context, maps, router);
     worker = random.nextLong() >>> 11; // Exact as a double, as some Redis clients read it.
+    context.client = worker;
     refusals = new RefusalReporter(context, maps, router, worker);
     busy = new BusyWatch(context, connections, maps);
     puts = new PutAccumulator(context, router, runs, refusals);

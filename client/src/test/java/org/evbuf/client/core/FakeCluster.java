@@ -222,6 +222,7 @@ public final class FakeCluster {
       return new Reply.Map(ClusterMap.CODEC.encode(map));
     } else if (request instanceof Request.ReportRefusals
         || request instanceof Request.NoteRefusals
+        || request instanceof Request.TellLag
         || request instanceof Request.TryCommit) {
       return new Reply.Done();
     }

@@ -9,7 +9,7 @@ import org.evbuf.server.metrics.LateReadouts;
 import org.evbuf.server.store.Room;
 
 /**
- * The room that late readouts' fragments will take here, and the most that any lag could bring. A
+ * The room that late readouts' fragments will take here, and the most that quiet ones could hide. A
  * node sees only the puts for the groups that it owns, and holds as many for each further copy.
  */
 final class Backlog {
@@ -18,9 +18,9 @@ final class Backlog {
   private final Map<Long, Integer> sharePercents = new HashMap<>();
   private final int copies;
 
-  Backlog(LateReadouts readouts, ClusterMap map) {
-    held = readouts.heldWithin(FillWarning.LOOK_AHEAD_MS);
-    most = readouts.mostHeld();
+  Backlog(LateReadouts readouts, ClusterMap map, long nowMs) {
+    held = readouts.heldWithin(FillWarning.LOOK_AHEAD_MS, nowMs);
+    most = readouts.mostHeld(FillWarning.LOOK_AHEAD_MS, nowMs);
     copies = map.shape().replicas();
     most.keySet().stream().flatMap(run -> map.run(run).stream()).toList().forEach(this::follow);
   }

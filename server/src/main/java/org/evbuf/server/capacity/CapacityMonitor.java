@@ -200,7 +200,7 @@ public final class CapacityMonitor {
     long quarterBytes = Math.min(whole.diskBytes(), whole.heapBytes()) / 4;
     crowdedByNumbers = numbersBytes >= quarterBytes;
     crowdedByLedgers = ledgersBytes >= quarterBytes;
-    Backlog backlog = new Backlog(lateReadouts, cachedMap.map());
+    Backlog backlog = new Backlog(lateReadouts, cachedMap.map(), clockMs.getAsLong());
     wholeForShares = whole.plus(new Room(excessOnDisk, excessBytes));
     shares.survey(
         replicas.ofEvents(), wholeForShares, backlog, load.get().expectedMs(), clockMs.getAsLong());
@@ -347,7 +347,6 @@ public final class CapacityMonitor {
         wholeForShares,
         crowdedByNumbers,
         crowdedByLedgers,
-        lateReadouts.heard(),
         load.get());
   }
 
@@ -377,9 +376,7 @@ public final class CapacityMonitor {
     return warning.raised() || intake != NodeHealth.Intake.ALL;
   }
 
-  /**
-   * Whether readouts that fell behind could bring more than this node, or a share, has room for.
-   */
+  /** Whether quiet readouts could hide much of the room that this node, or a share, has left. */
   public boolean lagCouldFill() {
     return lagCouldFill;
   }

@@ -138,6 +138,8 @@ final class MessageDispatcher {
       requests.onBacklog(from, backlog);
     } else if (message instanceof PeerMessage.Unreachable report) {
       requests.onUnreachable(from, report);
+    } else if (message instanceof PeerMessage.OfReadouts ofReadouts) {
+      requests.onReadoutsMessage(from, ofReadouts);
     }
   }
 

@@ -4,7 +4,6 @@ import java.util.Optional;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.store.Room;
-import org.evbuf.server.support.ReadoutsHeard;
 
 /**
  * A node's condition, sent with each of its packets.
@@ -34,7 +33,6 @@ public record NodeHealth(
     Room whole,
     boolean crowdedByNumbers,
     boolean crowdedByLedgers,
-    ReadoutsHeard readouts,
     NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
@@ -50,7 +48,6 @@ public record NodeHealth(
           new Room(Long.MAX_VALUE, Long.MAX_VALUE),
           false,
           false,
-          ReadoutsHeard.UNCHECKED,
           NodeLoad.UNKNOWN);
 
   /**
@@ -136,7 +133,6 @@ public record NodeHealth(
         whole,
         crowdedByNumbers,
         crowdedByLedgers,
-        readouts,
         load);
   }
 
@@ -155,7 +151,6 @@ public record NodeHealth(
         whole.least(other.whole),
         crowdedByNumbers || other.crowdedByNumbers,
         crowdedByLedgers || other.crowdedByLedgers,
-        ReadoutsHeard.UNCHECKED,
         load);
   }
 }

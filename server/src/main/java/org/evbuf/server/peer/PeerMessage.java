@@ -8,6 +8,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.events.DoneBlocks;
@@ -298,6 +299,16 @@ public sealed interface PeerMessage {
   /** So many clients keep telling the sender that they can't reach the receiver. */
   @Tag(18)
   record Unreachable(int clients) implements PeerMessage {}
+
+  sealed interface OfReadouts extends PeerMessage {}
+
+  /** These clients don't answer the sender, so the receiver is to ask them for their lag. */
+  @Tag(19)
+  record SeekReadouts(List<Long> clients) implements OfReadouts {}
+
+  /** What one of them has answered. */
+  @Tag(20)
+  record ReadoutsLag(Request.TellLag answer) implements OfReadouts {}
 
   /**
    * What the sender knows of the cluster's busy signal.

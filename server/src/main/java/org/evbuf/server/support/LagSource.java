@@ -2,15 +2,10 @@ package org.evbuf.server.support;
 
 /** A link whose client can be asked how far its puts are behind. */
 public interface LagSource {
+  /** The number that the client gives on all its links. */
+  long client();
+
   void askForLag();
-
-  boolean owesItsLag();
-
-  /** The answer, or 0 if it wasn't asked. */
-  int takeLagMs();
-
-  /** The most that its readouts can hold, by its last answer. */
-  long heldBytes();
 
   boolean closed();
 }

@@ -14,6 +14,8 @@ import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
@@ -112,6 +114,26 @@ class SignalsLeadScenarioTest {
     triggerFor(4_000);
     scenario.pass(40_000);
     assertThat(rise).isNotDone();
+  }
+
+  @Test
+  void aReadoutThatPutsOrHasStoppedIsHardlyAsked() {
+    startFarm();
+    triggerFor(1_000);
+    List<Object> questions = new ArrayList<>();
+    scenario
+        .simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Response sent && sent.reply() instanceof Reply.RollCall) {
+                questions.add(message);
+              }
+            });
+    triggerFor(10_000);
+    assertThat(questions).isEmpty();
+    scenario.pass(40_000);
+    assertThat(questions).hasSizeBetween(1, 3 * scenario.cluster.nodes().size());
   }
 
   /** The old link's end never reaches the node. */

@@ -23,7 +23,6 @@ import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The nodes must tell a readout that is silent from a link that it has left, though only one of
@@ -64,9 +63,6 @@ class SilentReadoutScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lagging-readout-outruns-the-signal.md",
-      withExceptions = AssertionError.class)
   void andIfAnotherOfItsNameBeginsMeanwhile() {
     triggerFor(2_000);
     cutOff();

@@ -43,6 +43,9 @@ public final class ClientContext {
   public long unsettledPutBytes;
   public long lastSavedMs = Long.MIN_VALUE / 2;
 
+  /** The number by which nodes know it on any link. */
+  public long client;
+
   /** The cluster of the first map, with which the client stays; 0 until then. */
   public long clusterId;
 
@@ -88,10 +91,14 @@ public final class ClientContext {
     return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs, nowMs());
   }
 
+  Request.TellLag lag() {
+    return new Request.TellLag(client, lagMs(), mostHeldBytes());
+  }
+
   /**
    * How long puts have waited while none was saved. A few that are stuck amid a flow are no lag.
    */
-  public int lagMs() {
+  private int lagMs() {
     return unsettledPuts.isEmpty()
         ? 0
         : (int)
@@ -104,7 +111,7 @@ public final class ClientContext {
    * The most that can have gathered during that lag. It is known only if the oldest put may be a
    * resend. Otherwise a gateway's writers may hold any amount behind it.
    */
-  public long mostHeldBytes() {
+  private long mostHeldBytes() {
     return !unsettledPuts.isEmpty() && unsettledPuts.values().iterator().next()
         ? unsettledPutBytes
         : Long.MAX_VALUE;
