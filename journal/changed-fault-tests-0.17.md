@@ -49,5 +49,6 @@ It ran the old form where the reason for a change was in doubt. The tests that i
 | `HostKeysTest` | A case about issuers was expected to fail. `AccessTest.redisCliTakesOnlyTheKeyOfTheHostWhoseFileItTrusts` tries the real program instead |
 | `test_ending.py` | A case that was expected to fail went, as [its bug](bugs/odd-endings-of-python-lose-the-buffer.md) became a limit. That lowers the aim, but no passing check went. `test_unclosed.py` demands that the same ending is reported |
 | `VolumesTest` | Its tables have the form of `mountinfo`. The old cases keep their assertions, and new ones that bind a folder [mark it](absent-volumes.md#a-marker-in-place-of-the-path). Four cases of the rule about paths went with it. One of those has no successor: `aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace` |
+| `RecoveryIT.aRollingRestart...`, `LiveStagesTest.aHeldRun...`, `Shell` | They [no longer fail when the machine stalls](frozen-tests.md). These changes have had no second reader |
 | `Scenario.worker` | It is an operator, as it both filters and archives. Beside its rights, that changes only the priority of its handshakes. The seeds' clients have their real roles |
 | `DrainCommandTest`, `NodeCommandsTest` | A drain fails beside any silent disk, which includes the removed case of one after a salvage. A test that was expected to fail now passes |

@@ -73,6 +73,11 @@ final class Load implements AutoCloseable {
     return new Load(cluster.connect(), true);
   }
 
+  /** Its calls outlast any stall of the machine, so only a lasting fault fails one. */
+  static Load patient(Cluster cluster) {
+    return new Load(cluster.connect(options -> options.withDeadline(Shell.PATIENCE)), false);
+  }
+
   Load(EvbufClient client, boolean obeysBusy) {
     this.obeysBusy = obeysBusy;
     this.client = client;
@@ -85,6 +90,18 @@ final class Load implements AutoCloseable {
   void awaitProgress() {
     long target = nextEvent.get() + 200;
     await().atMost(PATIENCE).until(() -> worker.isDone() || newestFinished.get() > target);
+  }
+
+  /** Waits until every put so far is saved, and enough further ones to reach every group. */
+  void awaitAllSaved() {
+    long events = nextEvent.get() + 400;
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(saved.stream().filter(key -> key.event < events).count())
+                    .as("saved puts; given up: %s", givenUp)
+                    .isEqualTo(events * SUBDETECTORS));
   }
 
   /** The answers to puts other than {@code SAVED}. */

@@ -36,15 +36,18 @@ class RecoveryIT {
   @Test
   void aRollingRestartAndADrainRefuseNoPut() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 4");
-        Load load = new Load(cluster)) {
+        Load load = Load.patient(cluster)) {
       for (int node = 0; node < 4; node++) {
         load.awaitProgress();
         cluster.kill(node);
+        // Or its return could mend a group that had lost its majority.
+        load.awaitAllSaved();
         assertThat(cluster.start()).isOne();
       }
       assertThat(cluster.evbuf("node drain " + cluster.address(0)).ok().out()).contains("is empty");
       // Had node 0 still counted for any group, this would take that group's majority.
       cluster.kill(0, 1);
+      load.awaitAllSaved();
       load.awaitProgress();
       load.finishAndCheck();
       assertThat(load.notSaved()).isEmpty();

@@ -91,8 +91,12 @@ final class Shell implements AutoCloseable {
     return evbuf(line, new byte[0]);
   }
 
+  /** A command that froze before it had reached any node has tested nothing, and runs once more. */
   Result evbuf(String line, byte[] input) throws IOException, InterruptedException {
-    return start(command(line), input).finish();
+    Result first = start(command(line), input).finish();
+    return first.err.contains("(none answered, but this client was itself held up")
+        ? start(command(line), input).finish()
+        : first;
   }
 
   Job background(String line) throws IOException, InterruptedException {

@@ -36,6 +36,9 @@ public final class MapRefresher implements DeadlineTimer.Task {
   /** How long a first map waits for seeds that can no longer change which cluster wins. */
   private static final int LAST_SEEDS_MS = 250;
 
+  /** A pause of the client that may be why it has heard nothing. */
+  private static final int TELLING_PAUSE_MS = 1_000;
+
   private record Waiter(long deadlineMs, CompletableFuture<MapIndex> result) {}
 
   private final ClientContext context;
@@ -52,6 +55,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
   private int tries;
   private int failedTries;
   private long lastFetchMs = Long.MIN_VALUE / 2;
+  private long pausedBeforeMs;
   private String trouble = "none answered";
 
   public MapRefresher(ClientContext context, ConnectionPool connections, MapCache cache) {
@@ -91,6 +95,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
       return CompletableFuture.failedFuture(ClientContext.invalid(ClientContext.CLOSED));
     }
     Waiter waiter = new Waiter(deadlineMs, new CompletableFuture<>());
+    pausedBeforeMs = waiters.isEmpty() ? pausedMs() : pausedBeforeMs;
     waiters.add(waiter);
     context.deadlines.add(this);
     begin(deadlineMs, null);
@@ -158,7 +163,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
         seedPoll
             .disagreement()
             .map(votes -> "no cluster has most of the seeds (" + votes + ")")
-            .orElse("no node gave the cluster's map (" + trouble + ")"));
+            .orElse("no node gave the cluster's map (" + trouble + ownPause() + ")"));
     return !waiters.isEmpty();
   }
 
@@ -166,6 +171,15 @@ public final class MapRefresher implements DeadlineTimer.Task {
   public void close() {
     fetchUntilMs = Long.MIN_VALUE;
     fail(CoalescingTimer.NEVER, Answer.NO_MAJORITY, ClientContext.CLOSED);
+  }
+
+  private String ownPause() {
+    long ms = pausedMs() - pausedBeforeMs;
+    return ms < TELLING_PAUSE_MS ? "" : ", but this client was itself held up for " + ms + " ms";
+  }
+
+  private long pausedMs() {
+    return context.nowMs() - context.deadlines.listenedMs();
   }
 
   private void adopt(MapIndex offered) {
