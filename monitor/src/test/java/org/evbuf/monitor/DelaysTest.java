@@ -9,6 +9,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.ElectionStages;
 import org.evbuf.protocol.PutStages;
+import org.evbuf.protocol.SentCounts;
 import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.SlowPut.Kind;
 import org.evbuf.protocol.SlowPut.Step;
@@ -74,6 +75,7 @@ class DelaysTest {
         List.of(new SlowPut(0, tookMs, 1, 4, 2, "readout", sent, Optional.of(STAGES))),
         List.of(new ElectionStages(4, 2, electedMs, false, 300, 310, 320, 330)),
         List.of(),
-        List.of(1L));
+        List.of(1L),
+        SentCounts.NONE);
   }
 }

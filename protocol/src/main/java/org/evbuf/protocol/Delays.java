@@ -10,9 +10,11 @@ import java.util.List;
  * @param decisions its last handovers and verdicts, the oldest first
  * @param turnsByCpuMs since its start, how many turns of its loop took 0, 1, 2... whole
  *     milliseconds of processor time; the last counts all longer ones too
+ * @param sent by its process, since that started
  */
 public record Delays(
     List<SlowPut> puts,
     List<ElectionStages> elections,
     List<NodeDecision> decisions,
-    List<Long> turnsByCpuMs) {}
+    List<Long> turnsByCpuMs,
+    SentCounts sent) {}

@@ -26,6 +26,7 @@ import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
+import org.evbuf.protocol.net.SentMeter;
 import org.evbuf.server.capacity.CapacityMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
@@ -186,7 +187,8 @@ public final class Reporter {
         stats.slowestPuts.list(clockMs.getAsLong()),
         stats.elections(),
         stats.decisions(),
-        turns.turnsByMs());
+        turns.turnsByMs(),
+        SentMeter.counts());
   }
 
   public NodeReport report() {

@@ -98,6 +98,13 @@ class BenchCommandTest {
                 "received_over_saved",
                 "server_cpu_ms_per_event"))
         .allSatisfy(field -> assertThat(report().get(field).asDouble()).isPositive());
+    assertThat(List.of("packets", "syncs", "turns", "nodes/wake_ups", "clients/wake_ups"))
+        .allSatisfy(
+            field -> assertThat(report().at("/per_event/" + field).asDouble()).isPositive());
+    assertThat(report().at("/per_event/nodes").findValuesAsText("kind"))
+        .contains("Reply.Answers", "PeerMessage.Entries", "RaftMessage.Heartbeat");
+    assertThat(report().at("/per_event/clients").findValuesAsText("kind"))
+        .contains("Request.Put", "Request.Claim", "Request.Act");
     assertThat(data).isEmptyDirectory();
     assertThat(ProcessHandle.current().children()).isEmpty();
     assertThat(bench("merge", folder.resolve("history"))).isZero();

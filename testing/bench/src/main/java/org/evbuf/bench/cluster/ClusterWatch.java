@@ -55,6 +55,7 @@ public final class ClusterWatch implements AutoCloseable {
   private @Nullable Long shortSinceNanos;
   private long countFromNanos = System.nanoTime();
   private long elections;
+  private long syncs;
   private long[] mostStoredBytes = {};
 
   /** A time in which some group lacked a copy. */
@@ -135,6 +136,7 @@ public final class ClusterWatch implements AutoCloseable {
                   Survey.growth(before, report, NodeReport.Counters::claimRequests),
                   Long::sum);
               elections += Survey.growth(before, report, NodeReport.Counters::electionsWon);
+              syncs += Survey.growth(before, report, NodeReport.Counters::syncs);
             });
     if (LongStream.of(survey.storedBytes()).sum() > LongStream.of(mostStoredBytes).sum()) {
       mostStoredBytes = survey.storedBytes();
@@ -159,6 +161,7 @@ public final class ClusterWatch implements AutoCloseable {
     shortages.clear();
     shortSinceNanos = null;
     elections = 0;
+    syncs = 0;
     mostStoredBytes = new long[0];
   }
 
@@ -235,6 +238,7 @@ public final class ClusterWatch implements AutoCloseable {
       RunClock clock, List<Workload.Fault> faults, @Nullable List<Hit> hits, Duration patience)
       throws InterruptedException {
     ClusterFigures.Delays delayed = delays.finish(clock, conditions.take());
+    ClusterFigures.Work work = delays.work(syncs);
     await(
         survey ->
             survey.fullestPermille().orElse(Integer.MAX_VALUE) <= Checker.DRAINED_PERMILLE
@@ -258,7 +262,8 @@ public final class ClusterWatch implements AutoCloseable {
         elections,
         delayed,
         milestones.by(clock),
-        hits);
+        hits,
+        work);
   }
 
   /** From the fault that caused it, if the workload has one just before. */

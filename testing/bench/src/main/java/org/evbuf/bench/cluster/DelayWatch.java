@@ -21,6 +21,7 @@ import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.ElectionStages;
 import org.evbuf.protocol.NodeDecision;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.SentCounts;
 
 /**
  * Collects the nodes' elections, decisions and turns as a run goes, since a node that is killed
@@ -42,6 +43,8 @@ final class DelayWatch {
     long electionsWon;
     List<Long> turns = List.of();
     List<Long> countedTurns = List.of();
+    SentCounts sent = SentCounts.NONE;
+    SentCounts countedSent = SentCounts.NONE;
     long quickestRoundTripNanos = Long.MAX_VALUE;
 
     /** What {@link System#nanoTime} would have been here when the node's clock read 0. */
@@ -101,9 +104,12 @@ final class DelayWatch {
     List<Long> counted = node.countedTurns;
     List<Long> now = delays.turnsByCpuMs();
     node.turns = now;
+    SentCounts sentSince = delays.sent().since(node.sent);
+    node.sent = delays.sent();
     if (askedNanos - countFromNanos < 0) {
       return;
     }
+    node.countedSent = counted.isEmpty() ? SentCounts.NONE : node.countedSent.plus(sentSince);
     boolean restarted =
         IntStream.range(0, before.size()).anyMatch(ms -> now.get(ms) < before.get(ms));
     node.countedTurns =
@@ -122,6 +128,14 @@ final class DelayWatch {
     return node == null || node.quickestRoundTripNanos == Long.MAX_VALUE
         ? 1000 * (clockMs - clock.startEpochMs())
         : clock.timeUs(node.clockZeroNanos + clockMs * 1_000_000);
+  }
+
+  /** As of the last answers. */
+  synchronized ClusterFigures.Work work(long syncs) {
+    return new ClusterFigures.Work(
+        syncs,
+        nodes.values().stream().flatMap(node -> node.countedTurns.stream()).reduce(0L, Long::sum),
+        SentCounts.sum(nodes.values().stream().flatMap(node -> node.countedSent.kinds().stream())));
   }
 
   /** Asks once more, and gives what happened since this clock's start. */

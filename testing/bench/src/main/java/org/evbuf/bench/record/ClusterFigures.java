@@ -2,7 +2,9 @@ package org.evbuf.bench.record;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.evbuf.monitor.TurnTimes;
+import org.evbuf.protocol.SentCounts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,18 @@ public record ClusterFigures(
     long elections,
     Delays delays,
     Milestones milestones,
-    @Nullable List<Hit> hits) {
+    @Nullable List<Hit> hits,
+    Work work) {
+  public ClusterFigures {
+    // Older records lack it.
+    work = Objects.requireNonNullElse(work, Work.NONE);
+  }
+
+  /** What all nodes counted during the run. */
+  public record Work(long syncs, long turns, SentCounts sent) {
+    public static final Work NONE = new Work(0, 0, SentCounts.NONE);
+  }
+
   /** What the nodes recalled of the run, with their {@code addresses} by id. */
   public record Delays(
       List<Election> elections,

@@ -89,7 +89,8 @@ public record Report(
       @Nullable Double clientCpuMsPerEvent,
       @Nullable Double serverCpuBusiestOverMedian,
       @Nullable Double diskBytesPerPayloadByte,
-      @Nullable Double nodeRssMbMax) {}
+      @Nullable Double nodeRssMbMax,
+      Occasions perEvent) {}
 
   public record Nodes(
       @Nullable Double claimsBusiestOverMean,
@@ -188,7 +189,7 @@ public record Report(
         "RESULT %s ok=%s whole=%d/%d %s refused_puts=%d unknown_puts=%d %s"
             + " lossless=%s violations=%d events_per_s=%s finished=%d/%d"
             + " put_ms=%.1f/%.1f/%.1f send_lag_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
-            + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
+            + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s %s disk_bytes_per_payload_byte=%s"
             + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d false_elections=%d handovers=%d unexplained_handovers=%d unexplained_verdicts=%d turn_cpu_ms=%d/%d leases_lost=%d node_deaths=%d%s%s",
         workload,
         ok,
@@ -215,6 +216,7 @@ public record Report(
         claims.drainEventsPerS,
         costs.serverCpuMsPerEvent,
         costs.clientCpuMsPerEvent,
+        costs.perEvent.summary(),
         costs.diskBytesPerPayloadByte,
         costs.nodeRssMbMax,
         nodes.claimsBusiestOverMean,

@@ -18,14 +18,15 @@ final class ResourceCosts {
             .flatMap(log -> log.between(startMs, endMs).stream())
             .filter(usage -> usage.peakRssBytes() > 0)
             .toList();
-    long clientCpuMs =
+    List<Usage> clients =
         history.shares().stream()
             .flatMap(share -> share.usage().between(Long.MIN_VALUE, Long.MAX_VALUE).stream())
-            .mapToLong(ResourceCosts::cpuMs)
-            .sum();
+            .toList();
+    long clientCpuMs = clients.stream().mapToLong(ResourceCosts::cpuMs).sum();
+    Occasions occasions = Occasions.of(history, spent, clients, (double) events);
     Double clientCost = Report.roundOrNull((double) clientCpuMs / events);
     if (spent.isEmpty()) {
-      return new Report.Costs(null, clientCost, null, null, null);
+      return new Report.Costs(null, clientCost, null, null, null, occasions);
     }
     long[] cpuMs = spent.stream().mapToLong(ResourceCosts::cpuMs).sorted().toArray();
     double writtenBytes =
@@ -36,8 +37,8 @@ final class ResourceCosts {
         Report.roundOrNull((double) cpuMs[cpuMs.length - 1] / cpuMs[cpuMs.length / 2]),
         Report.roundOrNull(writtenBytes / history.count(Totals.Count.SAVED_BYTES)),
         Report.round(
-            spent.stream().mapToLong(Usage::peakRssBytes).max().orElseThrow()
-                / (double) (1 << 20)));
+            spent.stream().mapToLong(Usage::peakRssBytes).max().orElseThrow() / (double) (1 << 20)),
+        occasions);
   }
 
   private static long cpuMs(Usage spent) {

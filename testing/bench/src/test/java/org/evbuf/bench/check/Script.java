@@ -253,7 +253,8 @@ final class Script {
             new ClusterFigures.Delays(
                 List.of(), List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN),
             Milestones.UNKNOWN,
-            List.of());
+            List.of(),
+            ClusterFigures.Work.NONE);
     return new History(
         IntStream.range(0, logs.size())
             .mapToObj(

@@ -37,7 +37,17 @@ class DecisionsTest {
             Map.of(1L, "a", 2L, "b", 3L, "c"),
             Conditions.UNKNOWN);
     return Decisions.of(
-        new ClusterFigures(0, null, null, null, false, 0, delays, Milestones.UNKNOWN, HITS));
+        new ClusterFigures(
+            0,
+            null,
+            null,
+            null,
+            false,
+            0,
+            delays,
+            Milestones.UNKNOWN,
+            HITS,
+            ClusterFigures.Work.NONE));
   }
 
   @Test

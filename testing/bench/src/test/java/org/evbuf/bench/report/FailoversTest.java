@@ -36,7 +36,17 @@ class FailoversTest {
         new ClusterFigures.Delays(
             List.of(elections), List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
     return Failovers.of(
-        new ClusterFigures(0, null, null, null, false, 0, delays, Milestones.UNKNOWN, hits),
+        new ClusterFigures(
+            0,
+            null,
+            null,
+            null,
+            false,
+            0,
+            delays,
+            Milestones.UNKNOWN,
+            hits,
+            ClusterFigures.Work.NONE),
         WorkloadReader.parse(WORKLOAD),
         30,
         normal);

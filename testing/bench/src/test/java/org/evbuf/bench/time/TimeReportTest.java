@@ -119,7 +119,16 @@ class TimeReportTest {
             List.of(), List.of(), new TurnTimes(0, 0, 0), Map.of(), Conditions.UNKNOWN);
     var kill = new Hit(Workload.Fault.Kind.KILL, 12_000_000, List.of("n0"), List.of(), null);
     return new ClusterFigures(
-        0, null, null, null, true, 0, delays, new Milestones(holdings, copies), List.of(kill));
+        0,
+        null,
+        null,
+        null,
+        true,
+        0,
+        delays,
+        new Milestones(holdings, copies),
+        List.of(kill),
+        ClusterFigures.Work.NONE);
   }
 
   /** Its one put is due at 4 s, and takes a second and a tenth for each of its index. */
