@@ -56,10 +56,7 @@ final class PutPlan {
   @Nullable PutRoom room() {
     if (room == null) {
       RunConfig config = queue.owner.runs.learn(run);
-      room =
-          config == null
-              ? null
-              : new PutRoom(queue, space, config, put.request.fragments(), this::isToStore);
+      room = config == null ? null : new PutRoom(queue, space, config, rows, this::isToStore);
     }
     return room;
   }

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.evbuf.protocol.FragmentTable;
-import org.evbuf.protocol.Fragments;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Offers;
 import org.evbuf.server.events.RunConfig;
@@ -47,17 +46,16 @@ final class PutRoom {
   private boolean leavesAnyOut;
 
   /** {@code toStore} tests a row. */
-  PutRoom(
-      PutQueue queue, Space space, RunConfig config, Fragments fragments, IntPredicate toStore) {
+  PutRoom(PutQueue queue, Space space, RunConfig config, FragmentTable rows, IntPredicate toStore) {
     this.queue = queue;
     owner = queue.owner;
     health = owner.health();
     this.config = config;
     this.space = space;
     run = config.run();
-    rows = fragments.rows();
+    this.rows = rows;
     Room index = Offers.roomToBegin(config.settings());
-    Room whole = roomFor(Command.Put.bytesOf(fragments), index);
+    Room whole = roomFor(rows.count() * Command.Put.ROW_BYTES + (int) rows.valueBytes(), index);
     shareUsedUp = owner.hasUsedItsShare(run);
     ample =
         health.intake() == Intake.ALL
@@ -143,6 +141,11 @@ final class PutRoom {
 
   boolean has(int row) {
     return ample || granted.get(row) || last.get(row) || (ordinaryFits && ordinary.get(row));
+  }
+
+  /** Whether it would have none even if the replicas set some aside. */
+  boolean leavesOut(int row) {
+    return !has(row) && !ordinary.get(row);
   }
 
   boolean isGranted(int row) {
