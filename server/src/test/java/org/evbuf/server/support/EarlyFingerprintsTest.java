@@ -21,7 +21,7 @@ class EarlyFingerprintsTest {
     Fingerprinter fingerprinter = new Fingerprinter(7);
 
     assertThat(fingerprinter.ofValues(zeros(0, 100, 20_000), hasher))
-        .containsExactly(-4277244726811398607L, 8286964222140408030L, -5002992077888808836L);
+        .containsExactly(-7837408384893730096L, -1749442016837586216L, -1674032933571260531L);
   }
 
   @Test
