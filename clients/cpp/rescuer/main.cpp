@@ -34,9 +34,10 @@ bool save_all() {
   constexpr std::size_t kUnbounded = SIZE_MAX / 2;
   Buffer buffer(kUnbounded);
   for (Handover::Key key; (key = read_plain<Handover::Key>()).size != Handover::kEnd.size;) {
+    const std::string type = read_bytes(key.type_size);
     const std::string bytes = read_bytes(key.size);
     auto entry =
-        buffer.make_entry({key.event, static_cast<Subdetector>(key.subdetector), bytes}, 0);
+        buffer.make_entry({key.event, static_cast<Subdetector>(key.subdetector), bytes}, type, 0);
     entry->in_doubt = true;
     buffer.reserve(entry->cost(), {});
     buffer.add(std::move(entry));

@@ -22,12 +22,13 @@ Buffer::~Buffer() {
   free_list(ended_);
 }
 
-std::unique_ptr<Entry> Buffer::make_entry(const Fragment& fragment, std::uint64_t thread) {
+std::unique_ptr<Entry> Buffer::make_entry(const Fragment& fragment, std::string_view type,
+                                          std::uint64_t thread) {
   std::unique_ptr<Entry> entry = take_spare();
   if (!entry) entry = std::make_unique<Entry>();
   *entry = {fragment.event, fragment.subdetector, fragment.bytes.size(), std::move(entry->words),
-            thread};
-  encode_words(fragment, entry->words);
+            thread,         type.size()};
+  encode_words(fragment, type, entry->words);
   return entry;
 }
 

@@ -18,6 +18,7 @@ struct Entry {
   std::size_t size = 0;
   std::string words{};       // Its key and bytes, as they are sent.
   std::uint64_t thread = 0;  // The one that put it.
+  std::size_t type_size = 0;
   Entry* next = nullptr;
 
   // The sending thread's own.
@@ -27,6 +28,7 @@ struct Entry {
   std::optional<int> group = std::nullopt;  // What it waits for, once it was handed back.
 
   Fragment fragment() const { return {event, subdetector, last_word(words, size)}; }
+  std::string_view type() const { return type_in_words(words, type_size); }
   std::size_t cost() const { return size + kOverheadBytes; }
 };
 
@@ -40,7 +42,8 @@ class Buffer {
   ~Buffer();
 
   // For callers. Copies the fragment, into the memory of one that has ended if there is any.
-  std::unique_ptr<Entry> make_entry(const Fragment& fragment, std::uint64_t thread);
+  std::unique_ptr<Entry> make_entry(const Fragment& fragment, std::string_view type,
+                                    std::uint64_t thread);
 
   // Counts the bytes, if there is room by the timeout. It leaves room for a put that waits already,
   // which smaller ones so can't starve.

@@ -57,6 +57,17 @@ Fragments fragments_of(const redisReply& map, Event event, const Reply& storage)
   return {std::move(fragments), storage};
 }
 
+std::string type_in(const redisReply& map) {
+  const redisReply* type = find(map, "type");
+  return type ? std::string(text_of(*type)) : "";
+}
+
+std::string with_commas(const std::vector<std::string>& names) {
+  std::string list;
+  for (const std::string& name : names) list += "," + name;
+  return list.substr(list.empty() ? 0 : 1);
+}
+
 Claim claim_of(const redisReply& map, const Reply& storage) {
   Claim claim;
   claim.run = static_cast<Run>(field(map, "run").integer);
@@ -75,6 +86,7 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   }
   if (const redisReply* freed = find(map, "freed")) claim.freed = subdetectors_of(*freed);
   if (const redisReply* result = find(map, "result")) claim.result = text_of(*result);
+  claim.type = type_in(map);
   return claim;
 }
 
@@ -167,14 +179,18 @@ Writer Client::writer(Run run, WriterOptions options) const {
   return Writer(link_->options(), run, std::move(options));
 }
 
-void Client::put(Run run, const Fragment& fragment) { require(put_many(run, {fragment})); }
-
-std::vector<Outcome> Client::put_many(Run run, const std::vector<Fragment>& fragments) {
-  return outcomes_of(*link_->call_many(put_command(run, fragments), 1).front(), fragments.size());
+void Client::put(Run run, const Fragment& fragment, std::string_view type) {
+  require(put_many(run, {fragment}, type));
 }
 
-void Client::send_batch(Run run, const std::vector<Fragment>& fragments) {
-  link_->send_batch({put_command(run, fragments)}, fragments.size());
+std::vector<Outcome> Client::put_many(Run run, const std::vector<Fragment>& fragments,
+                                      std::string_view type) {
+  return outcomes_of(*link_->call_many(put_command(run, fragments, type), 1).front(),
+                     fragments.size());
+}
+
+void Client::send_batch(Run run, const std::vector<Fragment>& fragments, std::string_view type) {
+  link_->send_batch({put_command(run, fragments, type)}, fragments.size());
 }
 
 std::vector<Outcome> Client::receive_outcomes() { return link_->receive_outcomes(); }
@@ -240,15 +256,18 @@ std::optional<Claim> Client::claim_event(Run run, Event event, ClaimOptions opti
   return std::move(claims.front());
 }
 
-std::vector<Sample> Client::sample(Run run, unsigned count, const Selection& subdetectors) {
+std::vector<Sample> Client::sample(Run run, unsigned count, const Selection& subdetectors,
+                                   const std::vector<std::string>& types) {
   const std::string with = word_for(subdetectors);
-  Reply reply = link_->call(Command("EV.SAMPLE", run, "COUNT", count, "WITH", with));
+  Command command("EV.SAMPLE", run, "COUNT", count, "WITH", with);
+  if (!types.empty()) command.add("TYPE", with_commas(types));
+  Reply reply = link_->call(command);
   std::vector<Sample> samples;
   for (std::size_t i = 0; i < reply->elements; i++) {
     const redisReply& map = at(*reply, i);
     Event event = event_of(field(map, "event"));
     samples.push_back({event, fragments_of(field(map, "fragments"), event, reply),
-                       field(map, "truncated").integer != 0});
+                       field(map, "truncated").integer != 0, type_in(map)});
   }
   return samples;
 }
@@ -259,6 +278,7 @@ std::vector<std::string> words_for(const ClaimOptions& options, std::int64_t wor
                                  "WORKER", std::to_string(worker)};
   if (options.kept) words.emplace_back("KEPT");
   if (!options.stage.empty()) words.insert(words.end(), {"STAGE", options.stage});
+  if (!options.types.empty()) words.insert(words.end(), {"TYPE", with_commas(options.types)});
   if (options.runs) {
     words.emplace_back("RUN");
     words.push_back(std::to_string(options.runs->first) + "-" + std::to_string(options.runs->last));
@@ -336,9 +356,8 @@ void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& se
   if (settings.block_size) command.add("BLOCK-SIZE", *settings.block_size);
   for (const std::string& stream : settings.partial_streams) command.add("STREAM", stream);
   if (settings.head_start) command.add("HEAD-START", settings.head_start->count());
-  std::string stages;
-  for (const std::string& name : settings.stages) stages += "," + name;
-  if (!stages.empty()) command.add("STAGES", stages.substr(1));
+  for (const std::string& type : settings.types) command.add("TYPE", type);
+  if (!settings.stages.empty()) command.add("STAGES", with_commas(settings.stages));
   for (const std::string& name : settings.held) command.add("HELD", name);
   if (settings.claim_after) command.add("CLAIM-AFTER", settings.claim_after->count());
   if (settings.full_after) command.add("FULL-AFTER", settings.full_after->count());
@@ -449,6 +468,19 @@ Ledger Client::ledger(Run run, Event first, Event last) {
           count("finished"),
           count("uncertain"),
           through.type == REDIS_REPLY_NIL ? std::nullopt : std::optional(event_of(through))};
+}
+
+std::map<std::string, TypeLedger> Client::type_ledgers(Run run) {
+  Reply reply = link_->call(Command("EV.LEDGER", run));
+  std::map<std::string, TypeLedger> ledgers;
+  const redisReply* pairs = find(*reply, "types");
+  for (std::size_t i = 0; pairs && i < pairs->elements; i += 2) {
+    auto count = [&](std::string_view name) { return field(at(*pairs, i + 1), name).integer; };
+    ledgers.emplace(text_of(at(*pairs, i)),
+                    TypeLedger{count("begun"), count("filling"), count("ready"), count("claimed"),
+                               count("kept"), count("finished")});
+  }
+  return ledgers;
 }
 
 std::vector<HeldEvent> Client::oldest_filling(Run run, unsigned count) {

@@ -100,8 +100,9 @@ bool Rescue::hand_over(const Handover& handover) {
   sent = sent && send_text(channel_, name_) && send_text(channel_, link_.cluster());
   buffer_.seal_and_visit([&](const Entry& entry) {
     sent = sent &&
-           send_plain(channel_, Handover::Key{entry.event, entry.size, entry.subdetector}) &&
-           send_all(channel_, entry.fragment().bytes);
+           send_plain(channel_,
+                      Handover::Key{entry.event, entry.size, entry.subdetector, entry.type_size}) &&
+           send_all(channel_, entry.type()) && send_all(channel_, entry.fragment().bytes);
   });
   return sent && send_plain(channel_, Handover::kEnd);
 }

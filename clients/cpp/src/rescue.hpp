@@ -11,8 +11,8 @@
 namespace evbuf {
 
 // What a rescuer reads first. Then come `texts_of` the options and the writer's and cluster's
-// names, each after its size, the fragments, each after its Key, and kEnd. It answers one byte,
-// which is 1 if all are saved.
+// names, each after its size, the fragments, each after its Key and type, and kEnd. It answers one
+// byte, which is 1 if all are saved.
 struct Handover {
   Run run;
   std::int64_t writer;
@@ -26,9 +26,10 @@ struct Handover {
     Event event;
     std::size_t size;
     std::size_t subdetector;
+    std::size_t type_size;
   };
 
-  static constexpr Key kEnd{0, SIZE_MAX, 0};
+  static constexpr Key kEnd{0, SIZE_MAX, 0, 0};
 };
 
 template <typename SomeOptions>

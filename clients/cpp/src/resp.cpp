@@ -7,6 +7,7 @@ namespace evbuf {
 namespace {
 
 constexpr std::size_t kMostDigits = 20;
+constexpr std::size_t kMostTypeBytes = 32;
 
 // These write at `out`, and return the end.
 
@@ -15,11 +16,24 @@ char* write_length(char* out, std::size_t length) {
   return std::copy_n("\r\n", 2, std::to_chars(out, out + kMostDigits, length).ptr);
 }
 
-char* write_number(char* out, std::uint64_t number) {
-  char digits[kMostDigits];
+// An event's trigger type follows its number.
+char* write_number(char* out, std::uint64_t number, std::string_view type = {}) {
+  char digits[kMostDigits + 1 + kMostTypeBytes];
   char* end = std::to_chars(digits, digits + kMostDigits, number).ptr;
+  if (!type.empty()) {
+    *end++ = ':';
+    end = std::copy(type.begin(), type.end(), end);
+  }
   out = write_length(out, static_cast<std::size_t>(end - digits));
   return std::copy_n("\r\n", 2, std::copy(digits, end, out));
+}
+
+// The gateway would refuse the whole batch that held a longer name.
+void check_size_of(std::string_view type) {
+  if (type.size() > kMostTypeBytes) {
+    throw std::invalid_argument("a type's name has up to " + std::to_string(kMostTypeBytes) +
+                                " characters, not " + std::to_string(type.size()));
+  }
 }
 
 void append_word(std::string& out, std::string_view bytes) {
@@ -59,7 +73,7 @@ Outcome outcome_of(const redisReply& reply) {
   }
   if (reply.type != REDIS_REPLY_ERROR) malformed();
   std::string_view first = text.substr(0, text.find(' '));
-  for (int code = 0; code <= static_cast<int>(Answer::too_late); code++) {
+  for (int code = 0; code <= static_cast<int>(Answer::wrong_type); code++) {
     if (first == name(Answer{code})) {
       return {Answer{code}, std::string(text.substr(std::min(first.size() + 1, text.size())))};
     }
@@ -86,9 +100,10 @@ std::string Command::encoded(std::size_t further_words) const {
   return "*" + std::to_string(count_ + further_words) + "\r\n" + words_;
 }
 
-void encode_words(const Fragment& fragment, std::string& out) {
+void encode_words(const Fragment& fragment, std::string_view type, std::string& out) {
+  check_size_of(type);
   char start[8 * kMostDigits];
-  char* end = write_number(write_number(start, fragment.event), fragment.subdetector);
+  char* end = write_number(write_number(start, fragment.event, type), fragment.subdetector);
   const auto start_size =
       static_cast<std::size_t>(write_length(end, fragment.bytes.size()) - start);
   const std::size_t size = start_size + fragment.bytes.size() + 2;
@@ -99,13 +114,16 @@ void encode_words(const Fragment& fragment, std::string& out) {
   out.assign(start, start_size).append(fragment.bytes).append("\r\n");
 }
 
-std::string put_command(Run run, const std::vector<Fragment>& fragments) {
+std::string put_command(Run run, const std::vector<Fragment>& fragments, std::string_view type) {
+  check_size_of(type);
+  const std::string suffix = type.empty() ? "" : ":" + std::string(type);
   std::string out = Command("EV.MPUT", run).encoded(kWordsPerFragment * fragments.size());
   std::size_t size = out.size();
-  for (const Fragment& each : fragments) size += each.bytes.size() + 4 * kMostDigits;
+  for (const Fragment& each : fragments)
+    size += each.bytes.size() + 4 * kMostDigits + suffix.size();
   out.reserve(size);
   for (const Fragment& each : fragments) {
-    append_word(out, std::to_string(each.event));
+    append_word(out, std::to_string(each.event) + suffix);
     append_word(out, std::to_string(each.subdetector));
     append_word(out, each.bytes);
   }

@@ -64,7 +64,12 @@ class Command {
 constexpr std::size_t kWordsPerFragment = 3;
 
 // A fragment's part of a put. It uses the memory of `out` again, if that is about the right size.
-void encode_words(const Fragment& fragment, std::string& out);
+void encode_words(const Fragment& fragment, std::string_view type, std::string& out);
+
+// The trigger type in such words, which has this size.
+inline std::string_view type_in_words(std::string_view words, std::size_t size) {
+  return size == 0 ? std::string_view() : words.substr(words.find(':') + 1, size);
+}
 
 // The bytes of the last of these encoded words, which has this size.
 inline std::string_view last_word(std::string_view words, std::size_t size) {
@@ -72,6 +77,6 @@ inline std::string_view last_word(std::string_view words, std::size_t size) {
 }
 
 // An encoded EV.MPUT.
-std::string put_command(Run run, const std::vector<Fragment>& fragments);
+std::string put_command(Run run, const std::vector<Fragment>& fragments, std::string_view type);
 
 }  // namespace evbuf

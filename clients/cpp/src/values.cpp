@@ -9,7 +9,7 @@ std::string_view name(Answer answer) {
   static constexpr std::array names{"OK",           "SAVED",         "CONFLICT",    "FINISHED",
                                     "EVENT_CLOSED", "RUN_CLOSED",    "FULL",        "NO_MAJORITY",
                                     "UNKNOWN",      "INVALID",       "STALE_TOKEN", "DENIED",
-                                    "DAMAGED",      "WRONG_CLUSTER", "TOO_LATE"};
+                                    "DAMAGED",      "WRONG_CLUSTER", "TOO_LATE",    "WRONG_TYPE"};
   return names.at(static_cast<std::size_t>(answer));
 }
 

@@ -58,9 +58,15 @@ std::string command_for(std::int64_t loop, const News& news) {
 
 std::string open_command(const WorkerOptions& options, std::int64_t worker,
                          std::chrono::milliseconds timeout) {
-  const std::vector<std::string> words = words_for(
-      {1, options.lease, {}, options.subdetectors, options.kept, options.runs, options.stage},
-      worker);
+  const std::vector<std::string> words = words_for({1,
+                                                    options.lease,
+                                                    {},
+                                                    options.subdetectors,
+                                                    options.kept,
+                                                    options.runs,
+                                                    options.stage,
+                                                    options.types},
+                                                   worker);
   // The rest of the timeout is for the gateway's last try.
   Command command("EV.WORK", options.slots, "AHEAD", "HOLD", options.longest_hold.count(),
                   "PATIENCE", timeout.count() / 2);

@@ -37,7 +37,7 @@ class Writer::State {
     return listing_->remove();
   }
 
-  void put(const Fragment& fragment) {
+  void put(const Fragment& fragment, std::string_view type) {
     check_caller();
     // The gateway would refuse the whole batch that held such a key.
     if (fragment.subdetector >= kSubdetectors) {
@@ -45,7 +45,7 @@ class Writer::State {
     }
     if (sender_->closing()) throw std::logic_error("the writer is closed");
     precede_terminate_handler();
-    std::unique_ptr<Entry> entry = buffer_.make_entry(fragment, thread_number());
+    std::unique_ptr<Entry> entry = buffer_.make_entry(fragment, type, thread_number());
     if (!buffer_.reserve(entry->cost(), timeout_)) {
       throw Refused({Answer::full, "the writer's buffer is full: " + sender_->trouble()});
     }
@@ -128,7 +128,7 @@ Writer::~Writer() {
   if (state_ && !state_->retire()) static_cast<void>(state_.release());
 }
 
-void Writer::put(const Fragment& fragment) { state_->put(fragment); }
+void Writer::put(const Fragment& fragment, std::string_view type) { state_->put(fragment, type); }
 
 void Writer::flush() { state_->flush(); }
 

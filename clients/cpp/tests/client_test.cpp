@@ -40,6 +40,36 @@ void the_last_event_is_kept_in_a_stream_byte_for_byte(evbuf::Client& client, evb
   CHECK(!client.get(run, kLastEvent, 0));
 }
 
+void events_are_put_claimed_and_counted_by_trigger_type(evbuf::Client& client, evbuf::Run plain) {
+  const evbuf::Run run = plain + 9000;
+  evbuf::RunSettings settings;
+  settings.types = {"physics=0-1", "calib=1"};
+  client.open_run_with(run, 2, settings);
+  CHECK(client.put_many(run, {{1, 0, "hits"}, {1, 1, "hits"}}, "physics").at(1).ok());
+  evbuf::Writer writer = client.writer(run);
+  writer.put({kLastEvent, 1, kBinary}, "calib");
+  thrown_by<std::invalid_argument>([&] { writer.put({2, 1, ""}, std::string(33, 'x')); });
+  writer.close();
+  CHECK(client.put_many(run, {{1, 1, "hits"}}, "calib").at(0).answer == Answer::wrong_type);
+
+  CHECK(client.sample(run, 4, {}, {"physics"}).at(0).type == "physics");
+  CHECK(client.type_ledgers(run).at("calib").ready == 1);
+  std::promise<evbuf::Claim> seen;
+  evbuf::WorkerOptions calib;
+  calib.types = {"calib"};
+  auto loop = client.work(
+      [&](const evbuf::Claim& claim) {
+        seen.set_value(claim);
+        return evbuf::Action(evbuf::Action::Kind::remove, claim);
+      },
+      calib);
+  const evbuf::Claim claim = seen.get_future().get();
+  CHECK(claim.type == "calib" && claim.fragments[0].bytes == kBinary);
+  evbuf::ClaimOptions physics;
+  physics.types = {"physics", "cosmic"};
+  client.remove(client.claim(physics).at(0));
+}
+
 void a_loop_passes_to_a_held_stage_and_a_span_is_kept(evbuf::Client& client, evbuf::Run plain) {
   const evbuf::Run run = plain + 7000;
   evbuf::RunSettings settings;
@@ -300,6 +330,7 @@ int main() try {
   evbuf::Client client(evbuf::Options::from_environment());
   evbuf::Run run = 1000;
   for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
+                    events_are_put_claimed_and_counted_by_trigger_type,
                     a_loop_passes_to_a_held_stage_and_a_span_is_kept,
                     a_chosen_event_is_taken_back_and_kept_with_a_result,
                     each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,

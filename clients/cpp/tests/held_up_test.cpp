@@ -44,10 +44,10 @@ int main(int, char** arguments) {
     const std::lock_guard passing(gate);
   };
   evbuf::Writer writer = evbuf::Client(options).writer(run, {on_outcome});
-  writer.put({0, 0, "0"});
+  writer.put({0, 0, "0"}, "pulse");
   at_gate.get_future().wait();
   for (evbuf::Event event = 1; event < kEvents; event++) {
-    writer.put({event, 0, std::to_string(event)});
+    writer.put({event, 0, std::to_string(event)}, "pulse");
   }
   if (ending == "own-lock") _exit(writer.try_close() ? 0 : 1);
   inside_malloc([&] {

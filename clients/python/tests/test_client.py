@@ -17,7 +17,17 @@ from unittest import mock
 import numpy as np
 import redis
 
-from evbuf import Action, Answer, Client, Fragment, LostError, RefusedError, StaleTokenError, Writer
+from evbuf import (
+    Action,
+    Answer,
+    Claim,
+    Client,
+    Fragment,
+    LostError,
+    RefusedError,
+    StaleTokenError,
+    Writer,
+)
 
 LAST_EVENT = 2**64 - 1
 EVERY_BYTE = bytes(range(256)) + b"\r\n$-1\r\n"
@@ -42,6 +52,30 @@ class ClientTest(unittest.TestCase):
     def put_event(self, event: int) -> None:
         self.client.put(self.run_number, event, 0, EVERY_BYTE)
         self.client.put(self.run_number, event, 1, b"")
+
+    def test_events_are_put_claimed_and_counted_by_trigger_type(self) -> None:
+        run = self.run_number + 9000
+        self.client.open_run(run, 3, types=["physics=0-2", "calib=1"])
+        self.addCleanup(self.client.discard_run, run)
+        self.addCleanup(self.client.close_run, run)
+        self.client.put_many(run, [(1, each, b"hits") for each in range(3)], type="physics")
+        with self.client.writer(run) as writer:
+            writer.put(LAST_EVENT, 1, EVERY_BYTE, type="calib")
+            self.assertRaises(ValueError, writer.put, 2, 1, b"", type="x" * 33)
+        with self.assertRaises(RefusedError) as refusal:
+            self.client.put(run, 1, 1, b"hits", type="calib")
+        self.assertIs(refusal.exception.answer, Answer.WRONG_TYPE)
+
+        [sample] = self.client.sample(run, 4, types="physics")
+        self.assertEqual((sample.event, sample.type), (1, "physics"))
+        self.assertEqual(self.client.type_ledgers(run)["calib"].ready, 1)
+        seen: list[Claim] = []
+        with self.client.work(seen.append, 4, types=["calib"]):
+            while not seen:
+                time.sleep(0.01)
+        self.assertEqual([(c.type, c.fragments) for c in seen], [("calib", {1: EVERY_BYTE})])
+        self.assertEqual(self.client.claim(types="calib", wait_ms=0), [])
+        self.assertEqual(self.client.claim(types="physics")[0].event, 1)
 
     def writer_that_a_finalizer_holds(self) -> Writer:
         stuck, freed = threading.Event(), threading.Event()

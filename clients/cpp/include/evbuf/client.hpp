@@ -52,13 +52,15 @@ class Client {
   // A readout's way to put, with this client's options and a connection of its own.
   [[nodiscard]] Writer writer(Run run, WriterOptions options = {}) const;
 
-  void put(Run run, const Fragment& fragment);
+  // `type` is the event's trigger type, in a run that has types.
+  void put(Run run, const Fragment& fragment, std::string_view type = {});
 
-  // Saves up to 4,096 fragments, of under 16 MiB together.
-  [[nodiscard]] std::vector<Outcome> put_many(Run run, const std::vector<Fragment>& fragments);
+  // Saves up to 4,096 fragments, of one type and under 16 MiB in all.
+  [[nodiscard]] std::vector<Outcome> put_many(Run run, const std::vector<Fragment>& fragments,
+                                              std::string_view type = {});
 
   // As put_many, without waiting. Other calls must wait until no batch is in flight.
-  void send_batch(Run run, const std::vector<Fragment>& fragments);
+  void send_batch(Run run, const std::vector<Fragment>& fragments, std::string_view type = {});
 
   // Waits for the outcomes of the oldest batch in flight.
   [[nodiscard]] std::vector<Outcome> receive_outcomes();
@@ -95,7 +97,8 @@ class Client {
   [[nodiscard]] std::optional<Claim> claim_event(Run run, Event event, ClaimOptions options = {});
 
   // Reads up to `count` of the newest complete events, without claiming them.
-  std::vector<Sample> sample(Run run, unsigned count = 1, const Selection& subdetectors = {});
+  std::vector<Sample> sample(Run run, unsigned count = 1, const Selection& subdetectors = {},
+                             const std::vector<std::string>& types = {});
 
   // Its number in Claim::failed_workers. It stays the same when the client reconnects.
   std::int64_t worker() const;
@@ -143,6 +146,8 @@ class Client {
   // Counts a span's events, both ends included.
   Ledger ledger(Run run, Event first = 0, Event last = ~Event{0});
 
+  // Counts a run's events by trigger type.
+  std::map<std::string, TypeLedger> type_ledgers(Run run);
   std::vector<HeldEvent> oldest_filling(Run run, unsigned count = 10);
   std::vector<HeldEvent> oldest_claimed(Run run, unsigned count = 10);
 

@@ -29,6 +29,7 @@ struct RunSettings : RunChange {
   std::optional<std::int64_t> block_size;
   // The streams that need only some subdetectors, as in "calib=0-3,7" or "tla=none".
   std::vector<std::string> partial_streams;
+  std::vector<std::string> types;  // Its trigger types, as in "calib=0-3,7".
 };
 
 }  // namespace evbuf

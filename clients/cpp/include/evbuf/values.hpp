@@ -33,6 +33,7 @@ enum class Answer {
   damaged,
   wrong_cluster,
   too_late,
+  wrong_type,
 };
 
 // The name that the gateway and the docs use, such as "STALE_TOKEN".
@@ -117,6 +118,7 @@ struct ClaimOptions {
   bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
   std::optional<Runs> runs = std::nullopt;  // Takes only their events.
   std::string stage{};                      // The filter stage to claim in. Empty for the first.
+  std::vector<std::string> types{};         // Takes only events of these trigger types, if any.
 };
 
 // A lease on one event. Outside a worker loop, only Client::renew renews it.
@@ -134,6 +136,7 @@ struct Claim {
   std::vector<std::int64_t> failed_workers;  // The last that released it or let its lease end.
   std::string result;                        // What its last filter saved with it.
   std::vector<Subdetector> freed;            // At its keep, as none of its streams needs them.
+  std::string type;                          // Its trigger type, in a run that has types.
 
   // A kept event's streams. In `stream` they have commas between them.
   std::vector<std::string> streams() const;
@@ -150,6 +153,7 @@ struct Sample {
   Event event;
   Fragments fragments;
   bool truncated;  // Further fragments follow, which Client::scan can read.
+  std::string type{};
 };
 
 // A block's account. `begun` is the sum of the next five.
@@ -168,6 +172,11 @@ struct Ledger {
   std::int64_t uncertain;  // How many more may have begun and finished, too long ago to tell.
   // The number up to which all that had begun before the call are finished.
   std::optional<Event> finished_through;
+};
+
+// Where one trigger type's events are. `begun` is the sum of the others.
+struct TypeLedger {
+  std::int64_t begun, filling, ready, claimed, kept, finished;
 };
 
 // Whether the trigger should pause. It holds for the whole cluster, or for one run.

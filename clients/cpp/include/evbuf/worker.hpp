@@ -29,7 +29,8 @@ struct WorkerOptions {
   // Gets what the handler threw, on the same thread. Without it, that goes to stderr.
   std::function<void(const Claim&, std::exception_ptr)> on_error;
 
-  std::string stage{};  // The filter stage to claim in. Empty for the first.
+  std::string stage{};               // The filter stage to claim in. Empty for the first.
+  std::vector<std::string> types{};  // Takes only events of these trigger types, if any.
 };
 
 // Runs from its making by Client::work. In a forked child its threads and claims are the parent's:

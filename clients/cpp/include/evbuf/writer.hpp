@@ -53,7 +53,8 @@ class Writer {
 
   // Copies a fragment into the buffer, and then throws this thread's earlier losses. It waits for
   // room. After the timeout it throws Refused with `full`, and the fragment was not taken.
-  void put(const Fragment& fragment);
+  // `type` is the event's trigger type, in a run that has types.
+  void put(const Fragment& fragment, std::string_view type = {});
 
   // Waits for the outcomes of all that any thread had put before, and throws their losses. After
   // the timeout it throws Refused with `unknown`, and the writer keeps trying.

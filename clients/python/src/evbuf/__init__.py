@@ -19,6 +19,7 @@ from evbuf._values import (
     RunSummary,
     Sample,
     StaleTokenError,
+    TypeLedger,
     UnclosedWriter,
 )
 from evbuf._worker import Worker
@@ -43,6 +44,7 @@ __all__ = [
     "RunSummary",
     "Sample",
     "StaleTokenError",
+    "TypeLedger",
     "UnclosedWriter",
     "Worker",
     "Writer",

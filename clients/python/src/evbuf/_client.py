@@ -24,6 +24,7 @@ from evbuf._values import (
     Outcome,
     RunSummary,
     Sample,
+    TypeLedger,
     UnclosedWriter,
 )
 from evbuf._worker import (
@@ -114,18 +115,25 @@ class Client:
         """
         return Writer(self._link.another(self._link.timeout_s / 3), run, on_outcome, buffer_bytes)
 
-    def put(self, run: int, event: int, subdetector: int, data: Buffer) -> None:
-        """Saves bytes, or any contiguous buffer, such as a NumPy array."""
-        checked(self.put_many(run, [(event, subdetector, data)])[0])
+    def put(self, run: int, event: int, subdetector: int, data: Buffer, *, type: str = "") -> None:
+        """Saves bytes, or any contiguous buffer, such as a NumPy array.
 
-    def put_many(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> list[Outcome]:
-        """Saves up to 4,096 (event, subdetector, data), of under 16 MiB together."""
-        command, size = put_command(run, fragments)
+        `type` is the event's trigger type, in a run that has types.
+        """
+        checked(self.put_many(run, [(event, subdetector, data)], type=type)[0])
+
+    def put_many(
+        self, run: int, fragments: Iterable[tuple[int, int, Buffer]], *, type: str = ""
+    ) -> list[Outcome]:
+        """Saves up to 4,096 (event, subdetector, data), of one type and under 16 MiB in all."""
+        command, size = put_command(run, fragments, type)
         return outcomes_of(self._link.call_encoded(command, 1)[0], size) if size else []
 
-    def send_batch(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> None:
+    def send_batch(
+        self, run: int, fragments: Iterable[tuple[int, int, Buffer]], *, type: str = ""
+    ) -> None:
         """As `put_many`, without waiting. Other calls must wait until none is in flight."""
-        self._link.send_batch(*put_command(run, fragments))
+        self._link.send_batch(*put_command(run, fragments, type))
 
     def receive_outcomes(self) -> list[Outcome]:
         """Waits for the outcomes of the oldest batch in flight."""
@@ -186,6 +194,7 @@ class Client:
         kept: bool = False,
         stage: str = "",
         run: int | range | None = None,
+        types: str | Iterable[str] = (),
         on_outcome: OnVerdict = log_refusal,
         on_error: OnError = log_error,
     ) -> Worker:
@@ -198,6 +207,7 @@ class Client:
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
         options += ["STAGE", stage] if stage else []
+        options += _type_option(types)
         # A gateway that returns after four fifths of a lease must be reached within a tenth of one.
         silence_s = lease_ms / 1000 / 20
         return Worker(
@@ -220,15 +230,17 @@ class Client:
         kept: bool = False,
         stage: str = "",
         run: int | range | None = None,
+        types: str | Iterable[str] = (),
     ) -> list[Claim]:
         """Claims up to `count` ready (or kept) events, with all or the listed fragments.
 
         It returns as soon as there are any, or with none after `wait_ms`. With `run` it takes only
         the events of that run, or of that range of runs. `stage` names a later filter stage.
+        With `types` it takes only events of those trigger types.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
         options += ["STAGE", stage] if stage else []
-        return _claim_on(self._link, count, wait_ms, options)
+        return _claim_on(self._link, count, wait_ms, options + _type_option(types))
 
     def claim_event(
         self,
@@ -246,12 +258,22 @@ class Client:
         return next(iter(_claim_on(self._link, 1, 0, [*options, "EVENT", index(event)])), None)
 
     def sample(
-        self, run: int, count: int = 1, subdetectors: Iterable[int] | None = None
+        self,
+        run: int,
+        count: int = 1,
+        subdetectors: Iterable[int] | None = None,
+        *,
+        types: str | Iterable[str] = (),
     ) -> list[Sample]:
         """Reads up to `count` of the newest complete events, without claiming them."""
-        options = ("COUNT", index(count), "WITH", _selection(subdetectors))
+        options = ("COUNT", index(count), "WITH", _selection(subdetectors), *_type_option(types))
         return [
-            Sample(int(each[b"event"]), _mapping(each[b"fragments"]), bool(each[b"truncated"]))
+            Sample(
+                int(each[b"event"]),
+                _mapping(each[b"fragments"]),
+                bool(each[b"truncated"]),
+                each.get(b"type", b"").decode(),
+            )
             for each in map(_mapping, self._link.call("EV.SAMPLE", index(run), *options))
         ]
 
@@ -302,6 +324,7 @@ class Client:
         head_start_ms: int = 0,
         block_size: int = 0,
         partial_streams: Iterable[str] = (),
+        types: Iterable[str] = (),
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
@@ -313,6 +336,8 @@ class Client:
             settings += ["BLOCK-SIZE", index(block_size)]
         for stream in partial_streams:  # As in "calib=0-3,7" or "tla=none".
             settings += ["STREAM", stream]
+        for each in [types] if isinstance(types, str) else types:  # As in "calib=0-3,7".
+            settings += ["TYPE", each]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
         if names := stages if isinstance(stages, str) else ",".join(stages):
@@ -391,6 +416,14 @@ class Client:
         counts = {name.decode(): count for name, count in fields.items()}
         return Ledger(**counts, finished_through=None if through is None else int(through))
 
+    def type_ledgers(self, run: int) -> dict[str, TypeLedger]:
+        """Counts a run's events by trigger type."""
+        types = _mapping(self._link.call("EV.LEDGER", index(run))).get(b"types", [])
+        return {
+            name.decode(): TypeLedger(**{key.decode(): n for key, n in _mapping(counts).items()})
+            for name, counts in _mapping(types).items()
+        }
+
     def oldest_filling(self, run: int, count: int = 10) -> list[HeldEvent]:
         return _held(self._link.call("EV.OLDEST", index(run), "FILLING", index(count)))
 
@@ -406,6 +439,11 @@ def _selection(subdetectors: Iterable[int] | None) -> str:
     if subdetectors is None:
         return "ALL"
     return ",".join(str(index(each)) for each in subdetectors) or "NONE"
+
+
+def _type_option(types: str | Iterable[str]) -> list[object]:
+    names = types if isinstance(types, str) else ",".join(types)
+    return ["TYPE", names] if names else []
 
 
 def _claim_options(
@@ -486,6 +524,7 @@ def _claim(reply: Any) -> Claim:
         missing=fields[b"missing"],
         left_out=fields[b"left-out"],
         freed=fields.get(b"freed", []),
+        type=fields.get(b"type", b"").decode(),
         quarantined=bool(fields[b"quarantined"]),
         stream=fields[b"stream"].decode(),
         result=fields.get(b"result", b""),

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 Command = Sequence[object]
 
 _MOST_LINE_BYTES = 64 << 10
+_MOST_TYPE_BYTES = 32
 _STRING, _INTEGER, _ARRAY, _STATUS, _ERROR = b"$:*+-"
 _SUCCESSES = {b"SAVED": Outcome(Answer.SAVED), b"OK": Outcome(Answer.OK)}
 _FOREIGN = "the reply is not an evbuf gateway's"
@@ -35,19 +36,33 @@ _CLAIM_OPENING_ITEMS = 18
 _CONNECTION_ERRORS = ("ERR max number of clients", "ERR Protocol error")
 
 
-def put_command(run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> tuple[bytes, int]:
+@lru_cache(maxsize=256)
+def type_suffix(name: str) -> bytes:
+    """What follows an event's number in a put."""
+    word = word_of(name)
+    if len(word) > _MOST_TYPE_BYTES:  # The gateway would refuse the whole batch that held it.
+        raise ValueError(f"a type's name has up to {_MOST_TYPE_BYTES} characters, not {len(word)}")
+    return b":" + word if word else b""
+
+
+def put_command(
+    run: int, fragments: Iterable[tuple[int, int, Buffer]], type_name: str = ""
+) -> tuple[bytes, int]:
     """Encoded, with the count of its fragments."""
     # Copied one by one, as a generator may fill the same buffer again.
     checked = [(index(event), index(part), copy_of(data)) for event, part, data in fragments]
-    return encode_batch(("EV.MPUT", index(run)), checked), len(checked)
+    suffixes = [type_suffix(type_name)] * len(checked)
+    return encode_batch(("EV.MPUT", index(run)), checked, suffixes), len(checked)
 
 
-def encode_batch(start: Command, fragments: Sequence[tuple[int, int, bytes]]) -> bytes:
-    """A command that ends in fragments."""
+def encode_batch(
+    start: Command, fragments: Sequence[tuple[int, int, bytes]], suffixes: Sequence[bytes]
+) -> bytes:
+    """A command that ends in fragments, each with its `type_suffix`."""
     pieces: list[bytes | memoryview] = [b"*%d\r\n" % (len(start) + 3 * len(fragments))]
     _add_words(pieces, start)
-    for event, subdetector, data in fragments:
-        first, second = b"%d" % event, b"%d" % subdetector
+    for (event, subdetector, data), suffix in zip(fragments, suffixes, strict=True):
+        first, second = b"%d%b" % (event, suffix), b"%d" % subdetector
         key = (len(first), first, len(second), second, len(data))
         pieces += (b"$%d\r\n%b\r\n$%d\r\n%b\r\n$%d\r\n" % key, data, b"\r\n")
     return b"".join(pieces)

@@ -42,6 +42,7 @@ class Entry:
     fragment: Fragment
     cost: int
     account: Account
+    type_suffix: bytes
     in_doubt: bool = False
     group: str | None = None
     """What it waits for, once the gateway has handed it back: one group, or either of two."""
@@ -207,7 +208,9 @@ class Sender:
 
     def _offer(self, batch: list[Entry], latest: float) -> None:
         start = ("EV.OFFER", self._run, self._given_up, self._given_up_in_doubt)
-        command = encode_batch(start, [entry.fragment for entry in batch])
+        command = encode_batch(
+            start, [entry.fragment for entry in batch], [entry.type_suffix for entry in batch]
+        )
         self._link.send_batch(command, len(batch), latest)
         self._given_up = self._given_up_in_doubt = 0
 

@@ -31,6 +31,7 @@ class Answer(enum.Enum):
     DAMAGED = enum.auto()
     WRONG_CLUSTER = enum.auto()
     TOO_LATE = enum.auto()
+    WRONG_TYPE = enum.auto()
 
     @property
     def retryable(self) -> bool:
@@ -136,6 +137,8 @@ class Claim:
     """What the filter that kept it or passed it on saved with it."""
     freed: list[int] = field(default_factory=list)
     """The subdetectors whose fragments its keep freed, as none of its streams needs them."""
+    type: str = ""
+    """Its trigger type, in a run that has types."""
 
     @property
     def streams(self) -> list[str]:
@@ -150,6 +153,7 @@ class Sample(NamedTuple):
     fragments: dict[int, bytes]
     truncated: bool
     """Whether further fragments follow, which `Client.scan` can read."""
+    type: str = ""
 
 
 class BlockLedger(NamedTuple):
@@ -188,6 +192,17 @@ class Ledger(NamedTuple):
     """How many more may have begun and finished, too long ago to tell."""
     finished_through: int | None
     """The number up to which all that had begun before the call are finished."""
+
+
+class TypeLedger(NamedTuple):
+    """Where one trigger type's events are. `begun` is the sum of the others."""
+
+    begun: int
+    filling: int
+    ready: int
+    claimed: int
+    kept: int
+    finished: int
 
 
 class BusySignal(NamedTuple):

@@ -16,6 +16,7 @@ from evbuf._buffers import copy_of
 from evbuf._failures import Failures
 from evbuf._link import Link
 from evbuf._log import LOG, BackgroundLog
+from evbuf._resp import type_suffix
 from evbuf._sender import Entry, OnOutcome, Sender
 from evbuf._threads import finalizer_waits, start_daemon
 from evbuf._values import Answer, Fragment, RefusedError
@@ -78,11 +79,11 @@ class Writer:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def put(self, event: int, subdetector: int, data: Buffer) -> None:
+    def put(self, event: int, subdetector: int, data: Buffer, *, type: str = "") -> None:
         """Copies a fragment into the buffer, and then raises this thread's earlier losses.
 
         It waits for room. After the timeout it raises `RefusedError` with `FULL`, and the fragment
-        was not taken.
+        was not taken. `type` is the event's trigger type, in a run that has types.
         """
         self._check_caller()
         fragment = Fragment(index(event), index(subdetector), copy_of(data))
@@ -92,7 +93,12 @@ class Writer:
         sender, account = self._sender, self._failures.own_account()
         if self._in_child:  # Each time, as asyncio may have undone it.
             _exit.guard_child()
-        entry = Entry(fragment, len(fragment.data) + _OVERHEAD_BYTES, account)
+        entry = Entry(
+            fragment,
+            len(fragment.data) + _OVERHEAD_BYTES,
+            account,
+            type_suffix(type) if type else b"",
+        )
         if not self._take(entry):
             self._await_room(entry)
         sender.work.notify_all()

@@ -10,14 +10,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
 import org.evbuf.protocol.Provenance;
+import org.evbuf.protocol.TriggerType;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a file of {@link Hdf5Layout}, also after HDF5's tools have compressed it. */
 final class ArchiveFile implements AutoCloseable {
@@ -36,11 +40,13 @@ final class ArchiveFile implements AutoCloseable {
   private final ByteBuffer offset;
   private final ByteBuffer length;
   private final ByteBuffer crc32;
+  private final @Nullable ByteBuffer types;
 
   private ArchiveFile(Path path, HdfFile file) throws IOException {
     this.path = path;
     this.file = file;
-    if (attribute("format_version") != Hdf5Layout.FORMAT_VERSION) {
+    long version = attribute("format_version");
+    if (version != Hdf5Layout.FORMAT_VERSION && version != Hdf5Layout.TYPED_FORMAT_VERSION) {
       throw new IOException(path + " was written by a later version of evbuf");
     }
     run = attribute("run");
@@ -59,6 +65,8 @@ final class ArchiveFile implements AutoCloseable {
     crc32 = table("crc32");
     checkRows();
     checkTables(List.of("event", "state", "offset", "length", "crc32"));
+    types = version == Hdf5Layout.TYPED_FORMAT_VERSION ? table(Hdf5Layout.TYPES) : null;
+    checkTables(types == null ? List.of() : List.of(Hdf5Layout.TYPES));
   }
 
   /** What the layout itself rules out is checked in files without CRCs of their rows too. */
@@ -78,7 +86,10 @@ final class ArchiveFile implements AutoCloseable {
         sound &=
             switch (state.get(cell)) {
               case Hdf5Layout.PRESENT, Hdf5Layout.LACKING, Hdf5Layout.DAMAGED -> at == dataBytes;
-              case Hdf5Layout.MISSING, Hdf5Layout.LEFT_OUT, Hdf5Layout.NOT_KEPT ->
+              case Hdf5Layout.MISSING,
+                  Hdf5Layout.LEFT_OUT,
+                  Hdf5Layout.NOT_KEPT,
+                  Hdf5Layout.NOT_IN_TYPE ->
                   at == 0 && bytes == 0;
               default -> false;
             };
@@ -168,6 +179,19 @@ final class ArchiveFile implements AutoCloseable {
 
   long event(int row) {
     return event.getLong(row * Long.BYTES);
+  }
+
+  /** None in a run without types. */
+  Optional<TriggerType> type(int row) {
+    if (types == null) {
+      return Optional.empty();
+    }
+    int width = types.limit() / events;
+    String name =
+        StandardCharsets.US_ASCII.decode(types.slice(row * width, width)).toString().trim();
+    BitSet its = subdetectorsIn(row, Hdf5Layout.NOT_IN_TYPE);
+    its.flip(0, subdetectors);
+    return name.isEmpty() ? Optional.empty() : Optional.of(TriggerType.of(name, its));
   }
 
   BitSet subdetectorsIn(int row, byte wanted) {

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.TriggerType;
 
 /** Where a replay finds an event's fragments. The dumps of two nodes may each have only some. */
 final class ArchivedEvent {
@@ -13,6 +15,7 @@ final class ArchivedEvent {
   record Part(Path file, int row, BitSet subdetectors) {}
 
   final long number;
+  final Optional<TriggerType> type;
   final List<Part> parts = new ArrayList<>();
   private final int subdetectors;
 
@@ -22,14 +25,20 @@ final class ArchivedEvent {
   private final BitSet present = new BitSet();
   private final BitSet saved = new BitSet();
 
-  ArchivedEvent(long number, int subdetectors, boolean repeated) {
+  ArchivedEvent(long number, Optional<TriggerType> type, int subdetectors, boolean repeated) {
     hashes = new long[repeated ? subdetectors : 0];
     this.number = number;
-    this.subdetectors = subdetectors;
+    this.type = type;
+    this.subdetectors = type.map(its -> its.subdetectors().cardinality()).orElse(subdetectors);
   }
 
   /** Fails if the row contradicts an earlier one. */
   void add(ArchiveFile file, int row) throws IOException {
+    if (hashes.length > 0 && !file.type(row).equals(type)) {
+      throw new IOException(
+          "event %s has another type in %s than in an earlier file: replay each into a run of its own"
+              .formatted(Long.toUnsignedString(number), file.path));
+    }
     BitSet here = file.subdetectorsIn(row, Hdf5Layout.PRESENT);
     saved.or(file.subdetectorsIn(row, Hdf5Layout.LACKING));
     saved.or(file.subdetectorsIn(row, Hdf5Layout.DAMAGED));

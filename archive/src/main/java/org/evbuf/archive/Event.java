@@ -163,9 +163,14 @@ final class Event implements Row {
     Grant grant = claim.grant();
     int accounted =
         fragments + grant.missing().length + grant.leftOut().length + grant.freed().length;
-    if (accounted != grant.subdetectors()) {
+    int expected =
+        grant
+            .triggerType()
+            .map(type -> type.subdetectors().cardinality())
+            .orElse(grant.subdetectors());
+    if (accounted != expected) {
       throw new IllegalArgumentException(
-          "only " + accounted + " of its " + grant.subdetectors() + " subdetectors are known");
+          "only " + accounted + " of its " + expected + " subdetectors are known");
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32;
 import org.evbuf.protocol.Grant;
@@ -21,12 +22,20 @@ import org.evbuf.protocol.Provenance;
  */
 final class Hdf5Layout {
   static final int FORMAT_VERSION = 1;
+
+  /** That of a file with {@link #TYPES}, whose states an older reader would take for damage. */
+  static final int TYPED_FORMAT_VERSION = 2;
+
   static final byte PRESENT = 0;
   static final byte MISSING = 1;
   static final byte LEFT_OUT = 2;
 
   /** It was saved, but the file's stream doesn't need it, or its keep freed it. */
   static final byte NOT_KEPT = 5;
+
+  // Only the files of a run with trigger types have this state, and this dataset.
+  static final byte NOT_IN_TYPE = 6;
+  static final String TYPES = "type";
 
   // Only a dump has these two states, and this dataset.
   static final byte LACKING = 3;
@@ -62,7 +71,8 @@ final class Hdf5Layout {
   static void write(Batch.Key key, List<? extends Row> rows, Map<String, byte[]> flags, Draft draft)
       throws IOException {
     Hdf5Writer file = new Hdf5Writer(draft);
-    file.intAttribute("format_version", FORMAT_VERSION, true);
+    boolean typed = rows.stream().anyMatch(row -> row.grant().triggerType().isPresent());
+    file.intAttribute("format_version", typed ? TYPED_FORMAT_VERSION : FORMAT_VERSION, true);
     file.intAttribute("run", (int) key.run(), false);
     file.textAttribute(RUN_IDENTITY, Provenance.nameOf(key.runIdentity()));
     file.textAttribute("stream", key.stream());
@@ -75,7 +85,10 @@ final class Hdf5Layout {
     layout.writeColumn("incomplete", Byte.BYTES, grant -> grant.incomplete().ordinal());
     layout.writeRowChecks();
     layout.writeResults();
-    layout.writeStreams();
+    layout.writeTexts("streams", grant -> String.join(",", grant.streams()));
+    if (typed) {
+      layout.writeTexts(TYPES, Grant::type);
+    }
     for (Map.Entry<String, byte[]> column : flags.entrySet()) {
       file.write(column.getValue());
       file.endDataset(column.getKey(), Byte.BYTES, rows.size());
@@ -127,14 +140,13 @@ final class Hdf5Layout {
   }
 
   /** A row of text for each event, filled up with zeros. */
-  private void writeStreams() throws IOException {
-    List<String> rows =
-        events.stream().map(event -> String.join(",", event.grant().streams())).toList();
+  private void writeTexts(String name, Function<Grant, String> field) throws IOException {
+    List<String> rows = events.stream().map(Row::grant).map(field).toList();
     int width = rows.stream().mapToInt(String::length).reduce(1, Math::max);
     for (String row : rows) {
       file.write(Arrays.copyOf(row.getBytes(StandardCharsets.US_ASCII), width));
     }
-    file.endDataset("streams", Byte.BYTES, events.size(), width);
+    file.endDataset(name, Byte.BYTES, events.size(), width);
   }
 
   private void endBytes(String name, long bytes) throws IOException {
@@ -155,6 +167,11 @@ final class Hdf5Layout {
     Arrays.fill(state.array(), MISSING);
     for (int row = 0; row < events.size(); row++) {
       int firstCell = row * columns;
+      for (int subdetector = 0; subdetector < columns; subdetector++) {
+        if (!events.get(row).grant().readsOut(subdetector)) {
+          state.setByte(firstCell + subdetector, NOT_IN_TYPE);
+        }
+      }
       for (int subdetector : events.get(row).grant().leftOut()) {
         state.setByte(firstCell + subdetector, LEFT_OUT);
       }

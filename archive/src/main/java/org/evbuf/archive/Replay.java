@@ -22,6 +22,8 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.TriggerType;
+import org.evbuf.protocol.TriggerTypes;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +59,7 @@ public final class Replay {
    */
   public record Totals(long files, long events, long incomplete, long empty, long bytes) {}
 
-  private record Put(long event, int subdetector, byte[] value) {}
+  private record Put(long event, int subdetector, String type, byte[] value) {}
 
   private final EvbufClient client;
   private final long run;
@@ -182,11 +184,26 @@ public final class Replay {
                     file.path(), file.subdetectors(), run, record.settings().subdetectors()));
       }
     }
+    requireTypes(record.settings().types());
     if (from.equals(new Provenance.Source(run, record.provenance().identity()))) {
       throw invalid(
           "the files are of run " + run + " itself, which takes no event twice: open another");
     }
     client.admin().beginReplay(run, from).join();
+  }
+
+  private void requireTypes(TriggerTypes ofRun) {
+    if (ofRun.exist() && source.types.contains(Optional.empty())) {
+      throw invalid("the files' events have no types, and run " + run + " has: open one without");
+    }
+    List<TriggerType> needed = source.types.stream().flatMap(Optional::stream).toList();
+    if (!ofRun.all().containsAll(needed)) {
+      throw invalid(
+          "run %d lacks types that the files have: open one with %s"
+              .formatted(
+                  run,
+                  needed.stream().map(type -> "--type " + type).collect(Collectors.joining(" "))));
+    }
   }
 
   private static Provenance.Source onlyRunOf(List<ReplaySource.Entry> files) {
@@ -230,7 +247,9 @@ public final class Replay {
       ArchiveFile file = source.open(part.file());
       for (int subdetector : part.subdetectors().stream().toArray()) {
         byte[] value = file.fragment(part.row(), subdetector);
-        unsent.add(new Put(event.number, subdetector, value));
+        unsent.add(
+            new Put(
+                event.number, subdetector, event.type.map(TriggerType::name).orElse(""), value));
         unsentBytes += value.length;
         if (unsentBytes >= MOST_HELD_BYTES) {
           send();
@@ -256,7 +275,9 @@ public final class Replay {
       List<Put> puts = List.copyOf(unsent);
       unsent.clear();
       List<CompletableFuture<PutResult>> results =
-          puts.stream().map(put -> client.put(run, put.event, put.subdetector, put.value)).toList();
+          puts.stream()
+              .map(put -> client.put(run, put.event, put.subdetector, put.type, put.value))
+              .toList();
       anyPut |=
           results.stream()
               .map(CompletableFuture::join)

@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.evbuf.protocol.Provenance;
+import org.evbuf.protocol.TriggerType;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
@@ -34,6 +37,10 @@ final class ReplaySource implements AutoCloseable {
       Path path, Provenance.Source source, int subdetectors, long firstEvent, long lastEvent) {}
 
   final List<Entry> files = new ArrayList<>();
+
+  /** Those of all the events. None stands for the events of a run without types. */
+  final Set<Optional<TriggerType>> types = new LinkedHashSet<>();
+
   private final Roaring64Bitmap events = new Roaring64Bitmap();
   private final Roaring64Bitmap repeated = new Roaring64Bitmap();
   private final Map<Path, ArchiveFile> opened = new LinkedHashMap<>();
@@ -60,6 +67,7 @@ final class ReplaySource implements AutoCloseable {
         }
         for (int row = 0; row < file.events; row++) {
           (events.contains(file.event(row)) ? repeated : events).addLong(file.event(row));
+          types.add(file.type(row));
         }
         files.add(
             new Entry(
@@ -121,10 +129,12 @@ final class ReplaySource implements AutoCloseable {
       ArchiveFile file = open(entry.path);
       for (int row = 0; row < file.events; row++) {
         if (slice.contains(file.event(row))) {
+          Optional<TriggerType> type = file.type(row);
           found
               .computeIfAbsent(
                   file.event(row),
-                  event -> new ArchivedEvent(event, file.subdetectors, repeated.contains(event)))
+                  event ->
+                      new ArchivedEvent(event, type, file.subdetectors, repeated.contains(event)))
               .add(file, row);
         }
       }

@@ -131,9 +131,10 @@ final class BookkeepingCommands {
         description = "The most of each kind, up to 256. Default: ${DEFAULT-VALUE}.")
     int count = 10;
 
-    record Filling(BigInteger event, long ageMs, List<Integer> missing) {}
+    record Filling(BigInteger event, String type, long ageMs, List<Integer> missing) {}
 
-    record Claimed(BigInteger event, long ageMs, @JsonUnwrapped HeldEvent.Holder holder) {}
+    record Claimed(
+        BigInteger event, String type, long ageMs, @JsonUnwrapped HeldEvent.Holder holder) {}
 
     record Listed(List<Filling> filling, List<Claimed> claimed) {}
 
@@ -146,6 +147,7 @@ final class BookkeepingCommands {
                       each ->
                           new Filling(
                               Values.unsigned(each.event()),
+                              each.type(),
                               each.ageMs(),
                               Arrays.stream(each.missing()).boxed().toList()))
                   .toList(),
@@ -154,6 +156,7 @@ final class BookkeepingCommands {
                       each ->
                           new Claimed(
                               Values.unsigned(each.event()),
+                              each.type(),
                               each.ageMs(),
                               each.holder().orElseThrow()))
                   .toList());
@@ -161,14 +164,14 @@ final class BookkeepingCommands {
       listed.filling.forEach(
           each ->
               filling.row(
-                  each.event,
+                  withType(each.event, each.type),
                   seconds(each.ageMs),
                   each.missing.stream().map(String::valueOf).collect(Collectors.joining(","))));
       Table claimed = new Table("CLAIMED", "AGE", "BY", "ATTEMPT", "RENEWALS", "LEASE LEFT");
       listed.claimed.forEach(
           each ->
               claimed.row(
-                  each.event,
+                  withType(each.event, each.type),
                   seconds(each.ageMs),
                   nameOf(each.holder),
                   each.holder.attempt(),
@@ -180,6 +183,10 @@ final class BookkeepingCommands {
               + (listed.claimed.isEmpty() ? "no event is claimed" : claimed),
           listed);
       return Exit.OK;
+    }
+
+    private static String withType(BigInteger event, String type) {
+      return type.isEmpty() ? event.toString() : event + " (" + type + ")";
     }
 
     private static String seconds(long ms) {
@@ -211,6 +218,7 @@ final class BookkeepingCommands {
   static final class TakeSample extends ClientCommand {
     @Mixin final Keys.OfRun key = new Keys.OfRun();
     @Mixin final FragmentListing listing = new FragmentListing();
+    @Mixin final TypeChoice types = new TypeChoice();
 
     @Option(
         names = "--count",
@@ -220,12 +228,15 @@ final class BookkeepingCommands {
 
     @Override
     int run(EvbufClient client) throws IOException {
-      List<Sample> samples = client.sample(key.run, count, listing.selection()).join();
+      List<Sample> samples =
+          client.sample(key.run, count, listing.selection(), types.names()).join();
       if (samples.isEmpty()) {
-        return nothing("the buffer holds no complete event of the run");
+        return nothing(
+            "the buffer holds no complete event of the run"
+                + (types.names().isEmpty() ? "" : " and type"));
       }
       for (Sample sample : samples) {
-        listing.print(output, key.run, sample.fragments());
+        listing.print(output, key.run, sample.type(), sample.fragments());
         if (sample.truncated()) {
           Output.note(
               "event "

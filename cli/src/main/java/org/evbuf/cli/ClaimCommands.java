@@ -57,6 +57,8 @@ final class ClaimCommands {
         description = "Claim in this filter stage. Default: each run's first.")
     String stage = "";
 
+    @Mixin final TypeChoice types = new TypeChoice();
+
     @Option(
         names = "--run",
         paramLabel = "RUNS",
@@ -75,11 +77,15 @@ final class ClaimCommands {
       ClaimOptions options =
           ClaimOptions.of(kept ? Queue.KEPT : Queue.READY)
               .withStage(stage)
+              .withTypes(types.names())
               .withLease(lease)
               .withWait(wait)
               .withSelection(Selection.NONE)
               .withManualRenewal();
       Runs only = runs == null ? null : Runs.parse(runs);
+      if (only != null && only.first() == only.last()) {
+        types.checkAgainst(client, only.first());
+      }
       List<org.evbuf.client.Claim> claims;
       if (event == null) {
         claims =
@@ -103,6 +109,7 @@ final class ClaimCommands {
   record Claimed(
       long run,
       BigInteger event,
+      String type,
       long token,
       int attempt,
       List<Integer> missing,
@@ -117,6 +124,7 @@ final class ClaimCommands {
       return new Claimed(
           grant.run(),
           Values.unsigned(grant.event()),
+          grant.type(),
           grant.token(),
           grant.attempt(),
           Arrays.stream(grant.missing()).boxed().toList(),
@@ -131,6 +139,7 @@ final class ClaimCommands {
 
     String text() {
       return "run %d event %s token %d attempt %d".formatted(run, event, token, attempt)
+          + (type.isEmpty() ? "" : " type " + type)
           + (incomplete == Incomplete.NO ? "" : " incomplete " + Values.word(incomplete))
           + list(" missing ", missing)
           + list(" left-out ", leftOut)

@@ -15,6 +15,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Writing and reading fragments by key. */
@@ -31,9 +32,15 @@ final class FragmentCommands {
         description = "The fragment's bytes, up to 4M; - is standard input.")
     String file = "";
 
+    @Option(
+        names = "--type",
+        paramLabel = "NAME",
+        description = "The event's trigger type, in a run that has types.")
+    String type = "";
+
     @Override
     int run(EvbufClient client) throws IOException {
-      PutResult result = client.put(key.run, key.event, key.subdetector, read()).join();
+      PutResult result = client.put(key.run, key.event, key.subdetector, type, read()).join();
       return expect(Answer.SAVED, result.answer(), result.message());
     }
 

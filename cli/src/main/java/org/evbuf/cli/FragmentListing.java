@@ -33,11 +33,22 @@ final class FragmentListing {
   private final Volumes volumes = Volumes.local();
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Row(long run, BigInteger event, int subdetector, int bytes, byte @Nullable [] base64) {
+  record Row(
+      long run,
+      BigInteger event,
+      @Nullable String type,
+      int subdetector,
+      int bytes,
+      byte @Nullable [] base64) {
     static Row of(long run, Fragment fragment, boolean withValue) {
+      return of(run, "", fragment, withValue);
+    }
+
+    static Row of(long run, String type, Fragment fragment, boolean withValue) {
       return new Row(
           run,
           Values.unsigned(fragment.event()),
+          type.isEmpty() ? null : type,
           fragment.subdetector(),
           fragment.value().length,
           withValue ? fragment.value() : null);
@@ -52,19 +63,25 @@ final class FragmentListing {
   }
 
   void print(Output output, long run, List<Fragment> fragments) throws IOException {
+    print(output, run, "", fragments);
+  }
+
+  /** With the trigger type of their event, unless that is empty. */
+  void print(Output output, long run, String type, List<Fragment> fragments) throws IOException {
     if (folder != null) {
       volumes.require(folder);
       Files.createDirectories(folder);
     }
     for (Fragment fragment : fragments) {
-      Row row = Row.of(run, fragment, values);
+      Row row = Row.of(run, type, fragment, values);
       if (folder != null) {
         String name = "%d-%s-%d.bin".formatted(run, row.event, row.subdetector);
         Files.write(folder.resolve(name), fragment.value());
       }
       output.print(
           "run %d event %s subdetector %d bytes %d"
-              .formatted(run, row.event, row.subdetector, row.bytes),
+                  .formatted(run, row.event, row.subdetector, row.bytes)
+              + (type.isEmpty() ? "" : " type " + type),
           row);
     }
   }

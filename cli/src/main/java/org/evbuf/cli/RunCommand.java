@@ -1,5 +1,6 @@
 package org.evbuf.cli;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -15,6 +16,9 @@ import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Spelling;
+import org.evbuf.protocol.TriggerType;
+import org.evbuf.protocol.TriggerTypes;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -50,7 +54,8 @@ final class RunCommand {
   record View(
       long run,
       RunRecord.State state,
-      @JsonUnwrapped RunSettings settings,
+      @JsonUnwrapped @JsonIgnoreProperties("types") RunSettings settings,
+      List<Type> types,
       List<Gap> leftOut,
       String identity,
       @Nullable Replayed replayOf) {
@@ -59,6 +64,7 @@ final class RunCommand {
           record.run(),
           record.state(),
           record.settings().withStandIns(record.judges().exist()),
+          record.settings().types().all().stream().map(Type::of).toList(),
           record.leftOut().stream().map(Gap::of).toList(),
           Provenance.nameOf(record.provenance().identity()),
           record.provenance().replayed().map(Replayed::of).orElse(null));
@@ -70,6 +76,10 @@ final class RunCommand {
       if (settings.eventSpacing() > 1) {
         text.append(" and an event spacing of ").append(settings.eventSpacing());
       }
+      types.forEach(
+          type ->
+              text.append(
+                  "\ntype %s has the subdetectors: %s".formatted(type.name, type.subdetectors)));
       if (replayOf != null) {
         text.append(
             "\nit is a replay of run %d (identity %s)".formatted(replayOf.run, replayOf.identity));
@@ -99,6 +109,12 @@ final class RunCommand {
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
       StageCommands.linesOf(settings).forEach(line -> text.append('\n').append(line));
       return text.toString();
+    }
+  }
+
+  record Type(String name, String subdetectors) {
+    static Type of(TriggerType type) {
+      return new Type(type.name(), Spelling.ranges(type.subdetectors()));
     }
   }
 
@@ -139,9 +155,16 @@ final class RunCommand {
     @Option(
         names = "--subdetectors",
         paramLabel = "N",
-        required = true,
-        description = "An event is complete with a fragment from each of 0 to N-1.")
-    int subdetectors;
+        description =
+            "An event is complete with a fragment from each of 0 to N-1. With --type, the default is as many as the types need.")
+    @Nullable Integer givenSubdetectors;
+
+    @Option(
+        names = "--type",
+        paramLabel = "NAME=LIST",
+        description =
+            "A trigger type and the subdetectors that its events have, as in calib=0-3,7. Repeat it for up to 32.")
+    List<String> types = new ArrayList<>();
 
     @Option(
         names = "--event-spacing",
@@ -240,6 +263,13 @@ final class RunCommand {
 
     @Override
     RunRecord change(EvbufClient client) {
+      TriggerTypes declared = TriggerTypes.parse(types.toArray(String[]::new));
+      if (givenSubdetectors == null && !declared.exist()) {
+        throw new IllegalArgumentException(
+            "give --subdetectors, or a --type for each trigger type");
+      }
+      int subdetectors =
+          givenSubdetectors == null ? declared.leastSubdetectors() : givenSubdetectors;
       RunSettings settings =
           new RunSettings(
                   subdetectors,
@@ -253,6 +283,7 @@ final class RunCommand {
               .withMaxFillPercent(maxFillPercent)
               .withHeadStartMs((int) headStart.toMillis())
               .withBlockSize(blockSize)
+              .withTypes(declared)
               .withPartialStreams(streams.stream().map(PartialStream::parse).toList())
               .withRetryWindowGivingWay(true)
               .withStandIns(standIns);
@@ -429,6 +460,21 @@ final class RunCommand {
 
     record Shown(@JsonUnwrapped View view, Ledger ledger, List<GapView> gaps) {}
 
+    private static String textOf(List<Ledger.OfType> types) {
+      Table table = new Table("TYPE", "BEGUN", "FILLING", "READY", "CLAIMED", "KEPT", "FINISHED");
+      types.forEach(
+          type ->
+              table.row(
+                  type.name(),
+                  type.begun(),
+                  type.filling(),
+                  type.ready(),
+                  type.claimed(),
+                  type.kept(),
+                  type.finished()));
+      return types.isEmpty() ? "" : table + "\n";
+    }
+
     @Override
     int run(EvbufClient client) {
       Ledger ledger = client.admin().ledger(key.run).join();
@@ -453,6 +499,7 @@ final class RunCommand {
               + table
               + "\n"
               + StageCommands.textOf(ledger)
+              + textOf(ledger.types())
               + incomplete
               + GapView.text(gaps),
           new Shown(view, ledger, gaps));

@@ -22,6 +22,11 @@ public interface Claim {
     return grant().event();
   }
 
+  /** The event's trigger type, or empty in a run without types. */
+  default String type() {
+    return grant().type();
+  }
+
   default long token() {
     return grant().token();
   }

@@ -1,6 +1,7 @@
 package org.evbuf.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.Queue;
@@ -107,7 +108,17 @@ public record ClaimOptions(
         : withRuns(runs.orElse(Runs.ALL).withStage(stage));
   }
 
-  /** Likewise, and from the kept queue only the events of the streams that it names, if any. */
+  /** Takes only the events of these trigger types, in the runs that have them. None is any. */
+  public ClaimOptions withTypes(List<String> types) {
+    return types.isEmpty() && runs.isEmpty()
+        ? this
+        : withRuns(runs.orElse(Runs.ALL).withTypes(types));
+  }
+
+  /**
+   * Takes only what it includes: from the kept queue, only the events of the streams that it names,
+   * if any.
+   */
   public ClaimOptions withRuns(Runs only) {
     return new ClaimOptions(
         queue, max, lease, maxWait, selection, longestHold, worker, name, Optional.of(only));

@@ -40,8 +40,19 @@ public interface EvbufClient extends AutoCloseable {
 
   /** Saves a fragment. Leave {@code value} unchanged until the result is in. */
   default CompletableFuture<PutResult> put(long run, long event, int subdetector, byte[] value) {
+    return put(run, event, subdetector, "", value);
+  }
+
+  /**
+   * The same in a run with trigger types. It gets {@code INVALID} if the type lacks the
+   * subdetector, and {@code WRONG_TYPE} if the event has begun with another.
+   *
+   * @param type the event's, or empty in a run without types
+   */
+  default CompletableFuture<PutResult> put(
+      long run, long event, int subdetector, String type, byte[] value) {
     CompletableFuture<PutResult> result = new CompletableFuture<>();
-    put(run, event, subdetector, value, new ExitHook.Completion(result));
+    put(run, event, subdetector, type, value, new ExitHook.Completion(result));
     return result;
   }
 
@@ -50,7 +61,19 @@ public interface EvbufClient extends AutoCloseable {
    * the caller's if the put is refused before it is queued. While the JVM ends, another thread may
    * stand in for the client's.
    */
-  void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
+  void put(
+      long run,
+      long event,
+      int subdetector,
+      String type,
+      byte[] value,
+      Consumer<PutResult> onResult);
+
+  /** The same in a run without types. */
+  default void put(
+      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+    put(run, event, subdetector, "", value, onResult);
+  }
 
   /**
    * The put of a caller that has no room for the value, and so gives only its length and its {@link
@@ -58,7 +81,19 @@ public interface EvbufClient extends AutoCloseable {
    * UNKNOWN} unless these show a conflict, as only its bytes could prove it identical.
    */
   void putIfSaved(
-      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
+      long run,
+      long event,
+      int subdetector,
+      String type,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult);
+
+  /** The same in a run without types. */
+  default void putIfSaved(
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
+    putIfSaved(run, event, subdetector, "", length, hash, onResult);
+  }
 
   /**
    * Whether the trigger should pause, and how full the cluster is. Any role may ask, and as often
@@ -114,7 +149,13 @@ public interface EvbufClient extends AutoCloseable {
    * first, without claiming them. Those that workers delete meanwhile are left out. It asks every
    * group of the run, so it is meant for a call or two a second.
    */
-  CompletableFuture<List<Sample>> sample(long run, int max, Selection selection);
+  default CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
+    return sample(run, max, selection, List.of());
+  }
+
+  /** The same among the events of these trigger types, which the run must have. */
+  CompletableFuture<List<Sample>> sample(
+      long run, int max, Selection selection, List<String> types);
 
   /**
    * Starts a worker whose handler and listener may block: each slot has a thread, and so has the

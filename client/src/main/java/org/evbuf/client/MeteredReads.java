@@ -30,7 +30,8 @@ public interface MeteredReads {
   CompletableFuture<List<Fragment>> firstPage(long run, Span span, Selection selection);
 
   /** As {@link EvbufClient#sample}. */
-  CompletableFuture<List<Sample>> sample(long run, int max, Selection selection);
+  CompletableFuture<List<Sample>> sample(
+      long run, int max, Selection selection, List<String> types);
 
   /** As {@link Admin#oldestFilling} and {@link Admin#oldestClaimed}. */
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max);

@@ -16,8 +16,20 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       byte[] value,
       Consumer<PutResult> onResult);
+
+  /** The same in a run without types. */
+  default void put(
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult) {
+    put(readout, run, event, subdetector, "", value, onResult);
+  }
 
   /** As {@link EvbufClient#putIfSaved}. */
   void putIfSaved(
@@ -25,6 +37,7 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       int length,
       long hash,
       Consumer<PutResult> onResult);
@@ -38,15 +51,28 @@ public interface Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       byte[] value,
       Consumer<PutResult> onResult);
 
-  /** The same for {@link EvbufClient#putIfSaved}. */
+  /** The same in a run without types. */
+  default void offer(
+      String readout,
+      long run,
+      long event,
+      int subdetector,
+      byte[] value,
+      Consumer<PutResult> onResult) {
+    offer(readout, run, event, subdetector, "", value, onResult);
+  }
+
+  /** As {@link #offer}, for {@link EvbufClient#putIfSaved}. */
   void offerIfSaved(
       String readout,
       long run,
       long event,
       int subdetector,
+      String type,
       int length,
       long hash,
       Consumer<PutResult> onResult);

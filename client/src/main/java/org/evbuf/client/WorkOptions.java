@@ -1,6 +1,7 @@
 package org.evbuf.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
@@ -75,5 +76,12 @@ public record WorkOptions(
     return stage.isEmpty() && runs.isEmpty()
         ? this
         : withRuns(runs.orElse(Runs.ALL).withStage(stage));
+  }
+
+  /** See {@link ClaimOptions#withTypes}. */
+  public WorkOptions withTypes(List<String> types) {
+    return types.isEmpty() && runs.isEmpty()
+        ? this
+        : withRuns(runs.orElse(Runs.ALL).withTypes(types));
   }
 }

@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.Spelling;
+import org.evbuf.protocol.TriggerType;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
@@ -81,6 +83,29 @@ final class Arguments {
     return number(name, 0, -1L);
   }
 
+  /** A put's event, whose trigger type may follow its number, as in {@code 1001:calib}. */
+  record TypedEvent(long number, String type) {}
+
+  TypedEvent typedEvent() {
+    byte[] word = bytes("event");
+    int colon = 0;
+    while (colon < word.length && word[colon] != ':') {
+      colon++;
+    }
+    if (colon == word.length) {
+      return new TypedEvent(numberIn(word, "event", 0, -1L), "");
+    }
+    byte[] type = Arrays.copyOfRange(word, colon + 1, word.length);
+    return new TypedEvent(
+        numberIn(Arrays.copyOf(word, colon), "event", 0, -1L),
+        textOf(type, "a type's name", MAX_KEYWORD_BYTES));
+  }
+
+  /** A list such as {@code calib,cosmic}. */
+  List<String> types() {
+    return TriggerType.choice(Spelling.items(text("the types")));
+  }
+
   int subdetector() {
     return (int) number("subdetector", 0, Limits.MAX_SUBDETECTORS - 1);
   }
@@ -96,7 +121,10 @@ final class Arguments {
 
   /** The limits are unsigned. */
   long number(String name, long min, long max) {
-    byte[] word = bytes(name);
+    return numberIn(bytes(name), name, min, max);
+  }
+
+  private long numberIn(byte[] word, String name, long min, long max) {
     long value = plainNumber(word);
     return value >= 0
             && Long.compareUnsigned(value, min) >= 0

@@ -79,22 +79,25 @@ final class BookkeepingCommands {
   static CompletableFuture<Result> sample(Session session, Arguments arguments) {
     long run = arguments.run();
     int count = 1;
+    List<String> types = List.of();
     Selection selection = Selection.ALL;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
         case "COUNT" -> count = arguments.count(keyword);
+        case "TYPE" -> types = arguments.types();
         case "WITH" -> selection = arguments.selection();
         default -> throw arguments.unknownKeyword(keyword);
       }
     }
     int most = count;
+    List<String> wanted = types;
     Selection selected = selection;
     return ReadAccount.run(
         session,
         reads ->
             reads
-                .sample(run, most, selected)
+                .sample(run, most, selected, wanted)
                 .thenApply(samples -> arrayOf(samples, BookkeepingCommands::write)));
   }
 
@@ -120,8 +123,9 @@ final class BookkeepingCommands {
   }
 
   private static void write(RespWriter out, HeldEvent event) {
-    out.map(event.holder().isPresent() ? 9 : 3);
+    out.map((event.holder().isPresent() ? 9 : 3) + (event.type().isEmpty() ? 0 : 1));
     out.text("event").event(event.event());
+    writeIfAny(out, event.type());
     out.text("age-ms").integer(event.ageMs());
     out.text("missing").integers(event.missing());
     event
@@ -138,12 +142,20 @@ final class BookkeepingCommands {
   }
 
   private static void write(RespWriter out, Sample sample) {
-    out.map(3);
+    out.map(sample.type().isEmpty() ? 3 : 4);
     out.text("event").event(sample.event());
+    writeIfAny(out, sample.type());
     out.text("truncated").integer(sample.truncated() ? 1 : 0);
     out.text("fragments").map(sample.fragments().size());
     sample
         .fragments()
         .forEach(fragment -> out.integer(fragment.subdetector()).bytes(fragment.value()));
+  }
+
+  /** An event's trigger type, as one more entry of its map. */
+  static void writeIfAny(RespWriter out, String type) {
+    if (!type.isEmpty()) {
+      out.text("type").text(type);
+    }
   }
 }

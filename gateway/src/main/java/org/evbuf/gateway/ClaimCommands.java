@@ -84,6 +84,7 @@ final class ClaimCommands {
         yield options.withRuns(runs.first(), runs.last());
       }
       case "STAGE" -> options.withStage(arguments.text("the stage"));
+      case "TYPE" -> options.withTypes(arguments.types());
       case "KEPT" -> options.withQueue(Queue.KEPT);
       default -> throw arguments.unknownKeyword(keyword);
     };

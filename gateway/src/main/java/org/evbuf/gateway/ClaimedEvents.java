@@ -28,6 +28,8 @@ final class ClaimedEvents {
   /** Roughly what a claim costs on the heap beyond its lists and its result. */
   static final int CLAIM_BYTES = 512;
 
+  private static final int TYPE_WORD_BYTES = 24;
+
   private final EvbufClient client;
   private final MemoryBudget memory;
   private final Selection selection;
@@ -69,7 +71,9 @@ final class ClaimedEvents {
 
   static long bytesOf(Grant grant) {
     long absent = (long) grant.missing().length + grant.leftOut().length + grant.freed().length;
-    return CLAIM_BYTES + Integer.BYTES * absent + grant.result().length;
+    int typeBytes =
+        grant.triggerType().map(type -> TYPE_WORD_BYTES * type.words().size()).orElse(0);
+    return CLAIM_BYTES + typeBytes + Integer.BYTES * absent + grant.result().length;
   }
 
   /** Why not, if there were events and none could be read. */
@@ -133,16 +137,24 @@ final class ClaimedEvents {
     IntStream absent =
         Stream.of(grant.missing(), grant.leftOut(), grant.freed()).flatMapToInt(Arrays::stream);
     return (int)
-        (IntStream.range(0, grant.subdetectors()).filter(selection::includes).count()
+        (IntStream.range(0, grant.subdetectors())
+                .filter(grant::readsOut)
+                .filter(selection::includes)
+                .count()
             - absent.filter(selection::includes).count());
   }
 
   /** Writes a claim's map up to its last key, whose value is the fragments. */
   private static void write(RespWriter out, Grant grant) {
     int[] freed = grant.freed();
-    out.map(11 + Integer.signum(grant.result().length) + Integer.signum(freed.length));
+    out.map(
+        11
+            + Integer.signum(grant.result().length)
+            + Integer.signum(freed.length)
+            + Integer.signum(grant.type().length()));
     out.text("run").integer(grant.run());
     out.text("event").event(grant.event());
+
     out.text("token").id(grant.token());
     out.text("attempt").integer(grant.attempt());
     out.text("incomplete").text(grant.incomplete().name());
@@ -153,6 +165,7 @@ final class ClaimedEvents {
     }
     out.text("quarantined").integer(grant.quarantined() ? 1 : 0);
     out.text("stream").text(grant.stream());
+    BookkeepingCommands.writeIfAny(out, grant.type());
     if (grant.result().length > 0) {
       out.text("result").bytes(grant.result());
     }

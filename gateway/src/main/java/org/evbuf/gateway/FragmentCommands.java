@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** Puts, and reads by key. */
 final class FragmentCommands {
   /** A fragment to put, with its value or only that value's digest. */
-  private record Item(long event, int subdetector, byte[] value, Command.@Nullable Digest digest) {
+  private record Item(
+      long event, int subdetector, String type, byte[] value, Command.@Nullable Digest digest) {
     static Item read(Arguments arguments) {
+      Arguments.TypedEvent event = arguments.typedEvent();
       return new Item(
-          arguments.event("event"),
+          event.number(),
           arguments.subdetector(),
+          event.type(),
           arguments.bytes("bytes"),
           arguments.digestOfLast());
     }
@@ -33,20 +36,34 @@ final class FragmentCommands {
     void put(Session session, long run, Consumer<PutResult> onResult) {
       Relay relay = session.client.relay();
       if (digest == null) {
-        relay.put(session.name(), run, event, subdetector, value, onResult);
+        relay.put(session.name(), run, event, subdetector, type, value, onResult);
       } else {
         relay.putIfSaved(
-            session.name(), run, event, subdetector, digest.length(), digest.hash(), onResult);
+            session.name(),
+            run,
+            event,
+            subdetector,
+            type,
+            digest.length(),
+            digest.hash(),
+            onResult);
       }
     }
 
     void offer(Session session, long run, Consumer<PutResult> onResult) {
       Relay relay = session.client.relay();
       if (digest == null) {
-        relay.offer(session.name(), run, event, subdetector, value, onResult);
+        relay.offer(session.name(), run, event, subdetector, type, value, onResult);
       } else {
         relay.offerIfSaved(
-            session.name(), run, event, subdetector, digest.length(), digest.hash(), onResult);
+            session.name(),
+            run,
+            event,
+            subdetector,
+            type,
+            digest.length(),
+            digest.hash(),
+            onResult);
       }
     }
   }

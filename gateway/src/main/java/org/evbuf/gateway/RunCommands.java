@@ -11,6 +11,8 @@ import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.TriggerType;
+import org.evbuf.protocol.TriggerTypes;
 
 /** Run control. */
 final class RunCommands {
@@ -34,6 +36,7 @@ final class RunCommands {
     int headStartMs = defaults.headStartMs();
     long blockSize = 0;
     List<PartialStream> streams = new ArrayList<>();
+    List<TriggerType> types = new ArrayList<>();
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -44,6 +47,7 @@ final class RunCommands {
         case "MAX-FILL" -> maxFillPercent = arguments.count(keyword);
         case "BLOCK-SIZE" -> blockSize = arguments.number(keyword, 0, Long.MAX_VALUE);
         case "STREAM" -> streams.add(PartialStream.parse(arguments.text(keyword)));
+        case "TYPE" -> types.add(TriggerType.parse(arguments.text(keyword)));
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
@@ -72,6 +76,7 @@ final class RunCommands {
             .withHeadStartMs(headStartMs)
             .withBlockSize(blockSize)
             .withPartialStreams(streams)
+            .withTypes(new TriggerTypes(types))
             .withRetryWindowGivingWay(windowGivesWay);
     settings = settings.withStages(stages).withClaimAfterMs(claimAfterMs);
     for (String stage : held) {
@@ -181,7 +186,7 @@ final class RunCommands {
   }
 
   private static void write(RespWriter out, Ledger ledger) {
-    out.map(ledger.stages().isEmpty() ? 10 : 11);
+    out.map(10 + Integer.signum(ledger.stages().size()) + Integer.signum(ledger.types().size()));
     out.text("begun").integer(ledger.begun());
     out.text("filling").integer(ledger.filling());
     out.text("ready").integer(ledger.ready());
@@ -200,5 +205,19 @@ final class RunCommands {
         out.text("claimed").integer(stage.claimed());
       }
     }
+    if (!ledger.types().isEmpty()) {
+      out.text("types").map(ledger.types().size());
+      ledger.types().forEach(type -> write(out.text(type.name()), type));
+    }
+  }
+
+  private static void write(RespWriter out, Ledger.OfType type) {
+    out.map(6);
+    out.text("begun").integer(type.begun());
+    out.text("filling").integer(type.filling());
+    out.text("ready").integer(type.ready());
+    out.text("claimed").integer(type.claimed());
+    out.text("kept").integer(type.kept());
+    out.text("finished").integer(type.finished());
   }
 }

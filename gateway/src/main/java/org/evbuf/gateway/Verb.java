@@ -71,14 +71,14 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
 
   static final List<Verb> ALL =
       List.of(
-          of("EV.PUT run event subdetector bytes", PUT, Overlap.PUTS, FragmentCommands::put),
+          of("EV.PUT run event[:type] subdetector bytes", PUT, Overlap.PUTS, FragmentCommands::put),
           of(
-              "EV.MPUT run event subdetector bytes [event subdetector bytes ...]",
+              "EV.MPUT run event[:type] subdetector bytes [event[:type] subdetector bytes ...]",
               PUT,
               Overlap.PUTS,
               FragmentCommands::putMany),
           of(
-              "EV.OFFER run given-up given-up-in-doubt [event subdetector bytes ...]",
+              "EV.OFFER run given-up given-up-in-doubt [event[:type] subdetector bytes ...]",
               PUT,
               Overlap.PUTS,
               FragmentCommands::offer),
@@ -99,7 +99,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               FragmentCommands::scan),
           of(
               "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT] [WORKER id]"
-                  + " [STAGE stage] [RUN run[-last-run] [EVENT event]]",
+                  + " [STAGE stage] [TYPE types] [RUN run[-last-run] [EVENT event]]",
               ACT,
               Overlap.NONE,
               ClaimCommands::claim),
@@ -121,7 +121,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               ClaimCommands::gather),
           of(
               "EV.WORK slots [AHEAD] [LEASE ms] [HOLD ms] [PATIENCE ms] [WITH subdetectors] [KEPT]"
-                  + " [STAGE stage] [WORKER id] [RUN run[-last-run]]",
+                  + " [STAGE stage] [TYPE types] [WORKER id] [RUN run[-last-run]]",
               ACT,
               Overlap.NONE,
               LoopCommands::work),
@@ -141,7 +141,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
                   + " [MAX-FILL percent] [HEAD-START ms] [BLOCK-SIZE numbers]"
-                  + " [STREAM name=subdetectors]..."
+                  + " [STREAM name=subdetectors]... [TYPE name=subdetectors]..."
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]"
                   + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]",
               RunCommands::open),
@@ -185,7 +185,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.NONE,
               BookkeepingCommands::oldest),
           of(
-              "EV.SAMPLE run [COUNT events] [WITH subdetectors]",
+              "EV.SAMPLE run [COUNT events] [WITH subdetectors] [TYPE types]",
               LIST,
               Overlap.NONE,
               BookkeepingCommands::sample),

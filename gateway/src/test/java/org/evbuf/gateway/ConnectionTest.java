@@ -294,7 +294,7 @@ class ConnectionTest {
     other.send("EV.MPUT", 1, 8, 0, FOUR_MIB, 9, 0, FOUR_MIB);
     long hash = FragmentHasher.hash(FOUR_MIB.getBytes(StandardCharsets.UTF_8), 0, 4 << 20);
     Call retry = script.next("putIfSaved");
-    assertThat(retry.arguments()).startsWith("127.0.0.1", 1L, 8L, 0, 4 << 20, hash);
+    assertThat(retry.arguments()).startsWith("127.0.0.1", 1L, 8L, 0, "", 4 << 20, hash);
     retry.result().complete(SAVED);
     script.next("putIfSaved").result().complete(new PutResult(Answer.FULL, 250, "Wait."));
     assertThat(other.read())
@@ -318,7 +318,7 @@ class ConnectionTest {
       words.addAll(List.of(Long.toUnsignedString(-1), subdetector, "x".repeat(4096)));
     }
     start(options -> options).send(words.toArray());
-    assertThat((byte[]) script.next("put").arguments()[4]).hasSize(4096);
+    assertThat((byte[]) script.next("put").arguments()[5]).hasSize(4096);
   }
 
   @Test

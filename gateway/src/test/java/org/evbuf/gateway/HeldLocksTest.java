@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Map;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,11 @@ class HeldLocksTest {
       String ending, boolean secured, @TempDir Path folder) throws Exception {
     try (Site site =
         new Site(secured ? LocalCluster.startSecured(folder, 3) : LocalCluster.start(folder, 3))) {
-      site.operator.admin().openRun(1, RunSettings.of(1)).join();
+      RunSettings settings =
+          ending.equals("python")
+              ? RunSettings.of(1)
+              : RunSettings.of(TriggerTypes.parse("pulse=0"));
+      site.operator.admin().openRun(1, settings).join();
       Map<String, String> environment = site.environment(Role.READOUT);
       environment.putAll(Libraries.INSTALLED);
       if (ending.equals("python")) {

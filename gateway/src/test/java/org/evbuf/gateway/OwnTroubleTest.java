@@ -237,7 +237,7 @@ class OwnTroubleTest {
   void aSampleMetersItsFragmentsAndAListItsMissingSubdetectors() {
     saveEvent(1, 2 << 20);
     AtomicLong sampled = new AtomicLong();
-    site.operator.metered(sampled::addAndGet).sample(run, 1, Selection.ALL).join();
+    site.operator.metered(sampled::addAndGet).sample(run, 1, Selection.ALL, List.of()).join();
     assertThat(sampled.get()).isGreaterThan(2 << 20);
 
     int wide = RUNS.incrementAndGet();

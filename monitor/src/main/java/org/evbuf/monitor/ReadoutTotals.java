@@ -99,7 +99,8 @@ final class ReadoutTotals {
 
   /**
    * Whether one that is well ahead of it has been heard much later. One that is late, or resends,
-   * is not ahead of those that have sent all there is.
+   * is not ahead of those that have sent all there is, nor is one that has sent only events of
+   * other trigger types.
    */
   private static boolean isLeftBehind(ReadoutReport readout, List<ReadoutReport> all) {
     long usualPauseMs = activeMs(readout) / Math.max(1, readout.total().messages() - 1);
@@ -109,7 +110,7 @@ final class ReadoutTotals {
             readout,
             all.stream()
                 .filter(other -> other.silentMs() < overdueMs)
-                .mapToLong(other -> other.progress().last())
+                .mapToLong(other -> other.progress().lastSharedWith(readout.progress()))
                 .reduce(readout.progress().settled(), Progress::higher));
   }
 

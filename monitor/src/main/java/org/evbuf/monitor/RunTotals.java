@@ -15,7 +15,10 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.ShareSignal;
+import org.evbuf.protocol.Spelling;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.TriggerType;
+import org.evbuf.protocol.TypeBacklog;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the nodes' shares of each run up, with every event counted once. */
@@ -152,7 +155,23 @@ final class RunTotals {
         blocksOf(record.settings().blocks()),
         total.filtering().backlogs().stream()
             .map(each -> backlogOf(record.settings().stages(), each))
+            .toList(),
+        record.settings().types().all().stream()
+            .map(type -> typeOf(type, total.filtering().types()))
             .toList());
+  }
+
+  private static Summary.Type typeOf(TriggerType type, List<TypeBacklog> backlogs) {
+    TypeBacklog its =
+        backlogs.stream()
+            .filter(each -> each.type().equals(type.name()))
+            .findAny()
+            .orElse(new TypeBacklog(type.name(), 0, 0));
+    return new Summary.Type(
+        type.name(),
+        Spelling.ranges(type.subdetectors()),
+        its.oldestMs(),
+        Math.min(its.oldestMs(), its.sinceClaimMs()));
   }
 
   /** A put-back from the next event leaves a span that reaches up to that, and spacings vary. */

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.Ledger;
 
-/** The stage, stream or hold that events wait for. Each method adds what it finds. */
+/** The stage, trigger type, stream or hold that events wait for. Each method adds what it finds. */
 final class StageFindings {
   static final String ARCHIVE = "archive";
   private static final long UNARCHIVED_AFTER_MS = 30_000;
@@ -108,6 +108,48 @@ final class StageFindings {
                 "Start a worker for " + stage + "."));
       }
     }
+    List<String> types = unattendedTypes(run);
+    if (!types.isEmpty()) {
+      String which = Words.named("type", types) + " of run " + run.run();
+      long events = readyOf(run, types);
+      found.add(
+          acute(
+                  "no farm for a type of run " + run.run(),
+                  events,
+                  String.format(
+                      "no worker claims %s (%s waiting%s)",
+                      which, count(events, "event"), Countdown.of(facts, events)),
+                  "Start a worker for " + which + ".")
+              .about(types));
+    }
+  }
+
+  /** The types that wait while filters take younger events of the same run. */
+  private List<String> unattendedTypes(Summary.Run run) {
+    if (facts.perSecond().filtered() == 0
+        || run.backlogs().stream().anyMatch(each -> isExplained(run, each))) {
+      return List.of();
+    }
+    long servedMs =
+        run.types().stream()
+            .filter(type -> type.unclaimedMs() < EventFindings.BACKLOG_AFTER_MS)
+            .mapToLong(Summary.Type::oldestMs)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return run.types().stream()
+        .filter(
+            type ->
+                type.unclaimedMs() - 2 * EventFindings.BACKLOG_AFTER_MS >= servedMs
+                    && run.unclaimedMs() < EventFindings.BACKLOG_AFTER_MS)
+        .map(Summary.Type::name)
+        .toList();
+  }
+
+  private static long readyOf(Summary.Run run, List<String> types) {
+    return run.ledger().types().stream()
+        .filter(type -> types.contains(type.name()))
+        .mapToLong(Ledger.OfType::ready)
+        .sum();
   }
 
   /** Of a named stage. Its workers may only be busy with another run's older events. */
@@ -130,9 +172,10 @@ final class StageFindings {
     return isUnattended(run, backlog) || isFailing(backlog);
   }
 
-  /** Whether one of the run's stages lacks working filters. */
+  /** Whether one of the run's stages or types lacks working filters. */
   boolean explains(Summary.Run run) {
-    return run.backlogs().stream().anyMatch(backlog -> isExplained(run, backlog));
+    return run.backlogs().stream().anyMatch(backlog -> isExplained(run, backlog))
+        || !unattendedTypes(run).isEmpty();
   }
 
   /** How many of its events filters may take in the other stages. */
@@ -142,13 +185,30 @@ final class StageFindings {
             .filter(backlog -> isExplained(run, backlog))
             .mapToLong(Summary.Backlog::events)
             .sum();
-    return Math.max(0, run.ledger().ready() - run.holds().events() - explained);
+    return Math.max(
+        0,
+        run.ledger().ready()
+            - run.holds().events()
+            - explained
+            - readyOf(run, unattendedTypes(run)));
   }
 
-  /** The longest wait for a filter in any other stage that isn't held. */
+  /** The longest wait for a filter in any other stage that isn't held, and of any other type. */
   long oldestUnexplainedMs() {
-    return facts.runs().stream()
-        .flatMap(run -> run.backlogs().stream().filter(backlog -> !isExplained(run, backlog)))
+    return facts.runs().stream().mapToLong(this::oldestUnexplainedMs).max().orElse(0);
+  }
+
+  private long oldestUnexplainedMs(Summary.Run run) {
+    List<String> unattended = unattendedTypes(run);
+    if (!unattended.isEmpty()) {
+      return run.types().stream()
+          .filter(type -> !unattended.contains(type.name()))
+          .mapToLong(Summary.Type::oldestMs)
+          .max()
+          .orElse(0);
+    }
+    return run.backlogs().stream()
+        .filter(backlog -> !isExplained(run, backlog))
         .filter(backlog -> !backlog.stage().equals(ARCHIVE) && !backlog.held())
         .mapToLong(Summary.Backlog::oldestMs)
         .max()

@@ -165,7 +165,17 @@ public record Summary(
       int headStartMs,
       List<PartialStream> partialStreams,
       @Nullable Blocks blocks,
-      List<Backlog> backlogs) {}
+      List<Backlog> backlogs,
+      List<Type> types) {}
+
+  /**
+   * One of a run's trigger types. The run's ledger counts its events.
+   *
+   * @param subdetectors as in {@code 0-3,7}
+   * @param oldestMs how long its first event has been on offer to filters
+   * @param unclaimedMs for how long its events have waited with no filter holding or claiming any
+   */
+  public record Type(String name, String subdetectors, long oldestMs, long unclaimedMs) {}
 
   /**
    * What waits in one stage.

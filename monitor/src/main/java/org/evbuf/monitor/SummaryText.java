@@ -142,6 +142,15 @@ public final class SummaryText {
           number((double) stage.ready()) + " ready",
           number((double) stage.claimed()) + " claimed");
     }
+    for (Ledger.OfType type : ledger.types()) {
+      row(
+          "  type",
+          type.name(),
+          number((double) type.filling()) + " filling",
+          number((double) type.ready()) + " ready",
+          number((double) type.claimed()) + " claimed",
+          number((double) type.kept()) + " kept");
+    }
     if (!run.holds().stages().isEmpty()) {
       row("  held", String.join(", ", run.holds().stages()));
     }

@@ -15,7 +15,7 @@ class ClaimTrailTest {
     var holder = Optional.of(new HeldEvent.Holder(1, worker, queue, nowMs, attempt, 0, 500));
     trail.add(
         LongStream.range(0, 12)
-            .mapToObj(event -> new HeldEvent(event, ageMs, new int[0], new int[0], holder))
+            .mapToObj(event -> new HeldEvent(event, ageMs, new int[0], new int[0], holder, ""))
             .toList(),
         nowMs);
   }

@@ -18,7 +18,8 @@ public enum Answer {
   DENIED("These credentials don't allow the call. Use those of the right role."),
   DAMAGED("No intact copy could be read. Try again; if it lasts, check `evbuf status`."),
   WRONG_CLUSTER("Nothing was done: another cluster is at these addresses now. Connect again."),
-  TOO_LATE("It is too late to tell whether this event ever came. Count the fragment as lost.");
+  TOO_LATE("It is too late to tell whether this event ever came. Count the fragment as lost."),
+  WRONG_TYPE("Not stored: the event has another type. Check the event numbers and the trigger.");
 
   private static final Answer[] ALL = values();
 

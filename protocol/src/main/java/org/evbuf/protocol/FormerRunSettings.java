@@ -80,7 +80,54 @@ final class FormerRunSettings {
           headStartMs,
           partialStreams,
           blocks,
-          keptSpans);
+          keptSpans,
+          TriggerTypes.NONE);
+    }
+  }
+
+  record Before14(
+      int subdetectors,
+      long rangeWidth,
+      int incompleteAfterMs,
+      int fullAfterMs,
+      int retryWindowMs,
+      boolean retryWindowGivesWay,
+      int quarantineAfter,
+      long eventSpacing,
+      int maxStoppedPercent,
+      StandIns standIns,
+      @Usually("ONE_STAGE") Stages stages,
+      @Usually("WHOLE_BUFFER") int maxFillPercent,
+      @Usually("NO_HEAD_START") int headStartMs,
+      @Usually("NO_PARTIAL_STREAMS") List<PartialStream> partialStreams,
+      @Usually("NO_BLOCKS") Blocks blocks,
+      @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans) {
+    static final Stages ONE_STAGE = Before12.ONE_STAGE;
+    static final int WHOLE_BUFFER = Before12.WHOLE_BUFFER;
+    static final int NO_HEAD_START = Before12.NO_HEAD_START;
+    static final List<PartialStream> NO_PARTIAL_STREAMS = Before12.NO_PARTIAL_STREAMS;
+    static final Blocks NO_BLOCKS = Before12.NO_BLOCKS;
+    static final List<KeptSpan> NO_KEPT_SPANS = Before12.NO_KEPT_SPANS;
+
+    RunSettings settings() {
+      return new RunSettings(
+          subdetectors,
+          rangeWidth,
+          incompleteAfterMs,
+          fullAfterMs,
+          retryWindowMs,
+          retryWindowGivesWay,
+          quarantineAfter,
+          eventSpacing,
+          maxStoppedPercent,
+          standIns,
+          stages,
+          maxFillPercent,
+          headStartMs,
+          partialStreams,
+          blocks,
+          keptSpans,
+          TriggerTypes.NONE);
     }
   }
 }

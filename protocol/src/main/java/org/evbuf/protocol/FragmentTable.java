@@ -20,6 +20,7 @@ public final class FragmentTable {
 
   private static final int SUBDETECTOR_AT = 8;
   private static final int LENGTH_AT = 10;
+  private static final int LENGTH_BITS = 24;
   private static final int HASH_AT = 14;
 
   private static final VarHandle CHAR = bigEndian(char[].class);
@@ -71,10 +72,16 @@ public final class FragmentTable {
   /** Quicker than {@link #addRow}, where the number of rows is known. */
   public static void setRow(
       byte[] table, int row, long event, int subdetector, int length, long hash) {
+    setRow(table, row, event, subdetector, TriggerTypes.UNTYPED, length, hash);
+  }
+
+  /** Only the rows of puts have a {@link TriggerTypes type}. */
+  public static void setRow(
+      byte[] table, int row, long event, int subdetector, int type, int length, long hash) {
     int at = ROW_BYTES * row;
     LONG.set(table, at, event);
     CHAR.set(table, at + SUBDETECTOR_AT, (char) subdetector);
-    INT.set(table, at + LENGTH_AT, length);
+    INT.set(table, at + LENGTH_AT, type << LENGTH_BITS | length);
     LONG.set(table, at + HASH_AT, hash);
   }
 
@@ -91,7 +98,11 @@ public final class FragmentTable {
   }
 
   public int length(int row) {
-    return (int) INT.get(rows, offset + row * ROW_BYTES + LENGTH_AT);
+    return (int) INT.get(rows, offset + row * ROW_BYTES + LENGTH_AT) & ((1 << LENGTH_BITS) - 1);
+  }
+
+  public int type(int row) {
+    return Byte.toUnsignedInt(rows[offset + row * ROW_BYTES + LENGTH_AT]);
   }
 
   public long hash(int row) {
@@ -105,7 +116,7 @@ public final class FragmentTable {
   public long valueBytes() {
     long bytes = 0;
     for (int row = 0; row < count(); row++) {
-      bytes += Integer.toUnsignedLong(length(row));
+      bytes += length(row);
     }
     return bytes;
   }

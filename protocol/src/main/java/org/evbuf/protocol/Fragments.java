@@ -9,7 +9,7 @@ import org.evbuf.protocol.wire.MalformedException;
  * fragment.
  *
  * <pre>
- * row: event u64 | subdetector u16 | length u32 | XXH3-64 of the value
+ * row: event u64 | subdetector u16 | trigger type u8 | length u24 | XXH3-64 of the value
  * </pre>
  */
 public record Fragments(byte[] table, ByteBuf values) {

@@ -23,6 +23,7 @@ import java.util.Optional;
  * @param rows how many rows of the reply's fragments are this event's
  * @param partial for a kept event that is in a {@link PartialStream}
  * @param runIdentity tells its run from others of that number; see {@link Provenance}
+ * @param triggerType none in a run without types
  */
 public record Grant(
     long run,
@@ -42,7 +43,8 @@ public record Grant(
     boolean inline,
     int rows,
     Optional<Partial> partial,
-    long runIdentity) {
+    long runIdentity,
+    Optional<TriggerType> triggerType) {
   /**
    * What its files go without.
    *
@@ -51,7 +53,7 @@ public record Grant(
    */
   public record Partial(byte[] freed, List<PartialStream> streams) {}
 
-  /** Of an event that is in no partial stream, and whose run has no identity. */
+  /** Of an event that is in no partial stream, and whose run has no identity or types. */
   public Grant(
       long run,
       long event,
@@ -87,7 +89,18 @@ public record Grant(
         inline,
         rows,
         Optional.empty(),
-        Provenance.NO_IDENTITY);
+        Provenance.NO_IDENTITY,
+        Optional.empty());
+  }
+
+  /** The name of its trigger type, or empty in a run without types. */
+  public String type() {
+    return triggerType.isPresent() ? triggerType.get().name() : "";
+  }
+
+  /** Whether a whole event of its type has a fragment of this one of the run's subdetectors. */
+  public boolean readsOut(int subdetector) {
+    return triggerType.isEmpty() || triggerType.get().includes(subdetector);
   }
 
   /** The subdetectors whose fragments were freed at its keep, as none of its streams needs them. */
@@ -129,6 +142,7 @@ public record Grant(
         false,
         0,
         partial,
-        runIdentity);
+        runIdentity,
+        triggerType);
   }
 }

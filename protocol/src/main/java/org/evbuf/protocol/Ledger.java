@@ -15,6 +15,7 @@ import java.util.Map;
  * @param discarded given up unfiltered, with the rest of their closed run
  * @param replayed how many of the incomplete ones are {@link Incomplete#REPLAYED}
  * @param stages the ready and claimed ones by filter stage, if the run names its stages
+ * @param types the events by trigger type, if the run has any
  */
 public record Ledger(
     long begun,
@@ -28,12 +29,40 @@ public record Ledger(
     long incomplete,
     long discarded,
     long replayed,
-    List<Stage> stages) {
+    List<Stage> stages,
+    List<OfType> types) {
   /** One filter stage's events. */
   public record Stage(String name, long ready, long claimed) {}
 
+  /**
+   * One trigger type's events.
+   *
+   * @param kept includes the quarantined ones
+   */
+  public record OfType(String name, long begun, long filling, long ready, long claimed, long kept) {
+    public static OfType none(String name) {
+      return new OfType(name, 0, 0, 0, 0, 0);
+    }
+
+    /** Deleted, archived or discarded. */
+    public long finished() {
+      return begun - filling - ready - claimed - kept;
+    }
+
+    private OfType plus(int sign, OfType other) {
+      return new OfType(
+          name,
+          begun + sign * other.begun,
+          filling + sign * other.filling,
+          ready + sign * other.ready,
+          claimed + sign * other.claimed,
+          kept + sign * other.kept);
+    }
+  }
+
   public Ledger {
     stages = List.copyOf(stages);
+    types = List.copyOf(types);
   }
 
   public static final Ledger EMPTY = new Ledger(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
@@ -62,10 +91,19 @@ public record Ledger(
         incomplete,
         discarded,
         0,
+        List.of(),
         List.of());
   }
 
   public Ledger withStages(List<Stage> counted) {
+    return with(counted, types);
+  }
+
+  public Ledger withTypes(List<OfType> counted) {
+    return with(stages, counted);
+  }
+
+  private Ledger with(List<Stage> byStage, List<OfType> byType) {
     return new Ledger(
         begun,
         filling,
@@ -78,7 +116,8 @@ public record Ledger(
         incomplete,
         discarded,
         replayed,
-        counted);
+        byStage,
+        byType);
   }
 
   public Ledger plus(Ledger other) {
@@ -94,6 +133,12 @@ public record Ledger(
           more.name,
           new Stage(more.name, sum.ready + sign * more.ready, sum.claimed + sign * more.claimed));
     }
+    Map<String, OfType> byType = new LinkedHashMap<>();
+    types.forEach(type -> byType.put(type.name, type));
+    for (OfType more : other.types) {
+      byType.put(
+          more.name, byType.getOrDefault(more.name, OfType.none(more.name)).plus(sign, more));
+    }
     return new Ledger(
         begun + sign * other.begun,
         filling + sign * other.filling,
@@ -106,7 +151,8 @@ public record Ledger(
         incomplete + sign * other.incomplete,
         discarded + sign * other.discarded,
         replayed + sign * other.replayed,
-        List.copyOf(byName.values()));
+        List.copyOf(byName.values()),
+        List.copyOf(byType.values()));
   }
 
   public Ledger minus(Ledger other) {

@@ -10,6 +10,9 @@ public final class Limits {
   public static final long MAX_RANGE_WIDTH = 1L << 56;
   public static final int MAX_SUBDETECTORS = 4096;
 
+  /** The most trigger types of a run. */
+  public static final int MAX_TYPES = 32;
+
   /** The most spans of events, each without one subdetector, that a run has. */
   public static final int MAX_LEAVE_OUTS = 1024;
 

@@ -62,6 +62,7 @@ public record LoggedRun(
     return provenance.identity() == its.identity()
         && slots == otherSlots
         && settings.subdetectors() == other.subdetectors()
+        && settings.types().equals(other.types())
         && settings.stages().names().equals(other.stages().names())
         && settings.blocks().size() == other.blocks().size()
         && settings.rangeWidth() == other.rangeWidth();

@@ -329,14 +329,26 @@ public record NodeReport(
    * @param lastHeldMs how long the claim that was finished last had been held, the longest of the
    *     groups'
    * @param withheld how many ready events are held, or wait out the run's claim-after time
+   * @param types one for each of the run's trigger types, in their order
    */
   public record Filtering(
       long oldestReadyMs,
       long sinceClaimMs,
       long lastHeldMs,
       long withheld,
-      List<Backlog> backlogs) {
+      List<Backlog> backlogs,
+      List<TypeBacklog> types) {
     public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0, 0, List.of());
+
+    /** Of a run without types. */
+    public Filtering(
+        long oldestReadyMs,
+        long sinceClaimMs,
+        long lastHeldMs,
+        long withheld,
+        List<Backlog> backlogs) {
+      this(oldestReadyMs, sinceClaimMs, lastHeldMs, withheld, backlogs, List.of());
+    }
 
     Filtering plus(Filtering other) {
       return new Filtering(
@@ -348,7 +360,8 @@ public record NodeReport(
               Stream.concat(backlogs.stream(), other.backlogs.stream())
                   .collect(
                       Collectors.toMap(Backlog::stage, each -> each, Backlog::plus, TreeMap::new))
-                  .values()));
+                  .values()),
+          TypeBacklog.sum(types, other.types));
     }
   }
 

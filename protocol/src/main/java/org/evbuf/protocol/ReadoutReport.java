@@ -1,5 +1,9 @@
 package org.evbuf.protocol;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * What one node has seen of a readout in a run, since the node started.
  *
@@ -30,11 +34,35 @@ public record ReadoutReport(
    * @param first the lowest that it has sent
    * @param settled the highest that it need not send again, or 0
    * @param last the highest that it has sent
+   * @param lastOfTypes the same for each trigger type of which it has sent any
    */
-  public record Progress(long first, long settled, long last) {
+  public record Progress(long first, long settled, long last, List<LastOfType> lastOfTypes) {
+    /** In a run without types. */
+    public Progress(long first, long settled, long last) {
+      this(first, settled, last, List.of());
+    }
+
+    /** The highest that it has sent of the types that the other has sent too, or 0. */
+    public long lastSharedWith(Progress other) {
+      return lastOfTypes.isEmpty()
+          ? last
+          : lastOfTypes.stream()
+              .filter(own -> other.lastOfTypes.stream().anyMatch(its -> its.type == own.type))
+              .mapToLong(LastOfType::event)
+              .reduce(0, Progress::higher);
+    }
+
     public Progress plus(Progress other) {
+      Map<Integer, Long> byType = new TreeMap<>();
+      lastOfTypes.forEach(each -> byType.put(each.type, each.event));
+      other.lastOfTypes.forEach(each -> byType.merge(each.type, each.event, Progress::higher));
       return new Progress(
-          lower(first, other.first), higher(settled, other.settled), higher(last, other.last));
+          lower(first, other.first),
+          higher(settled, other.settled),
+          higher(last, other.last),
+          byType.entrySet().stream()
+              .map(each -> new LastOfType(each.getKey(), each.getValue()))
+              .toList());
     }
 
     public static long lower(long a, long b) {
@@ -45,6 +73,9 @@ public record ReadoutReport(
       return Long.compareUnsigned(a, b) > 0 ? a : b;
     }
   }
+
+  /** An event, and the number of its {@link TriggerTypes type}. */
+  public record LastOfType(int type, long event) {}
 
   /**
    * Its messages, and their answers.

@@ -28,6 +28,7 @@ import org.evbuf.protocol.wire.Usually;
  * @param headStartMs claims take its events as if they had waited this much longer
  * @param partialStreams a keep frees the fragments that none of its streams needs. Any other stream
  *     needs all
+ * @param types if there are any, each event is of one, and has only that type's subdetectors
  */
 public record RunSettings(
     int subdetectors,
@@ -45,7 +46,8 @@ public record RunSettings(
     @Usually("NO_HEAD_START") int headStartMs,
     @Usually("NO_PARTIAL_STREAMS") List<PartialStream> partialStreams,
     @Usually("NO_BLOCKS") Blocks blocks,
-    @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans) {
+    @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans,
+    @Usually("NO_TYPES") TriggerTypes types) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -66,6 +68,7 @@ public record RunSettings(
   private static final List<PartialStream> NO_PARTIAL_STREAMS = List.of();
   private static final Blocks NO_BLOCKS = Blocks.NONE;
   private static final List<KeptSpan> NO_KEPT_SPANS = List.of();
+  private static final TriggerTypes NO_TYPES = TriggerTypes.NONE;
 
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -90,6 +93,11 @@ public record RunSettings(
     partialStreams = List.copyOf(partialStreams);
     if (!partialStreams.isEmpty()) {
       PartialStream.check(partialStreams, subdetectors);
+    }
+    if (types.exist() && types.leastSubdetectors() > subdetectors) {
+      throw new IllegalArgumentException(
+          "a type has subdetector %d, but the run has only 0 to %d"
+              .formatted(types.leastSubdetectors() - 1, subdetectors - 1));
     }
   }
 
@@ -120,7 +128,8 @@ public record RunSettings(
         NO_HEAD_START,
         NO_PARTIAL_STREAMS,
         NO_BLOCKS,
-        NO_KEPT_SPANS);
+        NO_KEPT_SPANS,
+        NO_TYPES);
   }
 
   /** With a retry window that holds in full, and the defaults for the rest. */
@@ -164,6 +173,11 @@ public record RunSettings(
         10);
   }
 
+  @FormerComponents(before = 14)
+  static RunSettings from(FormerRunSettings.Before14 stored) {
+    return stored.settings();
+  }
+
   @FormerComponents(before = 12)
   static RunSettings from(FormerRunSettings.Before12 stored) {
     return stored.settings();
@@ -188,6 +202,15 @@ public record RunSettings(
   public static RunSettings of(int subdetectors) {
     return new RunSettings(subdetectors, AUTOMATIC_WIDTH, 0, 0, DEFAULT_RETRY_WINDOW_MS, 10)
         .withRetryWindowGivingWay(true);
+  }
+
+  /** The defaults, with as many subdetectors as the types need. */
+  public static RunSettings of(TriggerTypes types) {
+    return of(types.leastSubdetectors()).withTypes(types);
+  }
+
+  public RunSettings withTypes(TriggerTypes wanted) {
+    return with(draft -> draft.types = wanted);
   }
 
   /** The retry window that always holds. */
@@ -323,6 +346,7 @@ public record RunSettings(
     int headStartMs = headStartMs();
     List<KeptSpan> keptSpans = keptSpans();
     List<PartialStream> partialStreams = partialStreams();
+    TriggerTypes types = types();
 
     RunSettings settings() {
       return new RunSettings(
@@ -341,7 +365,8 @@ public record RunSettings(
           headStartMs,
           partialStreams,
           blocks,
-          keptSpans);
+          keptSpans,
+          types);
     }
   }
 

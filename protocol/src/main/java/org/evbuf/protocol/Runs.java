@@ -9,9 +9,15 @@ import java.util.List;
  *     #nameOfNoStream} gives two more names
  * @param stage the filter stage to take events of, in the runs that have it; empty for the first
  * @param shunned no kept event that is in one of these, whose files an archiver is behind with
+ * @param types if there are any, only events of these trigger types
  */
 public record Runs(
-    long first, long last, List<String> streams, String stage, List<Stream> shunned) {
+    long first,
+    long last,
+    List<String> streams,
+    String stage,
+    List<Stream> shunned,
+    List<String> types) {
   public static final Runs ALL = new Runs(0, Limits.MAX_RUN);
 
   public static final int MAX_STREAMS = 256;
@@ -29,6 +35,7 @@ public record Runs(
     }
     streams = streams.stream().distinct().sorted().toList();
     shunned = List.copyOf(shunned);
+    types = TriggerType.choice(types);
     if (Math.max(streams.size(), shunned.size()) > MAX_STREAMS) {
       throw new IllegalArgumentException("a claim may name up to " + MAX_STREAMS + " streams");
     }
@@ -48,7 +55,7 @@ public record Runs(
   }
 
   public Runs(long first, long last, List<String> streams, String stage) {
-    this(first, last, streams, stage, List.of());
+    this(first, last, streams, stage, List.of(), List.of());
   }
 
   public Runs(long first, long last, List<String> streams) {
@@ -83,19 +90,23 @@ public record Runs(
   }
 
   public Runs withStreams(List<String> names) {
-    return new Runs(first, last, names, stage, shunned);
+    return new Runs(first, last, names, stage, shunned, types);
   }
 
   public Runs withStage(String name) {
-    return new Runs(first, last, streams, name, shunned);
+    return new Runs(first, last, streams, name, shunned, types);
   }
 
   public Runs withNumbers(long from, long to) {
-    return new Runs(from, to, streams, stage, shunned);
+    return new Runs(from, to, streams, stage, shunned, types);
   }
 
   public Runs shunning(List<Stream> behind) {
-    return new Runs(first, last, streams, stage, behind);
+    return new Runs(first, last, streams, stage, behind, types);
+  }
+
+  public Runs withTypes(List<String> names) {
+    return new Runs(first, last, streams, stage, shunned, names);
   }
 
   public boolean choosesStreams() {

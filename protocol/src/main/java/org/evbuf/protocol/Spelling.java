@@ -1,8 +1,10 @@
 package org.evbuf.protocol;
 
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
@@ -67,6 +69,17 @@ public final class Spelling {
       }
     }
     return numbers.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** The list from which {@link #numbers} reads these, such as {@code 0-3,7}. */
+  public static String ranges(BitSet numbers) {
+    StringJoiner list = new StringJoiner(",");
+    for (int first = numbers.nextSetBit(0); first >= 0; ) {
+      int end = numbers.nextClearBit(first);
+      list.add(end == first + 1 ? Integer.toString(first) : first + "-" + (end - 1));
+      first = numbers.nextSetBit(end);
+    }
+    return list.toString();
   }
 
   private static IllegalArgumentException overlong() {

@@ -39,6 +39,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.protocol.TriggerTypes;
 
 /** Asks a run's groups where its events are, and acts on what they say. */
 final class Bookkeeping {
@@ -93,12 +94,15 @@ final class Bookkeeping {
             sum -> runs.find(run, deadlineMs).thenApply(found -> emptyLedgerOf(found).plus(sum)));
   }
 
-  /** A group that has yet to hear of the run can't name its stages. */
+  /** A group that has yet to hear of the run can't name its stages and types. */
   private static Ledger emptyLedgerOf(RunPlacement placement) {
-    return Ledger.EMPTY.withStages(
-        placement.run().settings().stages().names().stream()
-            .map(name -> new Ledger.Stage(name, 0, 0))
-            .toList());
+    return Ledger.EMPTY
+        .withStages(
+            placement.run().settings().stages().names().stream()
+                .map(name -> new Ledger.Stage(name, 0, 0))
+                .toList())
+        .withTypes(
+            placement.run().settings().types().names().stream().map(Ledger.OfType::none).toList());
   }
 
   CompletableFuture<BlockLedger> blockLedger(long run, long block) {
@@ -321,13 +325,19 @@ final class Bookkeeping {
             });
   }
 
-  CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
+  CompletableFuture<List<Sample>> sample(
+      long run, int max, Selection selection, List<String> types) {
     ClientContext.check("the most events of a sample", max, 1, Limits.MAX_SAMPLE_EVENTS);
     long deadlineMs = context.deadlineMs();
     return runs.find(run, deadlineMs)
+        .thenApply(placement -> checkHas(placement, types))
         .thenCompose(
             placement ->
-                list(run, HeldEvent.Listing.NEWEST_COMPLETE, max, deadlineMs)
+                list(
+                        run,
+                        new HeldEvent.Listing(HeldEvent.Listing.Kind.NEWEST_COMPLETE, types),
+                        max,
+                        deadlineMs)
                     .thenCompose(
                         newest ->
                             Futures.all(
@@ -343,6 +353,15 @@ final class Bookkeeping {
         .thenApply(samples -> samples.stream().flatMap(Optional::stream).toList());
   }
 
+  private static RunPlacement checkHas(RunPlacement placement, List<String> types) {
+    try {
+      placement.run().settings().types().requireAll(placement.run().run(), types);
+    } catch (IllegalArgumentException unknown) {
+      throw ClientContext.invalid(String.valueOf(unknown.getMessage()));
+    }
+    return placement;
+  }
+
   /**
    * One page is read in one step, and is short if a delete or a keep has freed fragments since the
    * list.
@@ -351,10 +370,15 @@ final class Bookkeeping {
       RunPlacement placement, HeldEvent event, Selection selection, int maxBytes, long deadlineMs) {
 
     int subdetectors = placement.run().settings().subdetectors();
+    TriggerTypes types = placement.run().settings().types();
+    int type = types.numberOf(event.type());
     long selected =
         IntStream.range(0, subdetectors)
             .filter(
-                each -> selection.includes(each) && Arrays.binarySearch(event.leftOut(), each) < 0)
+                each ->
+                    selection.includes(each)
+                        && types.admit(type, each)
+                        && Arrays.binarySearch(event.leftOut(), each) < 0)
             .count();
     IntFunction<Request> read =
         group ->
@@ -383,7 +407,8 @@ final class Bookkeeping {
             page ->
                 !page.more() && page.fragments().size() < selected
                     ? Optional.empty()
-                    : Optional.of(new Sample(event.event(), page.fragments(), page.more())));
+                    : Optional.of(
+                        new Sample(event.event(), page.fragments(), page.more(), event.type())));
   }
 
   private static SingleCall<List<HeldEvent>> listed(Request request, long deadlineMs) {

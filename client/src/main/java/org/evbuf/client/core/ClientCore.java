@@ -133,16 +133,27 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public void put(
-      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+      long run,
+      long event,
+      int subdetector,
+      String type,
+      byte[] value,
+      Consumer<PutResult> onResult) {
     Consumer<PutResult> watched = putWatch.before().apply(onResult);
-    puts.put(context.options.name(), run, event, subdetector, value, watched);
+    puts.put(context.options.name(), run, event, subdetector, type, value, watched);
     putWatch.after().accept(this, watched);
   }
 
   @Override
   public void putIfSaved(
-      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    puts.putIfSaved(context.options.name(), run, event, subdetector, length, hash, onResult);
+      long run,
+      long event,
+      int subdetector,
+      String type,
+      int length,
+      long hash,
+      Consumer<PutResult> onResult) {
+    puts.putIfSaved(context.options.name(), run, event, subdetector, type, length, hash, onResult);
   }
 
   @Override
@@ -215,8 +226,9 @@ public final class ClientCore implements EvbufClient {
   }
 
   @Override
-  public CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
-    return context.call(() -> bookkeeping.sample(run, max, selection));
+  public CompletableFuture<List<Sample>> sample(
+      long run, int max, Selection selection, List<String> types) {
+    return context.call(() -> bookkeeping.sample(run, max, selection, types));
   }
 
   @Override

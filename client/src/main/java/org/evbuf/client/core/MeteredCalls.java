@@ -25,8 +25,9 @@ record MeteredCalls(ClientContext context, Reads reads, Bookkeeping bookkeeping,
   }
 
   @Override
-  public CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
-    return context.call(() -> bookkeeping.sample(run, max, selection));
+  public CompletableFuture<List<Sample>> sample(
+      long run, int max, Selection selection, List<String> types) {
+    return context.call(() -> bookkeeping.sample(run, max, selection, types));
   }
 
   @Override

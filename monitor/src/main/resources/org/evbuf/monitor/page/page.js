@@ -90,6 +90,7 @@ function runOf(run, counted) {
   const tally = `${run.subdetectors} subdetector${run.subdetectors === 1 ? "" : "s"}: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
   const terms = [
     ...(counted ? run.ledger.stages : []).map((stage) => `${stage.name}: ${number(stage.ready)} ready, ${number(stage.claimed)} claimed`),
+    ...(counted ? run.ledger.types : []).map((type) => `type ${type.name}: ${number(type.filling)} filling, ${number(type.ready)} ready`),
     run.holds.stages.length && `held at ${run.holds.stages.join(", ")}`,
     run.holds.claimAfterMs && `claimed after ${number(run.holds.claimAfterMs / 1000)} s`,
     ...run.holds.keptSpans.map((span) => `keeps ${span}`),

@@ -174,7 +174,7 @@ final class PutRoom {
   /** The fragment was refused for lack of room. */
   void onRefused(int row) {
     long event = rows.event(row);
-    owner.grants.onRefused(run, event, rows.subdetector(row), rows.length(row));
+    owner.grants.onRefused(run, event, rows.subdetector(row), rows.type(row), rows.length(row));
     if (!queue.begun(run, event)) {
       queue.refused.onNoRoom(run, event, rows.subdetector(row));
     }

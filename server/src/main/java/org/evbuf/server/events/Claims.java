@@ -71,6 +71,7 @@ final class Claims {
   private void grant(Event event, Command.Claim claim, Evidence evidence) {
     if (claim.queue() == Queue.READY) {
       event.run.claimedMs = index.counters.timeMs;
+      event.run.types.onClaimedByFilter(event, index.counters.timeMs);
     }
     event.run.stageClaimedMs[event.stage] = index.counters.timeMs;
     index.snapshot.touch(event);

@@ -17,6 +17,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.StateMachine;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * then by subdetector:   position i64
  * then by subdetector:   hash u64
  * </pre>
+ *
+ * <p>An event of a trigger type has cells only for that type's subdetectors. Any other reads as a
+ * fragment that is absent, but not {@link #isAbsent missed}.
  *
  * <p>An event that began before format 14 is not {@link #fingerprinted}. Its rows have the hashes,
  * and it lacks the last column.
@@ -69,6 +73,13 @@ final class Event extends Item {
   /** In a stored event's flags, above {@link #lender} and {@link #quarantined}. */
   private static final int FINGERPRINTED = 0x80;
 
+  /**
+   * Likewise. Its type and its {@link #cellCount} then follow the flags, in {@link #TYPE_BYTES}.
+   */
+  private static final int TYPED = 0x40;
+
+  static final int TYPE_BYTES = 3;
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG =
@@ -81,7 +92,16 @@ final class Event extends Item {
 
   final Run run;
   final long number;
+
+  /** How many its run has. */
   final int subdetectors;
+
+  /** The number of its {@link TriggerTypes type}. */
+  final byte type;
+
+  /** How many fragments it has when it is whole. */
+  final char cellCount;
+
   final boolean fingerprinted;
   private byte[] cells;
   int fragments;
@@ -181,20 +201,36 @@ final class Event extends Item {
   @Nullable Event previous;
   @Nullable Event next;
 
-  Event(Run run, long number, boolean fingerprinted) {
-    this(run, number, run.subdetectors(), fingerprinted, EventState.FILLING);
-    for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
-      setLength(subdetector, ABSENT);
+  Event(Run run, long number, int type, boolean fingerprinted) {
+    this(
+        run,
+        number,
+        run.subdetectors(),
+        type,
+        run.fragmentsOf(type),
+        fingerprinted,
+        EventState.FILLING);
+    for (int place = 0; place < cellCount; place++) {
+      INT.set(cells, place * ROW_BYTES, ABSENT);
     }
   }
 
-  private Event(Run run, long number, int subdetectors, boolean fingerprinted, EventState state) {
+  private Event(
+      Run run,
+      long number,
+      int subdetectors,
+      int type,
+      int cellCount,
+      boolean fingerprinted,
+      EventState state) {
     this.run = run;
     this.number = number;
     this.subdetectors = subdetectors;
+    this.type = (byte) type;
+    this.cellCount = (char) cellCount;
     this.state = state;
     this.fingerprinted = fingerprinted;
-    cells = new byte[subdetectors * cellBytes(state == EventState.GONE, fingerprinted)];
+    cells = new byte[cellCount * cellBytes(state == EventState.GONE, fingerprinted)];
   }
 
   /** What one subdetector takes. */
@@ -262,8 +298,26 @@ final class Event extends Item {
     return new Command.Key(run.number, number);
   }
 
+  String typeName() {
+    return run.types.declared.nameOf(type);
+  }
+
+  private int placeOf(int subdetector) {
+    return type == TriggerTypes.UNTYPED ? subdetector : run.types.placesOf(type).of(subdetector);
+  }
+
+  /** Whether its type has the subdetector, and it has no such fragment, nor has freed one. */
+  boolean isAbsent(int subdetector) {
+    return length(subdetector) == ABSENT && placeOf(subdetector) != CellPlaces.NONE;
+  }
+
   int length(int subdetector) {
-    return (int) INT.get(cells, subdetector * ROW_BYTES);
+    int place = placeOf(subdetector);
+    return place == CellPlaces.NONE ? ABSENT : lengthAt(place);
+  }
+
+  private int lengthAt(int place) {
+    return (int) INT.get(cells, place * ROW_BYTES);
   }
 
   boolean hasHashes() {
@@ -272,21 +326,28 @@ final class Event extends Item {
 
   /** Only if it {@link #hasHashes}. */
   long hash(int subdetector) {
-    return (long) LONG.get(cells, hashAt(subdetector));
+    return (long) LONG.get(cells, hashAt(placeOf(subdetector)));
   }
 
-  private int hashAt(int subdetector) {
+  private int hashAt(int place) {
     return fingerprinted
-        ? subdetectors * (ROW_BYTES + Long.BYTES) + subdetector * Long.BYTES
-        : afterLength(subdetector);
+        ? cellCount * (ROW_BYTES + Long.BYTES) + place * Long.BYTES
+        : afterLength(place);
   }
 
-  private static int afterLength(int subdetector) {
-    return subdetector * ROW_BYTES + Integer.BYTES;
+  private static int afterLength(int place) {
+    return place * ROW_BYTES + Integer.BYTES;
+  }
+
+  private int positionAt(int place) {
+    return cellCount * ROW_BYTES + place * Long.BYTES;
   }
 
   long fingerprint(int subdetector) {
-    return fingerprinted ? (long) LONG.get(cells, afterLength(subdetector)) : NO_FINGERPRINT;
+    int place = placeOf(subdetector);
+    return fingerprinted && place != CellPlaces.NONE
+        ? (long) LONG.get(cells, afterLength(place))
+        : NO_FINGERPRINT;
   }
 
   /** Compares a value with the one that was saved, even if that has been freed or deleted since. */
@@ -306,20 +367,24 @@ final class Event extends Item {
   }
 
   long position(int subdetector) {
-    return (long) LONG.get(cells, subdetectors * ROW_BYTES + subdetector * Long.BYTES);
+    int place = placeOf(subdetector);
+    return place == CellPlaces.NONE ? LACKING : (long) LONG.get(cells, positionAt(place));
   }
 
   void setPosition(int subdetector, long position) {
-    LONG.set(cells, subdetectors * ROW_BYTES + subdetector * Long.BYTES, position);
+    int place = placeOf(subdetector);
+    if (place != CellPlaces.NONE) {
+      LONG.set(cells, positionAt(place), position);
+    }
   }
 
   void add(FragmentTable rows, int row, long position) {
     int subdetector = rows.subdetector(row);
     int length = rows.length(row);
     setLength(subdetector, length);
-    LONG.set(cells, hashAt(subdetector), rows.hash(row));
+    LONG.set(cells, hashAt(placeOf(subdetector)), rows.hash(row));
     if (fingerprinted) {
-      LONG.set(cells, afterLength(subdetector), rows.fingerprint(row));
+      LONG.set(cells, afterLength(placeOf(subdetector)), rows.fingerprint(row));
     }
     setPosition(subdetector, position);
     fragments++;
@@ -335,7 +400,7 @@ final class Event extends Item {
   }
 
   private void setLength(int subdetector, int length) {
-    INT.set(cells, subdetector * ROW_BYTES, length);
+    INT.set(cells, placeOf(subdetector) * ROW_BYTES, length);
   }
 
   boolean has(int subdetector) {
@@ -423,8 +488,8 @@ final class Event extends Item {
 
   long payloadBytes() {
     long bytes = 0;
-    for (int subdetector = 0; fragments > 0 && subdetector < subdetectors; subdetector++) {
-      bytes += Math.max(0, length(subdetector));
+    for (int place = 0; fragments > 0 && place < cellCount; place++) {
+      bytes += Math.max(0, lengthAt(place));
     }
     return bytes;
   }
@@ -443,10 +508,8 @@ final class Event extends Item {
    */
   int[] absent(boolean leftOut) {
     IntArrayList found = new IntArrayList(0);
-    for (int subdetector = 0;
-        fragments < subdetectors && subdetector < subdetectors;
-        subdetector++) {
-      if (length(subdetector) == ABSENT
+    for (int subdetector = 0; fragments < cellCount && subdetector < subdetectors; subdetector++) {
+      if (isAbsent(subdetector)
           && leftOut
               == (incomplete == Incomplete.LEFT_OUT || run.leftOut().of(number).get(subdetector))) {
         found.add(subdetector);
@@ -464,6 +527,7 @@ final class Event extends Item {
     long kept =
         Objects.hash(
             number,
+            type,
             StateByte.of(this),
             Arrays.hashCode(passTokens),
             incomplete.ordinal(),
@@ -472,7 +536,7 @@ final class Event extends Item {
             sinceMs,
             keepToken,
             deleteToken,
-            ByteBuffer.wrap(cells, 0, subdetectors * ROW_BYTES));
+            ByteBuffer.wrap(cells, 0, cellCount * ROW_BYTES));
     return state == EventState.GONE
         ? kept
         : kept
@@ -492,12 +556,13 @@ final class Event extends Item {
   }
 
   void dropHeldColumns() {
-    cells = Arrays.copyOf(cells, subdetectors * ROW_BYTES);
+    cells = Arrays.copyOf(cells, cellCount * ROW_BYTES);
   }
 
   @Override
   protected long reservedBytes() {
     return (long) cells.length
+        + (type == TriggerTypes.UNTYPED ? 0 : TYPE_BYTES)
         + (state == EventState.GONE ? GONE_SNAPSHOT_BYTES : SNAPSHOT_BYTES + decisionBytes());
   }
 
@@ -511,7 +576,12 @@ final class Event extends Item {
     ItemKind kind = result.length == 0 ? ItemKind.EVENT : ItemKind.EVENT_WITH_RESULT;
     out.writeByte(kind.ordinal()).writeLong(run.number).writeLong(number).writeShort(subdetectors);
     out.writeByte(StateByte.of(this)).writeByte(incomplete.ordinal());
-    out.writeByte((fingerprinted ? FINGERPRINTED : 0) | (lender + 1) << 1 | (quarantined ? 1 : 0));
+    int flags = (fingerprinted ? FINGERPRINTED : 0) | (lender + 1) << 1 | (quarantined ? 1 : 0);
+    if (type == TriggerTypes.UNTYPED) {
+      out.writeByte(flags);
+    } else {
+      out.writeByte(flags | TYPED).writeByte(type).writeShort(cellCount);
+    }
     out.writeLong(order).writeLong(keepToken).writeLong(deleteToken).writeLong(sinceMs);
     if (state != EventState.GONE) {
       out.writeLong(token).writeLong(worker).writeInt(leaseMs).writeInt(renewals);
@@ -535,12 +605,21 @@ final class Event extends Item {
     int stored = in.readByte();
     Incomplete incomplete = REASONS[in.readByte()];
     int flags = in.readUnsignedByte();
+    int type = (flags & TYPED) == 0 ? TriggerTypes.UNTYPED : in.readByte();
+    int cellCount = (flags & TYPED) == 0 ? subdetectors : in.readUnsignedShort();
     Event event =
-        new Event(run, number, subdetectors, (flags & FINGERPRINTED) != 0, StateByte.state(stored));
+        new Event(
+            run,
+            number,
+            subdetectors,
+            type,
+            cellCount,
+            (flags & FINGERPRINTED) != 0,
+            StateByte.state(stored));
     event.stage = StateByte.stage(stored);
     event.incomplete = incomplete;
     event.quarantined = (flags & 1) != 0;
-    event.lender = (byte) (((flags & ~FINGERPRINTED) >> 1) - 1);
+    event.lender = (byte) (((flags & ~(FINGERPRINTED | TYPED)) >> 1) - 1);
     event.order = in.readLong();
     event.keepToken = in.readLong();
     event.deleteToken = in.readLong();
@@ -560,8 +639,8 @@ final class Event extends Item {
     if (StateByte.hasPassTokens(stored)) {
       event.passTokens = TOKENS.read(in);
     }
-    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-      event.fragments += event.has(subdetector) ? 1 : 0;
+    for (int place = 0; place < cellCount; place++) {
+      event.fragments += event.lengthAt(place) >= 0 ? 1 : 0;
     }
     return event;
   }
@@ -572,7 +651,8 @@ final class Event extends Item {
     int stored = in.readByte();
     boolean gone = StateByte.state(stored) == EventState.GONE;
     boolean timed = kind != ItemKind.UNTIMED_EVENT;
-    boolean fingerprinted = (in.skipBytes(1).readByte() & FINGERPRINTED) != 0;
+    int flags = in.skipBytes(1).readByte();
+    int cellCount = (flags & TYPED) == 0 ? subdetectors : in.skipBytes(1).readUnsignedShort();
     in.skipBytes((timed || !gone ? 4 : 3) * Long.BYTES);
     if (!gone) {
       in.skipBytes(2 * Long.BYTES + 4 * Integer.BYTES);
@@ -583,7 +663,7 @@ final class Event extends Item {
       }
       TEXT.read(in);
     }
-    in.skipBytes(subdetectors * cellBytes(gone, fingerprinted));
+    in.skipBytes(cellCount * cellBytes(gone, (flags & FINGERPRINTED) != 0));
     if (kind == ItemKind.EVENT_WITH_RESULT) {
       BYTES.read(in);
     }

@@ -105,18 +105,19 @@ final class EventIndex {
     };
   }
 
-  Event begin(Run run, long number, boolean fingerprinted) {
+  Event begin(Run run, long number, int type, boolean fingerprinted) {
     if (run.events.isEmpty()) {
       active.onChange();
     }
-    Event event = new Event(run, number, fingerprinted);
+    Event event = new Event(run, number, type, fingerprinted);
+    run.types.onBegun(event);
     run.events.add(event);
     Share share = run.shareOf(number);
     share.onBegun(number);
     if (share.equals(run.own)) {
       run.spacing.onBegun(number);
     }
-    begunBytes += Footprint.ofEvent(event.subdetectors);
+    begunBytes += Footprint.ofEvent(event.cellCount);
     count(RecentCounts.Count.BEGUN, 1);
     run.count(event, 1);
     advance(event, EventState.FILLING, 0);

@@ -352,7 +352,10 @@ public final class EventMachine implements StateMachine {
       Answer settled = Queries.settledAnswer(run, event, rows, row);
       if (settled == null) {
         boolean fingerprinted = rows.fingerprint(row) != FragmentTable.NO_FINGERPRINT;
-        event = event == null ? index.begin(run, rows.event(row), fingerprinted) : event;
+        event =
+            event == null
+                ? index.begin(run, rows.event(row), rows.type(row), fingerprinted)
+                : event;
         save(event, rows, row, bare ? Event.LACKING : position);
       } else if (settled == Answer.SAVED && !bare && event != null) {
         int subdetector = rows.subdetector(row);
@@ -387,7 +390,7 @@ public final class EventMachine implements StateMachine {
   }
 
   private void readyIfComplete(Event event) {
-    if (event.fragments == event.subdetectors) {
+    if (event.fragments == event.cellCount) {
       makeReady(event, Incomplete.NO);
     } else if (event.run.loggedLeftOut().complete(event)) {
       makeReady(event, Incomplete.LEFT_OUT);

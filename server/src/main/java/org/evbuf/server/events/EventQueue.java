@@ -11,8 +11,8 @@ import org.evbuf.protocol.Stages;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a group has for filters, or for archivers. Each stage of each run has a list of its own, so
- * a claim never walks past other events.
+ * What a group has for filters, or for archivers. Each stage and trigger type of each run has a
+ * list of its own, so a claim never walks past other events.
  */
 final class EventQueue {
   private final Queue queue;
@@ -31,7 +31,7 @@ final class EventQueue {
   /** The list that the event is about to join. */
   EventList joinedBy(Event event) {
     Run run = event.run;
-    EventList list = event.isSetAside() ? run.asideIn(event.stage) : run.waitingIn(event.stage);
+    EventList list = (event.isSetAside() ? run.aside : run.waiting).of(event.stage, event.type);
     if (list.size == 0 && !runs.contains(run)) {
       runs.removeIf(other -> other.waitingLists().allMatch(each -> each.size == 0));
       runs.add(run);
@@ -59,17 +59,22 @@ final class EventQueue {
     for (int i = 0; i < runs.size(); i++) {
       Run run = runs.get(i);
       int stage = offeredStage(run, wanted);
-      if (stage != Stages.NONE) {
-        oldest = earlier(oldest, firstOf.apply(run.waitingIn(stage)));
-        if (offersAside(run, stage)) {
-          oldest = earlier(oldest, firstOf.apply(run.asideIn(stage)));
+      boolean aside = stage != Stages.NONE && offersAside(run, stage);
+      for (int type = 0; stage != Stages.NONE && type <= run.types.last(); type++) {
+        if (takesType(wanted, run, type)) {
+          oldest = earlier(oldest, run.waiting.ifAny(stage, type), firstOf);
+          oldest = earlier(oldest, aside ? run.aside.ifAny(stage, type) : null, firstOf);
         }
       }
     }
     return oldest;
   }
 
-  private @Nullable Event earlier(@Nullable Event oldest, @Nullable Event event) {
+  private @Nullable Event earlier(
+      @Nullable Event oldest,
+      @Nullable EventList list,
+      Function<EventList, @Nullable Event> firstOf) {
+    Event event = list == null ? null : firstOf.apply(list);
     return event != null && (oldest == null || goesBefore(event, oldest)) ? event : oldest;
   }
 
@@ -119,20 +124,58 @@ final class EventQueue {
     for (int i = 0; i < runs.size(); i++) {
       Run run = runs.get(i);
       int stage = offeredStage(run, wanted);
-      if (stage != Stages.NONE) {
-        size += run.waitingIn(stage).size + (offersAside(run, stage) ? run.asideIn(stage).size : 0);
+      boolean aside = stage != Stages.NONE && offersAside(run, stage);
+      for (int type = 0; stage != Stages.NONE && type <= run.types.last(); type++) {
+        if (takesType(wanted, run, type)) {
+          size +=
+              sizeOf(run.waiting.ifAny(stage, type))
+                  + (aside ? sizeOf(run.aside.ifAny(stage, type)) : 0);
+        }
       }
     }
     return size;
   }
 
+  private static int sizeOf(@Nullable EventList list) {
+    return list == null ? 0 : list.size;
+  }
+
+  /** For each type that such a claim takes, the first that waits in the event's run and stage. */
+  List<Event> headsBeside(Event event, Optional<Runs> wanted) {
+    List<Event> heads = new ArrayList<>(1);
+    for (int type = 0; type <= event.run.types.last(); type++) {
+      EventList list = event.run.waiting.ifAny(event.stage, type);
+      Event head =
+          list != null && takesType(wanted, event.run, type) ? firstOf(list, wanted) : null;
+      if (type == event.type) {
+        heads.add(event);
+      } else if (head != null) {
+        heads.add(head);
+      }
+    }
+    return heads;
+  }
+
+  private static boolean takesType(Optional<Runs> wanted, Run run, int type) {
+    return wanted.isEmpty() || run.types.isAmong(type, wanted.get().types());
+  }
+
   void addListsTo(List<EventList> lists) {
     for (Run run : runs) {
       for (int stage = 0; stage < (queue == Queue.KEPT ? 1 : run.stages().filters()); stage++) {
-        lists.add(run.waitingIn(queue == Queue.KEPT ? Stages.ARCHIVE : stage));
+        addListsTo(lists, run, run.waiting, queue == Queue.KEPT ? Stages.ARCHIVE : stage);
         if (queue == Queue.READY && offersAside(run, stage)) {
-          lists.add(run.asideIn(stage));
+          addListsTo(lists, run, run.aside, stage);
         }
+      }
+    }
+  }
+
+  private static void addListsTo(List<EventList> lists, Run run, StageLists from, int stage) {
+    for (int type = 0; type <= run.types.last(); type++) {
+      EventList list = from.ifAny(stage, type);
+      if (list != null) {
+        lists.add(list);
       }
     }
   }
@@ -144,6 +187,6 @@ final class EventQueue {
   }
 
   private boolean offersAside(Run run, int stage) {
-    return run.asideIn(stage).size > 0 && resultRoom.offersAside(run, stage);
+    return run.aside.size(stage) > 0 && resultRoom.offersAside(run, stage);
   }
 }

@@ -84,6 +84,8 @@ final class EventTable {
   private @Nullable Page lastPage;
   private int held;
   private int heldWithoutFingerprints;
+  private long heldCells;
+  private long goneCells;
 
   private static long keyOf(long number) {
     return number >>> PAGE_BITS;
@@ -126,6 +128,16 @@ final class EventTable {
     return heldWithoutFingerprints;
   }
 
+  /** The sum of their {@link Event#cellCount}s. */
+  long heldCells() {
+    return heldCells;
+  }
+
+  /** The same of the others. */
+  long goneCells() {
+    return goneCells;
+  }
+
   /** The heap of the pages that have a held event, but for the first. */
   long heldPageBytes() {
     return (long) (PAGE_HEAP_BYTES + HOLDING_HEAP_BYTES) * Math.max(0, holding.size() - 1);
@@ -145,8 +157,11 @@ final class EventTable {
       lastPage = page;
     }
     page.add(event);
-    if (event.state != EventState.GONE) {
+    if (event.state == EventState.GONE) {
+      goneCells += event.cellCount;
+    } else {
       held++;
+      heldCells += event.cellCount;
       heldWithoutFingerprints += event.fingerprinted ? 0 : 1;
       if (page.held++ == 0) {
         holding.put(lastKey, page);
@@ -157,6 +172,8 @@ final class EventTable {
   /** A held event has just gone. */
   void onGone(Event event) {
     held--;
+    heldCells -= event.cellCount;
+    goneCells += event.cellCount;
     heldWithoutFingerprints -= event.fingerprinted ? 0 : 1;
     if (--Objects.requireNonNull(pageOf(event.number)).held == 0) {
       holding.remove(lastKey);
@@ -167,6 +184,7 @@ final class EventTable {
   void remove(Event event) {
     Page page = Objects.requireNonNull(pageOf(event.number));
     page.remove(event.number);
+    goneCells -= event.cellCount;
     if (page.present == 0) {
       pages.remove(lastKey);
       lastPage = null;

@@ -36,7 +36,11 @@ public record Footprint(
 
   /** Likewise, with room for all the passes that its run allows. */
   public static long ofSavedEvent(RunSettings settings) {
-    return ofSavedEvent(settings.subdetectors()) + ofPasses(settings.stages());
+    return ofSavedEvent(settings.subdetectors()) + ofPasses(settings.stages()) + ofType(settings);
+  }
+
+  private static long ofType(RunSettings settings) {
+    return settings.types().exist() ? Event.TYPE_BYTES : 0;
   }
 
   private static long ofPasses(Stages stages) {
@@ -61,9 +65,11 @@ public record Footprint(
   }
 
   static Footprint of(Run run) {
+    long typeBytes = ofType(run.config().settings());
+    long heldCellBytes = HELD_CELL_BYTES * run.events.heldCells();
+    long goneCellBytes = GONE_CELL_BYTES * run.events.goneCells();
     long goneSaved =
-        (GONE_CELL_BYTES * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size
-            + run.gonePassBytes;
+        goneCellBytes + (Event.GONE_SNAPSHOT_BYTES + typeBytes) * run.gone.size + run.gonePassBytes;
     long otherBytes =
         run.finishedBytes()
             + run.results.bytes()
@@ -71,13 +77,19 @@ public record Footprint(
             + ofPasses(run.stages()) * run.events.heldCount()
             - FINGERPRINT_BYTES * run.subdetectors() * run.events.heldWithoutFingerprints();
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.events.heldCount()
+        heldCellBytes
+            + (long) Event.HEAP_BYTES * run.events.heldCount()
+            + run.types.heapBytes
             + run.events.heldPageBytes()
             + otherBytes,
-        ofGoneEvent(run.subdetectors()) * run.gone.size
+        goneCellBytes
+            + (long) Event.HEAP_BYTES * run.gone.size
             + run.events.gonePageBytes()
             + run.gonePassBytes,
-        ofSavedEvent(run.subdetectors()) * run.events.heldCount() + goneSaved + otherBytes,
+        heldCellBytes
+            + (Event.SNAPSHOT_BYTES + typeBytes) * run.events.heldCount()
+            + goneSaved
+            + otherBytes,
         goneSaved);
   }
 

@@ -26,6 +26,9 @@ public final class LaterState {
   }
 
   private static boolean contradicts(Event later, Event own) {
+    if (later.type != own.type) {
+      return true;
+    }
     for (int each = 0; each < Math.min(own.subdetectors, later.subdetectors); each++) {
       if (own.has(each)
           && later.compare(each, own.length(each), own.hash(each), own.fingerprint(each))

@@ -36,7 +36,7 @@ final class LeftOutSets {
 
   /** Whether the event has every fragment that it waits for. */
   boolean complete(Event event) {
-    int absent = event.subdetectors - event.fragments;
+    int absent = event.cellCount - event.fragments;
     if (absent > spans.size()) {
       return false;
     }
@@ -45,7 +45,7 @@ final class LeftOutSets {
       return false;
     }
     for (int each = leftOut.nextSetBit(0); each >= 0; each = leftOut.nextSetBit(each + 1)) {
-      absent -= event.has(each) ? 0 : 1;
+      absent -= event.isAbsent(each) ? 1 : 0;
     }
     return absent == 0;
   }

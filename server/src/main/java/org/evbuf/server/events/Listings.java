@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockLedger;
@@ -28,19 +29,27 @@ public final class Listings {
     if (run == null) {
       return List.of();
     }
+    Predicate<Event> wanted = event -> run.types.isAmong(event.type, listing.types());
     Stream<Event> events =
-        switch (listing) {
+        switch (listing.kind()) {
           case OLDEST_FILLING -> run.filling.leading(max, event -> true).stream();
           case OLDEST_CLAIMED ->
               ofRun(run, index.leased).sorted(Comparator.comparingLong(event -> event.order));
           case NEWEST_COMPLETE ->
               Stream.of(
-                      run.waitingLists().flatMap(list -> newestComplete(list.lastFirst(), max)),
+                      run.waitingLists()
+                          .filter(list -> list.last != null && wanted.test(list.last))
+                          .flatMap(list -> newestComplete(list.lastFirst(), max)),
                       newestComplete(
-                          index.backoff.latestFirst().filter(event -> event.run.equals(run)), max),
+                          index
+                              .backoff
+                              .latestFirst()
+                              .filter(event -> event.run.equals(run) && wanted.test(event)),
+                          max),
                       ofRun(run, index.promised).filter(Listings::complete),
                       ofRun(run, index.leased).filter(Listings::complete))
                   .flatMap(Function.identity())
+                  .filter(wanted)
                   .sorted((one, other) -> Long.compareUnsigned(other.number, one.number));
         };
     return events.limit(max).map(this::describe).toList();
@@ -85,6 +94,11 @@ public final class Listings {
                     event.renewals,
                     Math.max(0, event.deadlineMs - nowMs)));
     return new HeldEvent(
-        event.number, nowMs - event.sinceMs, event.absent(false), event.absent(true), holder);
+        event.number,
+        nowMs - event.sinceMs,
+        event.absent(false),
+        event.absent(true),
+        holder,
+        event.typeName());
   }
 }

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public final class Offers {
     Sum renewed = new Sum();
     final BitSet sent = new BitSet(0);
 
+    /** That of its latest offer. It counts only until the event has begun. */
+    int type;
+
     /** If so, it takes no further offers, as its room is fixed. */
     boolean granted;
 
@@ -74,10 +78,11 @@ public final class Offers {
   }
 
   /** Returns whether this makes the event covered. */
-  public boolean onRefused(long event, int subdetector, int length) {
+  public boolean onRefused(long event, int subdetector, int type, int length) {
     run.leftOutWait.onRefused(event);
     OfEvent offers = byEvent.computeIfAbsent(event, unknown -> new OfEvent());
     offers.sent.set(subdetector);
+    offers.type = type;
     if (offers.granted ? isOffered(event, subdetector) : offers.refused.get(subdetector)) {
       offers.setOffered(subdetector, true, diskBytesOfLength.applyAsLong(length));
     }
@@ -141,14 +146,14 @@ public final class Offers {
         offers.offered.subdetectors.cardinality()
             + run.leftOut().of(event).cardinality()
             + (begun == null ? 0 : begun.fragments);
-    return accounted >= run.subdetectors()
-        && run.awaitedBy(event).stream().allMatch(offers.offered.subdetectors::get);
+    return accounted >= (begun == null ? run.fragmentsOf(offers.type) : begun.cellCount)
+        && run.awaitedBy(event, offers.type).stream().allMatch(offers.offered.subdetectors::get);
   }
 
   /** What the event waits for, and nobody sends. One refusal clears a readout of blame. */
   BitSet unoffered(long event) {
-    BitSet awaited = run.awaitedBy(event);
     OfEvent offers = byEvent.get(event);
+    BitSet awaited = run.awaitedBy(event, offers == null ? TriggerTypes.UNTYPED : offers.type);
     if (offers != null) {
       awaited.andNot(offers.refused);
     }

@@ -114,20 +114,29 @@ public final class Queries {
 
   static @Nullable Answer settledAnswer(
       Run run, @Nullable Event event, FragmentTable rows, int row) {
-    if (event == null) {
+    if (!run.types.declared.admit(rows.type(row), rows.subdetector(row))) {
+      return Answer.INVALID;
+    } else if (event == null) {
       return switch (run.traceOf(rows.event(row))) {
         case FINISHED -> Answer.FINISHED;
         case UNCERTAIN -> Answer.TOO_LATE;
         case NONE -> untracedAnswer(run, rows.event(row));
       };
     }
-    if (event.savedLength(rows.subdetector(row)) < 0) {
+    if (isOfAnotherType(event, rows, row)) {
+      CoverageMark.WRONG_TYPE_REFUSED.reached();
+      return Answer.WRONG_TYPE;
+    } else if (event.savedLength(rows.subdetector(row)) < 0) {
       return event.state == EventState.FILLING ? null : Answer.EVENT_CLOSED;
     }
     if (event.state == EventState.GONE) {
       CoverageMark.RETRY_AFTER_DELETE.reached();
     }
     return event.compare(rows, row) == Likeness.OTHER ? Answer.CONFLICT : Answer.SAVED;
+  }
+
+  private static boolean isOfAnotherType(Event event, FragmentTable rows, int row) {
+    return event.type != rows.type(row);
   }
 
   private static @Nullable Answer untracedAnswer(Run run, long event) {
@@ -185,10 +194,10 @@ public final class Queries {
     if (found == null || found.state != EventState.FILLING) {
       return found != null;
     } else if (found.fragments + subdetectors.length + found.run.leftOut().of(event).cardinality()
-        < found.subdetectors) {
+        < found.cellCount) {
       return false;
     }
-    BitSet awaited = found.run.awaitedBy(event);
+    BitSet awaited = found.run.awaitedBy(event, found.type);
     Arrays.stream(subdetectors).forEach(awaited::clear);
     return awaited.isEmpty();
   }

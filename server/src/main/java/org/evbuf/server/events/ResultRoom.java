@@ -181,7 +181,7 @@ public final class ResultRoom {
   /** Whether results wait that would find no room now. */
   boolean stalls(Run run, int stage) {
     return stage != Stages.ARCHIVE
-        && (run.asideIn(stage).size > 0 || wasRefusedLately(run, stage))
+        && (run.aside.size(stage) > 0 || wasRefusedLately(run, stage))
         && !fits(run, stage, run.results.wantedBytes(stage));
   }
 

@@ -89,7 +89,7 @@ final class RetryWindow {
             && nowMs - oldest.element().sinceMs > SHRUNKEN_RETRY_WINDOW_MS;
         events++) {
       Event event = oldest.remove();
-      goneBytes -= Footprint.ofGoneEvent(event.run.subdetectors());
+      goneBytes -= Footprint.ofGoneEvent(event.cellCount);
       order = event.order;
       if (event.next != null) {
         oldest.add(event.next);

@@ -1,7 +1,6 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,8 +14,10 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
+import org.evbuf.protocol.wire.Usually;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class Run extends Item {
   /** Estimates for a run without its events. */
   static final int HEAP_BYTES = 2280;
 
-  static final int SNAPSHOT_BYTES = 111 + RunConfig.PLAIN_SETTINGS_BYTES;
+  static final int SNAPSHOT_BYTES = 112 + RunConfig.PLAIN_SETTINGS_BYTES;
 
   /** Its {@link Duties}, and the {@link Share} of its guests. */
   static final int JUDGED_BYTES = Duties.BYTES + 3 * Long.BYTES;
@@ -60,7 +61,42 @@ final class Run extends Item {
       long discarded,
       long replayed,
       Optional<Share.Saved> guests,
-      Optional<Holes> holes) {
+      Optional<Holes> holes,
+      @Usually("NO_TYPES") List<Long> begunByType) {
+    static final List<Long> NO_TYPES = List.of();
+
+    @FormerComponents(before = 14)
+    Saved(
+        RunConfig config,
+        boolean retired,
+        long begun,
+        long deleted,
+        long archived,
+        long incomplete,
+        long lowest,
+        long highest,
+        boolean discarding,
+        long discarded,
+        long replayed,
+        Optional<Share.Saved> guests,
+        Optional<Holes> holes) {
+      this(
+          config,
+          retired,
+          begun,
+          deleted,
+          archived,
+          incomplete,
+          lowest,
+          highest,
+          discarding,
+          discarded,
+          replayed,
+          guests,
+          holes,
+          NO_TYPES);
+    }
+
     @FormerComponents(before = 10)
     Saved(
         RunConfig config,
@@ -175,11 +211,13 @@ final class Run extends Item {
   final SpacingGauge spacing = new SpacingGauge();
   final KeptSpans keptSpans = new KeptSpans(this);
 
-  /** By stage, the events that can be claimed unless it is held. */
-  private final @Nullable EventList[] waiting = new EventList[Stages.ARCHIVE + 1];
+  /** The events that can be claimed unless their stage is held. */
+  final StageLists waiting = new StageLists();
 
   /** Likewise those that are {@link ResultRoom set aside}, which only their owner knows. */
-  private final @Nullable EventList[] aside = new EventList[Stages.ARCHIVE + 1];
+  final StageLists aside = new StageLists();
+
+  RunTypes types = RunTypes.NONE;
 
   private Stages stages = Stages.DEFAULT;
 
@@ -289,8 +327,11 @@ final class Run extends Item {
     config = newConfig;
     configBytes = null;
     stages = newConfig.settings().stages();
+    if (!types.declared.equals(newConfig.settings().types())) {
+      types = new RunTypes(newConfig.settings().types());
+    }
     if (keptSpans.set(newConfig.settings().keptSpans())) {
-      waitingIn(Stages.ARCHIVE).onStreamsChanged();
+      waiting.all().forEach(EventList::onStreamsChanged);
     }
     partialKeeps = null;
     leftOut = null;
@@ -327,12 +368,22 @@ final class Run extends Item {
     return Math.min(events, Math.max(2, events * NARROW_SUBDETECTORS / subdetectors()));
   }
 
-  /** The subdetectors that an event, which may not have begun, has yet to get and waits for. */
-  BitSet awaitedBy(long number) {
+  /** How many fragments a whole event of this type has. */
+  int fragmentsOf(int type) {
+    return type == TriggerTypes.UNTYPED ? subdetectors() : types.placesOf(type).count;
+  }
+
+  /**
+   * The subdetectors that an event has yet to get and waits for. It is of this type if it has yet
+   * to begin.
+   */
+  BitSet awaitedBy(long number, int type) {
     Event event = events.get(number);
     BitSet awaited = new BitSet(subdetectors());
     for (int subdetector = 0; subdetector < subdetectors(); subdetector++) {
-      awaited.set(subdetector, event == null || !event.has(subdetector));
+      awaited.set(
+          subdetector,
+          event == null ? types.declared.admit(type, subdetector) : event.isAbsent(subdetector));
     }
     awaited.andNot(leftOut().of(number));
     return awaited;
@@ -372,26 +423,9 @@ final class Run extends Item {
     return stages;
   }
 
-  EventList waitingIn(int stage) {
-    return listIn(waiting, stage);
-  }
-
-  EventList asideIn(int stage) {
-    return listIn(aside, stage);
-  }
-
-  private static EventList listIn(@Nullable EventList[] lists, int stage) {
-    EventList list = lists[stage];
-    if (list == null) {
-      list = new EventList();
-      lists[stage] = list;
-    }
-    return list;
-  }
-
   /** The lists of all its stages. */
   Stream<EventList> waitingLists() {
-    return Stream.concat(Arrays.stream(waiting), Arrays.stream(aside)).filter(Objects::nonNull);
+    return Stream.concat(waiting.all(), aside.all());
   }
 
   /** Whether filters have events to take, or will when a hold or the claim-after time ends. */
@@ -405,7 +439,7 @@ final class Run extends Item {
   }
 
   boolean awaitsFiltersIn(int stage) {
-    return waitingIn(stage).size > 0 || asideIn(stage).size > 0 || withheldIn(stage) > 0;
+    return waiting.size(stage) > 0 || aside.size(stage) > 0 || withheldIn(stage) > 0;
   }
 
   int claimedIn(int stage) {
@@ -448,7 +482,7 @@ final class Run extends Item {
     if (stages.holds(stage)) {
       return counts.waitingIn(stage);
     }
-    return stage == 0 && stages.claimAfterMs() > 0 ? counts.waitingIn(0) - waitingIn(0).size : 0;
+    return stage == 0 && stages.claimAfterMs() > 0 ? counts.waitingIn(0) - waiting.size(0) : 0;
   }
 
   /** When the oldest event that filters may take joined its stage, or {@code Long.MAX_VALUE}. */
@@ -459,11 +493,11 @@ final class Run extends Item {
 
   @Nullable Event oldestOffered(Queue queue) {
     if (queue == Queue.KEPT) {
-      return offers(Stages.ARCHIVE) ? waitingIn(Stages.ARCHIVE).first : null;
+      return offers(Stages.ARCHIVE) ? waiting.first(Stages.ARCHIVE) : null;
     }
     Event oldest = null;
     for (int stage = 0; stage < stages.filters(); stage++) {
-      Event first = waitingIn(stage).first;
+      Event first = waiting.first(stage);
       if (first != null && offers(stage) && (oldest == null || first.sinceMs < oldest.sinceMs)) {
         oldest = first;
       }
@@ -471,7 +505,7 @@ final class Run extends Item {
     return oldest;
   }
 
-  private boolean offers(int stage) {
+  boolean offers(int stage) {
     return !stages.holds(stage) && (stage == Stages.ARCHIVE || !discarding);
   }
 
@@ -483,6 +517,7 @@ final class Run extends Item {
 
   void count(Event event, int change) {
     counts.add(event, change);
+    types.count(event, change);
     if (event.isSetAside() && event.state == EventState.CLAIMED) {
       results.countClaimedAside(event.stage, change);
     }
@@ -515,6 +550,7 @@ final class Run extends Item {
 
   Ledger ledger() {
     Ledger ledger = counts.ledger(begun(), deleted, archived, incomplete, discarded, replayed);
+    ledger = types.declared.exist() ? ledger.withTypes(types.ledgers()) : ledger;
     return stages.names().isEmpty() ? ledger : ledger.withStages(counts.of(stages.names()));
   }
 
@@ -556,13 +592,15 @@ final class Run extends Item {
             guests.begun == 0 ? Optional.empty() : Optional.of(guests.saved()),
             own.holes.isEmpty() && guests.holes.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Holes(own.holes, guests.holes))));
+                : Optional.of(new Holes(own.holes, guests.holes)),
+            types.begun()));
   }
 
   /** Reads its {@link #record}. */
   void read(ByteBuf in) {
     Saved saved = CODEC.read(in);
     setConfig(saved.config);
+    types.restore(saved.begunByType);
     retired = saved.retired;
     own.restore(new Share.Saved(saved.begun, saved.lowest, saved.highest));
     saved.guests.ifPresent(guests::restore);

@@ -227,6 +227,7 @@ public record RunConfig(
   /** The same, with what judges, a replay and lists of settings add to the run's record. */
   int variableBytes() {
     return leftOutBytes()
+        + (Integer.BYTES + Long.BYTES) * settings.types().all().size()
         + (settings.storedBytes() - PLAIN_SETTINGS_BYTES)
         + (provenance.replayed().isPresent() ? 2 * Long.BYTES : 0)
         + (judged() ? Run.JUDGED_BYTES + judges.packed().length : 0);

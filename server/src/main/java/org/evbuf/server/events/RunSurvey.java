@@ -15,6 +15,7 @@ import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.TypeBacklog;
 
 /**
  * What an owner says of its group's events, for one term. Times are in {@link LogClock log time}.
@@ -99,7 +100,8 @@ public final class RunSurvey {
             run.claimedMs < 0 ? Long.MAX_VALUE : nowMs - run.claimedMs,
             run.lastHeldMs,
             run.withheld(),
-            backlogs(run, nowMs)),
+            backlogs(run, nowMs),
+            typeBacklogs(run, nowMs)),
         ledger.claimed() > 0 ? overdue(run, nowMs) : List.of(),
         run.lastQuarantined.stream()
             .filter(event -> event.state != EventState.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
@@ -114,7 +116,7 @@ public final class RunSurvey {
     for (int stage = 0; stage <= Stages.ARCHIVE; stage++) {
       long claimedMs = run.claimedIn(stage) > 0 ? nowMs : run.stageClaimedMs[stage];
       if (run.eventsIn(stage) > 0 || (claimedMs >= 0 && nowMs - claimedMs < STUCK_MS)) {
-        Event first = run.waitingIn(stage).first;
+        Event first = run.waiting.first(stage);
         backlogs.add(
             new NodeReport.Backlog(
                 stage,
@@ -125,6 +127,23 @@ public final class RunSurvey {
                 run.failingIn(stage),
                 run.isServed(stage, nowMs)));
       }
+    }
+    return backlogs;
+  }
+
+  private static List<TypeBacklog> typeBacklogs(Run run, long nowMs) {
+    List<TypeBacklog> backlogs = new ArrayList<>();
+    for (int type = 1; type <= run.types.last(); type++) {
+      long oldestMs = 0;
+      for (int stage = 0; stage < run.stages().filters(); stage++) {
+        EventList list = run.offers(stage) ? run.waiting.ifAny(stage, type) : null;
+        if (list != null && list.first != null) {
+          oldestMs = Math.max(oldestMs, nowMs - list.first.sinceMs);
+        }
+      }
+      backlogs.add(
+          new TypeBacklog(
+              run.types.declared.nameOf(type), oldestMs, run.types.sinceClaimMs(type, nowMs)));
     }
     return backlogs;
   }
@@ -234,7 +253,7 @@ public final class RunSurvey {
   private static void countAbsent(Event event, int[] counts) {
     BitSet leftOut = event.run.leftOut().of(event.number);
     for (int subdetector = 0; subdetector < counts.length; subdetector++) {
-      counts[subdetector] += event.has(subdetector) || leftOut.get(subdetector) ? 0 : 1;
+      counts[subdetector] += event.isAbsent(subdetector) && !leftOut.get(subdetector) ? 1 : 0;
     }
   }
 }

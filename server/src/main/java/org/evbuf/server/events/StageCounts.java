@@ -49,6 +49,11 @@ final class StageCounts {
     return claimed[stage];
   }
 
+  /** How many are claimed in any of the filters' stages. */
+  long withFilters() {
+    return ofFilters(claimed);
+  }
+
   int allIn(int stage) {
     return waiting[stage] + claimed[stage] + (stage == Stages.ARCHIVE ? quarantined : 0);
   }
@@ -84,6 +89,13 @@ final class StageCounts {
         incomplete,
         discarded,
         replayed,
+        List.of(),
         List.of());
+  }
+
+  /** As the counts of one trigger type. */
+  Ledger.OfType ledger(String type, long begun) {
+    return new Ledger.OfType(
+        type, begun, filling, ofFilters(waiting), ofFilters(claimed), allIn(Stages.ARCHIVE));
   }
 }

@@ -148,7 +148,8 @@ public final class StoredEvents {
           /* inline= */ false,
           /* rows= */ 0,
           PartialKeeps.forDump(event),
-          event.run.config().provenance().identity());
+          event.run.config().provenance().identity(),
+          event.run.types.declared.numbered(event.type));
     }
 
     @Override

@@ -15,14 +15,17 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.StoredEvent;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Fate;
 import org.evbuf.server.events.PayloadKey;
+import org.evbuf.server.events.Stamped;
 import org.evbuf.server.replica.DroppedEntry;
 import org.evbuf.server.store.Recovery;
 
@@ -32,7 +35,7 @@ public final class DroppedEvents {
       Comparator.comparingLong(Command.Key::run)
           .thenComparing(Command.Key::event, Long::compareUnsigned);
 
-  private record Payload(PayloadKey key, long position) {}
+  private record Payload(PayloadKey key, int type, long position) {}
 
   private final FragmentHasher hasher = new FragmentHasher();
   private final Recovery disk;
@@ -51,13 +54,15 @@ public final class DroppedEvents {
     IntStream.range(0, kept.size())
         .filter(place -> !entry.isShown(place))
         .forEach(place -> keeps.add(kept.get(place)));
-    long position = entry.stored.valuesPosition();
-    int place = 0;
-    for (PayloadKey key : PayloadKey.ofEntry(entry.stored.command)) {
-      if (!entry.isShown(place++)) {
-        add(new Payload(key, position));
+    if (Stamped.commandOf(entry.stored.command) instanceof Command.Put put) {
+      FragmentTable rows = put.rows();
+      List<PayloadKey> keys = PayloadKey.ofRows(put.run(), rows);
+      long position = entry.stored.valuesPosition();
+      for (int row = 0; row < rows.count(); position += rows.length(row++)) {
+        if (!entry.isShown(row)) {
+          add(new Payload(keys.get(row), rows.type(row), position));
+        }
       }
-      position += key.length();
     }
   }
 
@@ -67,7 +72,10 @@ public final class DroppedEvents {
       if (layer == layers.size()) {
         layers.add(new TreeMap<>(KEY_ORDER));
       }
-      Event event = layers.get(layer).computeIfAbsent(key, Event::new);
+      Event event = layers.get(layer).computeIfAbsent(key, first -> new Event(key, payload.type));
+      if (event.type != payload.type) {
+        continue;
+      }
       Payload other = event.payloads.putIfAbsent(payload.key.subdetector(), payload);
       if (other == null || other.key.equals(payload.key)) {
         return;
@@ -75,7 +83,10 @@ public final class DroppedEvents {
     }
   }
 
-  /** Each in key order. There is more than one only if a fragment was dropped with two values. */
+  /**
+   * Each in key order. There is more than one only if a fragment was dropped with two values, or an
+   * event with two types.
+   */
   public List<List<Event>> layers() {
     return layers.stream().map(layer -> List.copyOf(layer.values())).toList();
   }
@@ -87,11 +98,13 @@ public final class DroppedEvents {
   /** The dropped fragments of one event. */
   public final class Event implements StoredEvent {
     private final Command.Key key;
+    private final int type;
     private final NavigableMap<Integer, Payload> payloads = new TreeMap<>();
 
     private final BitSet damaged = new BitSet(0);
 
-    private Event(Command.Key key) {
+    private Event(Command.Key key, int type) {
+      this.type = type;
       this.key = key;
     }
 
@@ -101,6 +114,9 @@ public final class DroppedEvents {
       int subdetectors =
           Math.max(
               payloads.lastKey() + 1, record.map(run -> run.settings().subdetectors()).orElse(0));
+      TriggerTypes types = record.map(run -> run.settings().types()).orElse(TriggerTypes.NONE);
+      // The map may have forgotten the run.
+      boolean known = types.admit(type, payloads.firstKey());
       return new Grant(
           key.run(),
           key.event(),
@@ -109,7 +125,9 @@ public final class DroppedEvents {
           /* filterAttempts= */ 0,
           subdetectors,
           Incomplete.NO,
-          IntStream.range(0, subdetectors).filter(each -> !payloads.containsKey(each)).toArray(),
+          IntStream.range(0, subdetectors)
+              .filter(each -> !payloads.containsKey(each) && (!known || types.admit(type, each)))
+              .toArray(),
           /* leftOut= */ new int[0],
           /* quarantined= */ false,
           Optional.empty(),
@@ -119,7 +137,8 @@ public final class DroppedEvents {
           /* inline= */ false,
           /* rows= */ 0,
           Optional.empty(),
-          record.map(run -> run.provenance().identity()).orElse(Provenance.NO_IDENTITY));
+          record.map(run -> run.provenance().identity()).orElse(Provenance.NO_IDENTITY),
+          known ? types.numbered(type) : Optional.empty());
     }
 
     @Override

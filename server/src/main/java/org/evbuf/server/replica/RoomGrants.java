@@ -91,7 +91,7 @@ public final class RoomGrants {
   }
 
   /** The fragment is new, and there is no room for it. */
-  public void onRefused(long run, long event, int subdetector, int length) {
+  public void onRefused(long run, long event, int subdetector, int type, int length) {
     if (events.queries().active(run)) {
       OfRun state = byRun.computeIfAbsent(run, first -> new OfRun(newOffers(run)));
       state.periodStartMs = state.offers.isEmpty() ? clockMs.getAsLong() : state.periodStartMs;
@@ -100,7 +100,7 @@ public final class RoomGrants {
         state.periodMs *= 2;
         state.lapsed.clear();
       }
-      changed |= state.offers.onRefused(event, subdetector, length);
+      changed |= state.offers.onRefused(event, subdetector, type, length);
     }
   }
 

@@ -1,15 +1,20 @@
 package org.evbuf.server.session;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.ReadoutReport;
 import org.evbuf.protocol.ReadoutReport.Counts;
+import org.evbuf.protocol.ReadoutReport.LastOfType;
 import org.evbuf.protocol.ReadoutReport.Progress;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.TriggerTypes;
 
 /** One row of the {@link ReadoutTable}. */
 final class ReadoutMeter {
@@ -38,6 +43,11 @@ final class ReadoutMeter {
   private long settledEvent;
   private long lastEvent;
 
+  /** By trigger type, once it has sent any. Only those in {@link #sentTypes} count. */
+  private long[] lastOfType = {};
+
+  private long sentTypes;
+
   ReadoutMeter(long run, String name, long nowMs) {
     this.run = run;
     this.name = ClientName.of(name);
@@ -52,12 +62,30 @@ final class ReadoutMeter {
       }
       firstEvent = Progress.lower(firstEvent, rows.event(row));
       lastEvent = Progress.higher(lastEvent, rows.event(row));
+      if (rows.type(row) != TriggerTypes.UNTYPED && rows.type(row) <= Limits.MAX_TYPES) {
+        onTyped(rows.type(row), rows.event(row));
+      }
     }
     if (lagMs >= 0) {
       Second second = secondAt(nowMs);
       second.lagSumMs += lagMs;
       second.lagSamples++;
     }
+  }
+
+  private void onTyped(int type, long event) {
+    if (type >= lastOfType.length) {
+      lastOfType = Arrays.copyOf(lastOfType, type + 1);
+    }
+    lastOfType[type] = Progress.higher(lastOfType[type], event);
+    sentTypes |= 1L << type;
+  }
+
+  private List<LastOfType> lastOfTypes() {
+    return IntStream.range(0, lastOfType.length)
+        .filter(type -> (sentTypes & 1L << type) != 0)
+        .mapToObj(type -> new LastOfType(type, lastOfType[type]))
+        .toList();
   }
 
   void onAnswer(FragmentTable rows, int first, int count, byte[] codes, long nowMs) {
@@ -105,7 +133,7 @@ final class ReadoutMeter {
         run,
         name,
         subdetectors.toByteArray(),
-        new Progress(firstEvent, settledEvent, lastEvent),
+        new Progress(firstEvent, settledEvent, lastEvent, lastOfTypes()),
         nowMs - firstMs,
         nowMs - lastMs,
         lagMs(),

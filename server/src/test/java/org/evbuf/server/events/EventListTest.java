@@ -23,7 +23,7 @@ class EventListTest {
     run.setConfig(new RunConfig(1, RunSettings.of(1), 1, 0, 0, false, List.of()));
     List<Event> events = new ArrayList<>();
     for (int number = 0; number < 30; number++) {
-      Event event = new Event(run, number, true);
+      Event event = new Event(run, number, 0, true);
       event.stream = KEEPS.get(number % KEEPS.size());
       event.quarantined = number == 0;
       events.add(event);
@@ -96,7 +96,7 @@ class EventListTest {
     run.setConfig(new RunConfig(1, RunSettings.of(1), 1, 0, 0, false, List.of()));
     List<Event> events = new ArrayList<>();
     for (int number = 0; number < count; number++) {
-      Event event = new Event(run, number, true);
+      Event event = new Event(run, number, 0, true);
       event.order = number + 1L;
       events.add(event);
     }

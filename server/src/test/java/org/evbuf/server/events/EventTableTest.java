@@ -44,7 +44,7 @@ class EventTableTest {
     Event event = model.get(number);
     if (event == null) {
       if (filling) {
-        model.put(number, new Event(run, number, true));
+        model.put(number, new Event(run, number, 0, true));
         table.add(model.get(number));
       }
     } else if (event.state == EventState.GONE) {

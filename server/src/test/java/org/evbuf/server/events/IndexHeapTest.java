@@ -20,7 +20,7 @@ class IndexHeapTest {
     run.setConfig(new RunConfig(1, RunSettings.of(1), 1, 0, 0, false, List.of()));
     long beforeBytes = usedBytes();
     for (long nth = 0; nth < EVENTS; nth++) {
-      Event event = new Event(run, nth * Long.parseLong(spacing[0]), true);
+      Event event = new Event(run, nth * Long.parseLong(spacing[0]), 0, true);
       for (int worker = 1; worker <= 8; worker++) {
         event.failures = event.failures.plus(worker, 1, false);
       }

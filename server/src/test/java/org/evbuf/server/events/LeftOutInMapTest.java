@@ -56,7 +56,7 @@ class LeftOutInMapTest extends GroupFixture {
   void itWaitsLongerForAFragmentThatFoundNoRoomButNotForEver() {
     machine.followMap(AFTER);
     put(8, 0);
-    new Offers(machine, RUN, length -> length, 1024).onRefused(7, 1, 100);
+    new Offers(machine, RUN, length -> length, 1024).onRefused(7, 1, 0, 100);
 
     pass(LeftOutWait.WAIT_FOR_REFUSED_MS);
     assertThat(claim(1, 8)).containsExactly(8L);

@@ -12,6 +12,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.OrderedLoad;
 import org.evbuf.simulator.world.Network;
@@ -61,7 +62,11 @@ final class FullBufferDrain {
         RunSettings.of(subdetectors)
             .withMaxFillPercent(withShares ? random.between(2, 15) : 100)
             .withRangeWidth(random.oneOf(1, 4, 64))
-            .withRetryWindowMs(random.spread(500, 20_000));
+            .withRetryWindowMs(random.spread(500, 20_000))
+            .withTypes(
+                random.chance(0.4)
+                    ? OrderedLoad.drawTypes(random, subdetectors)
+                    : TriggerTypes.NONE);
     List<Long> runs =
         LongStream.range(FIRST_RUN, FIRST_RUN + random.between(1, 3)).boxed().toList();
     runs.forEach(run -> simulation.insist(() -> simulation.operator().openRun(run, settings)));

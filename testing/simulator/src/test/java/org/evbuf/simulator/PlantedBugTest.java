@@ -57,6 +57,13 @@ class PlantedBugTest {
     ACKNOWLEDGING_BEFORE_FSYNC(new Patch("replica.StoredEntry", "sequence", "return 0L;")),
     LETTING_EVENTS_BEGIN_IN_A_CLOSED_BLOCK(
         new Patch("events.Queries", "untracedAnswer", "if (!$1.config().closed()) return null;")),
+    LETTING_AN_EVENT_HAVE_TWO_TYPES(
+        new Patch(
+            "events.Queries",
+            "isOfAnotherType",
+            "if ($1.length($2.subdetector($3)) >= 0 || $1.isAbsent($2.subdetector($3))) return false;")),
+    IGNORING_A_CHOICE_OF_TYPES(
+        new Patch("events.RunTypes", "isAmong", "if ($2 != null) return true;")),
     MISCOUNTING_A_BLOCK(new Patch("events.BlockTally", "add", "if ($1.isKept()) return;")),
     CUTTING_OFF_A_DAMAGED_TAIL(
         new Patch(

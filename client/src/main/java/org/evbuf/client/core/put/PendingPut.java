@@ -34,9 +34,13 @@ final class PendingPut {
   final long run;
   final long event;
   final int subdetector;
+  final String type;
   final int length;
   final long hash;
   final long deadlineMs;
+
+  /** That of its {@link #type}, once its run is known. */
+  int typeNumber;
 
   /** Null if there is no room for it, so that it can only be compared with what is saved. */
   byte @Nullable [] value;
@@ -66,6 +70,7 @@ final class PendingPut {
       long run,
       long event,
       int subdetector,
+      String type,
       int length,
       long hash,
       long deadlineMs,
@@ -76,6 +81,7 @@ final class PendingPut {
     this.run = run;
     this.event = event;
     this.subdetector = subdetector;
+    this.type = type;
     this.length = length;
     this.hash = hash;
     this.deadlineMs = deadlineMs;
@@ -87,7 +93,8 @@ final class PendingPut {
     byte[] table = new byte[puts.size() * FragmentTable.ROW_BYTES];
     for (int row = 0; row < puts.size(); row++) {
       PendingPut put = puts.get(row);
-      FragmentTable.setRow(table, row, put.event, put.subdetector, put.length, put.hash);
+      FragmentTable.setRow(
+          table, row, put.event, put.subdetector, put.typeNumber, put.length, put.hash);
     }
     return table;
   }
@@ -148,12 +155,14 @@ final class PendingPut {
             run,
             event,
             subdetector,
+            type,
             length,
             hash,
             deadlineMs,
             refusals,
             Objects.requireNonNull(onResult));
     copy.value = value;
+    copy.typeNumber = typeNumber;
     copy.offered = offered;
     copy.othersCode = Reply.Answers.ELSEWHERE;
     onResult = null;
@@ -163,6 +172,10 @@ final class PendingPut {
   void answer(Answer answer, int fillPermille, String message) {
     if (alike && answer == Answer.FULL) {
       answer(Answer.UNKNOWN, fillPermille, ALIKE);
+      return;
+    } else if (answer == Answer.WRONG_TYPE && message.isEmpty()) {
+      String other = "event %s of run %d has begun with another type than %s";
+      answer(answer, fillPermille, other.formatted(Long.toUnsignedString(event), run, type));
       return;
     }
     boolean shed = answer == Answer.FULL && fillPermille < 1000 && message.isEmpty();

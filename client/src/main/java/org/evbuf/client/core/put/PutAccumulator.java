@@ -24,6 +24,7 @@ import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.SlotFinder;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.protocol.WriterNews;
 import org.jspecify.annotations.Nullable;
 
@@ -88,9 +89,10 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       byte[] value,
       Consumer<PutResult> onResult) {
-    enqueue(withValue(readout, run, event, subdetector, value, onResult), false);
+    enqueue(withValue(readout, run, event, subdetector, type, value, onResult), false);
   }
 
   @Override
@@ -99,10 +101,11 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       int length,
       long hash,
       Consumer<PutResult> onResult) {
-    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), false);
+    enqueue(withHash(readout, run, event, subdetector, type, length, hash, onResult), false);
   }
 
   @Override
@@ -111,9 +114,10 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       byte[] value,
       Consumer<PutResult> onResult) {
-    enqueue(withValue(readout, run, event, subdetector, value, onResult), true);
+    enqueue(withValue(readout, run, event, subdetector, type, value, onResult), true);
   }
 
   @Override
@@ -122,10 +126,11 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       int length,
       long hash,
       Consumer<PutResult> onResult) {
-    enqueue(withHash(readout, run, event, subdetector, length, hash, onResult), true);
+    enqueue(withHash(readout, run, event, subdetector, type, length, hash, onResult), true);
   }
 
   @Override
@@ -161,11 +166,12 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       byte[] value,
       Consumer<PutResult> onResult) {
     // Hashed here, so that an array changed too early is refused instead of saved half changed.
     long hash = FragmentHasher.hash(value, 0, value.length);
-    PendingPut put = withHash(readout, run, event, subdetector, value.length, hash, onResult);
+    PendingPut put = withHash(readout, run, event, subdetector, type, value.length, hash, onResult);
     put.value = value;
     return put;
   }
@@ -175,11 +181,21 @@ public final class PutAccumulator implements Relay {
       long run,
       long event,
       int subdetector,
+      String type,
       int length,
       long hash,
       Consumer<PutResult> onResult) {
     return new PendingPut(
-        readout, run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult);
+        readout,
+        run,
+        event,
+        subdetector,
+        type,
+        length,
+        hash,
+        context.deadlineMs(),
+        refusals,
+        onResult);
   }
 
   /** Runs on the caller's thread: checks the put, queues it, and wakes the loop if it has to. */
@@ -360,6 +376,12 @@ public final class PutAccumulator implements Relay {
     if (put.subdetector < 0 || put.subdetector >= subdetectors) {
       String message = "run %d has subdetectors 0 to %d, not %d";
       put.refuse(Answer.INVALID, message.formatted(put.run, subdetectors - 1, put.subdetector));
+      return;
+    }
+    TriggerTypes types = placement.run().settings().types();
+    put.typeNumber = types.numberOf(put.type);
+    if (!types.admit(put.typeNumber, put.subdetector)) {
+      put.refuse(Answer.INVALID, types.whyNot(put.run, put.type, put.subdetector));
       return;
     }
     if (slots == null || !slots.isOf(placement.placement())) {

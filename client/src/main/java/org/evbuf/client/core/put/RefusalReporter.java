@@ -78,7 +78,8 @@ public final class RefusalReporter {
         switch (result.answer()) {
           case FULL -> result.overloaded() ? OVERLOADED : FULL;
           case NO_MAJORITY -> NO_MAJORITY;
-          case RUN_CLOSED, EVENT_CLOSED, TOO_LATE, FINISHED, CONFLICT, INVALID -> CLOSED;
+          case RUN_CLOSED, EVENT_CLOSED, TOO_LATE, FINISHED, CONFLICT, WRONG_TYPE, INVALID ->
+              CLOSED;
           case UNKNOWN -> IN_DOUBT;
           default -> null;
         };

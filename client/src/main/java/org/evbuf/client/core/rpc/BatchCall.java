@@ -64,7 +64,16 @@ public abstract class BatchCall<T> extends RetryingCall {
   /** Whether the answer comes from the group's log, and so holds for earlier sends too. */
   private static boolean committed(Answer answer) {
     return switch (answer) {
-      case OK, SAVED, CONFLICT, FINISHED, TOO_LATE, EVENT_CLOSED, RUN_CLOSED, STALE_TOKEN -> true;
+      case OK,
+          SAVED,
+          CONFLICT,
+          FINISHED,
+          TOO_LATE,
+          EVENT_CLOSED,
+          RUN_CLOSED,
+          WRONG_TYPE,
+          STALE_TOKEN ->
+          true;
       case FULL, NO_MAJORITY, UNKNOWN, INVALID, DENIED, DAMAGED, WRONG_CLUSTER -> false;
     };
   }

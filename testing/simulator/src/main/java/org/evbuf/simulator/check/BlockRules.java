@@ -110,8 +110,14 @@ final class BlockRules {
             counts.incomplete(),
             events,
             began.and(
-                event -> ledger.closed() && !event.keys.stream().allMatch(KeyHistory::mayBeStored)),
-            event -> !event.keys.stream().allMatch(saved)),
+                event ->
+                    ledger.closed()
+                        && event.keys.stream()
+                            .anyMatch(
+                                each ->
+                                    event.type.surelyHas(each.key.subdetector())
+                                        && !each.mayBeStored())),
+            event -> !event.ownKeys().allMatch(saved)),
         "the list of incomplete events",
         ledger);
   }

@@ -34,6 +34,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
@@ -149,6 +150,10 @@ public final class Checker {
     };
   }
 
+  public TriggerTypes typesOf(long run) {
+    return run(run).settings.types();
+  }
+
   public Stages stagesOf(long run) {
     return run(run).settings.stages();
   }
@@ -190,6 +195,36 @@ public final class Checker {
   // Puts.
 
   public Consumer<Answer> put(Key key, byte[] bytes) {
+    return put(key, "", bytes);
+  }
+
+  public Consumer<Answer> put(Key key, String type, byte[] bytes) {
+    TriggerTypes types = run(key.run()).settings.types();
+    if (!types.admit(types.numberOf(type), key.subdetector())) {
+      return answer ->
+          require(
+              answer == Answer.INVALID || answer == Answer.NO_MAJORITY,
+              SAVED_ONCE_ACKNOWLEDGED,
+              "%s is outside type '%s', yet got %s",
+              key,
+              type,
+              answer);
+    }
+    TypeHistory history = run(key.run()).event(key.event()).type;
+    history.onSent(type);
+    Consumer<Answer> ofValue = putValue(key, bytes);
+    return answer -> {
+      ofValue.accept(answer);
+      switch (answer) {
+        case SAVED, CONFLICT -> history.onShown(type);
+        case WRONG_TYPE -> history.onToldWrong(type);
+        case FULL, NO_MAJORITY, EVENT_CLOSED, RUN_CLOSED -> history.onRefused(type);
+        default -> {}
+      }
+    };
+  }
+
+  private Consumer<Answer> putValue(Key key, byte[] bytes) {
     RunHistory run = run(key.run());
     EventHistory event = run.event(key.event());
     KeyHistory history = event.keys.get(key.subdetector());
@@ -215,7 +250,7 @@ public final class Checker {
               key);
           history.onRefused(value);
         }
-        case NO_MAJORITY -> history.onRefused(value);
+        case NO_MAJORITY, WRONG_TYPE -> history.onRefused(value);
         // An earlier send of this very call may have stored it.
         case FINISHED ->
             require(
@@ -304,11 +339,17 @@ public final class Checker {
               || (!filteredGroups.isEmpty()
                   && grant.filterAttempts() >= Math.max(10, 2 * run.quarantineAfter)),
           "quarantined by workers that finish nothing");
+      event.type.onShown(grant.type());
+      TriggerTypes types = run.settings.types();
       event.require(
-          Lease.gaps(grant).count() < event.keys.size() || run.salvaged,
+          grant.triggerType().equals(types.numbered(types.numberOf(grant.type())))
+              && Lease.gaps(grant).allMatch(grant::readsOut),
+          "it is said to have other subdetectors than its type");
+      event.require(
+          Lease.gaps(grant).count() < event.ownKeys().count() || run.salvaged,
           "claimable with no fragment");
       for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
-        if (Lease.lacks(grant, subdetector)) {
+        if (Lease.lacks(grant, subdetector) || !grant.readsOut(subdetector)) {
           event.keys.get(subdetector).onAbsentForGood();
         } else {
           event.require(
@@ -344,7 +385,7 @@ public final class Checker {
   }
 
   private void requireClaimAfter(RunHistory run, EventHistory event, Grant grant) {
-    for (KeyHistory key : event.keys) {
+    for (KeyHistory key : event.ownKeys().toList()) {
       event.require(
           Lease.lacks(grant, key.key.subdetector())
               || clock.mayHavePassed(
@@ -407,6 +448,7 @@ public final class Checker {
             .filter(
                 s ->
                     selection.includes(s)
+                        && grant.readsOut(s)
                         && !Lease.lacks(grant, s)
                         && !PartialRules.isFreed(grant, s))
             .count();
@@ -563,7 +605,8 @@ public final class Checker {
   public List<String> unfinishedComplete(long sentBeforeUs, Predicate<Key> test) {
     return unfinished(
         event ->
-            event.keys.stream()
+            event
+                .ownKeys()
                 .allMatch(
                     key ->
                         key.storedBefore(NEVER)
@@ -589,6 +632,18 @@ public final class Checker {
                 + ledger.archived()
                 + (run(run).discardSent ? ledger.discarded() : 0);
     boolean fits = saved <= ledger.begun() && ledger.begun() <= mayBeDeleted;
+    require(
+        ledger.types().stream()
+                .map(Ledger.OfType::name)
+                .toList()
+                .equals(run(run).settings.types().names())
+            && (ledger.types().isEmpty()
+                || ledger.types().stream().mapToLong(Ledger.OfType::finished).sum()
+                    == ledger.begun()),
+        EVERY_EVENT_FINISHES,
+        "the types of run %d don't add up in %s",
+        run,
+        ledger);
     require(
         adds && fits,
         EVERY_EVENT_FINISHES,

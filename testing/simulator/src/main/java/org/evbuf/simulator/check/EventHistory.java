@@ -18,11 +18,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.checker.Breach;
 import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Runs;
 import org.evbuf.simulator.world.Violation;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class EventHistory {
   final long run;
   final long event;
   final List<KeyHistory> keys;
+  final TypeHistory type;
 
   private final Rules rules;
   private final StageOrders orders;
@@ -50,15 +53,21 @@ final class EventHistory {
   private long knownDeletedAt = NEVER;
   private long discardSentAt = NEVER;
 
-  EventHistory(long run, long event, int subdetectors, Rules rules, StageOrders orders) {
+  EventHistory(long run, long event, RunSettings settings, Rules rules, StageOrders orders) {
     this.orders = orders;
     this.rules = rules;
     this.run = run;
     this.event = event;
+    type = new TypeHistory(this, settings.types());
     keys =
-        IntStream.range(0, subdetectors)
+        IntStream.range(0, settings.subdetectors())
             .mapToObj(s -> new KeyHistory(new Key(run, event, s)))
             .toList();
+  }
+
+  /** Those that it has if it is whole, and perhaps more while its type is unknown. */
+  Stream<KeyHistory> ownKeys() {
+    return keys.stream().filter(each -> !type.surelyLacks(each.key.subdetector()));
   }
 
   Lease lease(long token) {

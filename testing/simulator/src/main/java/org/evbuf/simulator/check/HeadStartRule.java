@@ -60,7 +60,7 @@ final class HeadStartRule {
               || (misjudgedMs >= other.askedMs && other.turnMs >= settings.headStartMs())
               || mayHaveHadItsTurn(other, grant, settings)
               || !orders.firstStageOpenSince(other.askedAt)
-              || !event.keys.stream().allMatch(key -> key.storedBefore(other.askedAt)),
+              || !event.ownKeys().allMatch(key -> key.storedBefore(other.askedAt)),
           "token %d went ahead of its head start or its wait",
           other.token);
     }

@@ -28,7 +28,7 @@ record PartialRules(RunSettings settings) {
             mayBeFreed(event, subdetector) && !(mustFree && need(grant.streams(), subdetector)),
             "fragment %d was freed, though a stream needs it",
             subdetector);
-      } else if (mustFree && !Lease.lacks(grant, subdetector)) {
+      } else if (mustFree && !Lease.lacks(grant, subdetector) && grant.readsOut(subdetector)) {
         event.require(need(grant.streams(), subdetector), "fragment %d was not freed", subdetector);
       }
     }

@@ -77,8 +77,7 @@ final class RunHistory {
   }
 
   EventHistory event(long event) {
-    return events.computeIfAbsent(
-        event, e -> new EventHistory(run, e, settings.subdetectors(), rules, orders));
+    return events.computeIfAbsent(event, e -> new EventHistory(run, e, settings, rules, orders));
   }
 
   Collection<EventHistory> events() {

@@ -38,6 +38,7 @@ import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.protocol.Stages;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.Decisions;
 import org.evbuf.simulator.check.Key;
@@ -71,6 +72,10 @@ public final class CheckedClient {
     client = new ClientCore(options, new SimLoop(host.program()), host, random.generator());
   }
 
+  TriggerTypes typesOf(long run) {
+    return checker.typesOf(run);
+  }
+
   Stages stagesOf(long run) {
     return checker.stagesOf(run);
   }
@@ -85,10 +90,19 @@ public final class CheckedClient {
   }
 
   public Pending<PutResult> put(Key key, byte[] value) {
-    Consumer<Answer> check = checker.put(key, value);
+    return put(key, "", value);
+  }
+
+  public Pending<PutResult> put(Key key, String type, byte[] value) {
+    Consumer<Answer> check = checker.put(key, type, value);
     CompletableFuture<PutResult> result =
-        client.put(key.run(), key.event(), key.subdetector(), value);
-    return follow("put " + key + " of " + value.length, result, PutResult::answer, 0).onEnd(check);
+        client.put(key.run(), key.event(), key.subdetector(), type, value);
+    return follow(
+            "put " + key + (type.isEmpty() ? "" : " as " + type) + " of " + value.length,
+            result,
+            PutResult::answer,
+            0)
+        .onEnd(check);
   }
 
   public Pending<List<Fragment>> get(Key key) {
@@ -169,10 +183,16 @@ public final class CheckedClient {
                       "the lease of %s began before it was asked for",
                       nameOf(claim));
                 }
-                if (options.runs().filter(runs -> !runs.includes(claim.run())).isPresent()) {
+                if (options
+                    .runs()
+                    .filter(
+                        runs ->
+                            !runs.includes(claim.run())
+                                || !(runs.types().isEmpty() || runs.types().contains(claim.type())))
+                    .isPresent()) {
                   throw new Violation(
                       Violation.Rule.ONE_FENCED_CLAIM,
-                      "%s is of another run than was asked for",
+                      "%s is of another run or type than was asked for",
                       nameOf(claim));
                 }
                 if (claim.grant().inline()) {

@@ -31,6 +31,7 @@ final class Operator {
   private final SeededRandom random;
   private final boolean absent;
   private final boolean usesStages;
+  private final boolean usesTypes;
   private final Set<Long> heldRuns = new HashSet<>();
   private final List<Run> opened = new ArrayList<>();
   private final List<Run> taking = new ArrayList<>();
@@ -40,7 +41,13 @@ final class Operator {
   private boolean stopped;
 
   /** An absent one opens a single run of large events, and leaves it alone. */
-  Operator(CheckedClient client, SeededRandom random, boolean absent, boolean usesStages) {
+  Operator(
+      CheckedClient client,
+      SeededRandom random,
+      boolean absent,
+      boolean usesStages,
+      boolean usesTypes) {
+    this.usesTypes = usesTypes;
     this.usesStages = usesStages;
     this.absent = absent;
     this.client = client;
@@ -213,7 +220,8 @@ final class Operator {
       return;
     }
     Run plain = absent ? Run.large(++runsMade, random) : Run.draw(++runsMade, random);
-    Run run = usesStages ? plain.inStages(random) : plain;
+    Run staged = usesStages ? plain.inStages(random) : plain;
+    Run run = usesTypes && random.chance(0.8) ? staged.withTypes(random) : staged;
     open(run, () -> taking.add(run));
   }
 

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 
@@ -26,6 +27,11 @@ public final class OrderedLoad {
   private final List<OrderedReadout> readouts = new ArrayList<>();
   private long end = Long.MAX_VALUE;
   private long settled;
+
+  /** For such runs, in which each readout then skips the events of the types that lack it. */
+  public static TriggerTypes drawTypes(SeededRandom random, int subdetectors) {
+    return Run.drawTypes(random, subdetectors);
+  }
 
   /** The runs take turns in the order. Each readout leaves {@code gapMs} between its puts. */
   public OrderedLoad(
@@ -102,8 +108,11 @@ public final class OrderedLoad {
           new ArrayList<>(held.stream().limit(repeatsOnlyLowest ? 1 : window).toList());
       for (; held.size() < window && next < end; next += turns) {
         Key key = new Key(runs.get((int) (next / stretch % runs.size())), next, subdetector);
-        held.add(key);
-        keys.add(key);
+        TriggerTypes types = client.typesOf(key.run());
+        if (types.admit(Run.typeOf(types, next), subdetector)) {
+          held.add(key);
+          keys.add(key);
+        }
       }
       if (!keys.isEmpty()) {
         vainRounds++;
@@ -119,8 +128,9 @@ public final class OrderedLoad {
       }
       Key key = keys.remove(0);
       int bytes = new SeededRandom(31 * key.event() + subdetector).between(0, largestBytes);
+      TriggerTypes types = client.typesOf(key.run());
       client
-          .put(key, new byte[bytes])
+          .put(key, types.nameOf(Run.typeOf(types, key.event())), new byte[bytes])
           .onEnd(
               answer -> {
                 if (answer == Answer.SAVED || answer == Answer.FINISHED) {

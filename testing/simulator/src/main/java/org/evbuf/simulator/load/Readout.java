@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 
@@ -15,6 +16,9 @@ final class Readout {
 
   /** Of the keys, whose versions differ in nothing that a row shows. */
   private static final double FORGED_SHARE = 0.1;
+
+  /** Of the puts in a run with types, which name any of them. */
+  private static final double MISTYPED_SHARE = 0.1;
 
   private static final long XXH3_SECRET = 0xb8fe6c3923a44bbeL;
 
@@ -70,7 +74,7 @@ final class Readout {
       byte[] value = valueOf(put);
       sentBytes += ROW_BYTES + value.length;
       client
-          .put(put.key, value)
+          .put(put.key, typeFor(put.key), value)
           .onEnd(
               answer -> {
                 sentBytes -= ROW_BYTES + value.length;
@@ -78,6 +82,13 @@ final class Readout {
                 send();
               });
     }
+  }
+
+  private String typeFor(Key key) {
+    TriggerTypes types = client.typesOf(key.run());
+    return types.exist() && random.chance(MISTYPED_SHARE)
+        ? random.pick(types.names())
+        : types.nameOf(Run.typeOf(types, key.event()));
   }
 
   private void onAnswer(Put put, Answer answer) {

@@ -1,7 +1,11 @@
 package org.evbuf.simulator.load;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.TriggerType;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.simulator.check.Decisions;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
@@ -9,6 +13,7 @@ import org.evbuf.simulator.world.SeededRandom;
 /** A run as the trigger sees it: which event numbers it uses, and how far it has got. */
 final class Run {
   static final String SECOND_STAGE = "second";
+  static final List<String> TYPES = List.of("physics", "calib", "rare");
 
   private static final int MOST_EVENTS = 1 << 16;
 
@@ -89,6 +94,30 @@ final class Run {
             .withClaimAfterMs(random.oneOf(0, 0, 100, 1_000))
             .withHold("", random.chance(0.3));
     return new Run(number, staged, largestFragmentBytes, firstEvent, stride);
+  }
+
+  /** The same run with one to three types, of any of its subdetectors. */
+  Run withTypes(SeededRandom random) {
+    RunSettings typed = settings.withTypes(drawTypes(random, settings.subdetectors()));
+    return new Run(number, typed, largestFragmentBytes, firstEvent, stride);
+  }
+
+  /** The first has every subdetector. */
+  static TriggerTypes drawTypes(SeededRandom random, int subdetectors) {
+    List<TriggerType> types = new ArrayList<>();
+    for (String name : TYPES.subList(0, random.oneOf(1, 2, 3, 3))) {
+      int all = (1 << subdetectors) - 1;
+      long bits = types.isEmpty() ? all : random.between(1, all);
+      types.add(TriggerType.of(name, BitSet.valueOf(new long[] {bits})));
+    }
+    return new TriggerTypes(types);
+  }
+
+  /** The type that the trigger gave the event. The first is the commonest. */
+  static int typeOf(TriggerTypes types, long event) {
+    return types.exist()
+        ? new SeededRandom(event).spread(1, types.all().size())
+        : TriggerTypes.UNTYPED;
   }
 
   /** Only then can its blocks be closed as it goes, since a close takes in all lower ones. */

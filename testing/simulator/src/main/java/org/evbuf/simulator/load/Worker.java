@@ -1,6 +1,7 @@
 package org.evbuf.simulator.load;
 
 import java.time.Duration;
+import java.util.List;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Outcome;
@@ -28,6 +29,7 @@ final class Worker {
   private boolean behaving;
   private boolean resting;
   private boolean steady;
+  private boolean choosesTypes;
 
   /** How many more claims it drops, each under a new identity. */
   private int brokenClaims;
@@ -48,6 +50,11 @@ final class Worker {
   void behave() {
     behaving = true;
     resting = false;
+  }
+
+  /** Until it behaves, it then asks for only some trigger types now and then. */
+  void chooseTypes() {
+    choosesTypes = true;
   }
 
   void rest(boolean resting) {
@@ -84,11 +91,15 @@ final class Worker {
                     Duration.ofMillis(random.chance(0.8) ? 0 : random.between(100, 2_000)))
                 .withWorker(broken ? random.between(4, 1_000_000) : random.between(0, 3));
     int run = random.between(1, 3);
+    ClaimOptions typed =
+        choosesTypes && !behaving && !steady && random.chance(0.3)
+            ? options.withTypes(List.of(random.pick(Run.TYPES), random.pick(Run.TYPES)))
+            : options;
     client
         .claim(
             !behaving && random.chance(0.15)
-                ? options.withRuns(run, run + random.between(0, 1))
-                : options)
+                ? typed.withRuns(run, run + random.between(0, 1))
+                : typed)
         .onValue(
             claims -> {
               if (behaving || !(broken || claims.stream().anyMatch(this::deadly))) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Timeline;
@@ -40,7 +41,9 @@ public final class Workload {
     meanGapMs = deadReadout ? 30 : random.spread(40, 300);
     lostShare = random.oneOf(0, 2, 2, 10, 60) / 100.0;
     boolean usesStages = random.chance(0.4);
-    operator = new Operator(newClient.apply(Role.OPERATOR), random, deadReadout, usesStages);
+    boolean usesTypes = random.chance(0.4);
+    operator =
+        new Operator(newClient.apply(Role.OPERATOR), random, deadReadout, usesStages, usesTypes);
     for (int i = 0; i < 2; i++) {
       readouts.add(new Readout(newClient.apply(Role.READOUT), random, windowBytes, this::onSaved));
       inspectors.add(new Inspector(newClient.apply(Role.WORKER), random));
@@ -49,6 +52,9 @@ public final class Workload {
     workers.add(new Worker(newClient.apply(Role.ARCHIVER), random, Queue.KEPT));
     if (usesStages) {
       workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.READY, Run.SECOND_STAGE));
+    }
+    if (usesTypes) {
+      workers.forEach(Worker::chooseTypes);
     }
     operator.start();
     Run halfBuilt = Run.halfBuilt(HALF_BUILT_RUN);
@@ -135,8 +141,12 @@ public final class Workload {
 
   private void trigger(Run run, int largestBytes) {
     long event = run.trigger();
+    TriggerTypes types = run.settings.types();
+    int type = Run.typeOf(types, event);
     for (int subdetector = 0; subdetector < run.settings.subdetectors(); subdetector++) {
-      if (!random.chance(lostShare) && !(deadReadout && subdetector == 0)) {
+      if (types.admit(type, subdetector)
+          && !random.chance(lostShare)
+          && !(deadReadout && subdetector == 0)) {
         readouts
             .get(subdetector % readouts.size())
             .put(new Key(run.number, event, subdetector), largestBytes, 0);
