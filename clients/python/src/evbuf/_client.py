@@ -267,15 +267,7 @@ class Client:
     ) -> list[Sample]:
         """Reads up to `count` of the newest complete events, without claiming them."""
         options = ("COUNT", index(count), "WITH", _selection(subdetectors), *_type_option(types))
-        return [
-            Sample(
-                int(each[b"event"]),
-                _mapping(each[b"fragments"]),
-                bool(each[b"truncated"]),
-                each.get(b"type", b"").decode(),
-            )
-            for each in map(_mapping, self._link.call("EV.SAMPLE", index(run), *options))
-        ]
+        return list(map(_sample, self._link.call("EV.SAMPLE", index(run), *options)))
 
     def read(self, claim: Claim, subdetectors: Iterable[int] | None = None) -> dict[int, bytes]:
         """Reads fragments that the claim didn't bring along."""
@@ -492,6 +484,15 @@ def _unclosed_writer(reply: Any) -> UnclosedWriter:
     fields = _mapping(reply)
     event = fields[b"after-event"]
     return UnclosedWriter(fields[b"name"].decode(), None if event is None else int(event))
+
+
+def _sample(reply: Any) -> Sample:
+    fields = _mapping(reply)
+    sample = Sample(
+        int(fields[b"event"]), _mapping(fields[b"fragments"]), bool(fields[b"truncated"])
+    )
+    sample.type = fields.get(b"type", b"").decode()
+    return sample
 
 
 def _held(reply: Any) -> list[HeldEvent]:

@@ -146,14 +146,18 @@ class Claim:
         return list(dict.fromkeys(self.stream.split(","))) if self.stream else []
 
 
-class Sample(NamedTuple):
-    """A complete event that was read without a claim."""
-
+class _SampleItems(NamedTuple):
     event: int
     fragments: dict[int, bytes]
     truncated: bool
     """Whether further fragments follow, which `Client.scan` can read."""
+
+
+class Sample(_SampleItems):
+    """A complete event that was read without a claim."""
+
     type: str = ""
+    """Its trigger type, in a run that has types. It is not among the tuple's items."""
 
 
 class BlockLedger(NamedTuple):
