@@ -13,6 +13,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,32 @@ class LiveStagesTest {
     Summary summary =
         await(firstStage, text -> text.contains("no worker claims stage hlt2 of run 7"));
     assertThat(summary.advice()).contains("Start a worker for stage hlt2 of run 7.");
+  }
+
+  @Test
+  void aTypeWithoutAWorkerIsNamedAndOnlyAReadoutThatMissesItsOwnTypeIsSilent() throws Exception {
+    client.admin().openRun(7, RunSettings.of(TriggerTypes.parse("physics=0", "calib=0-1"))).get();
+    try (EvbufClient pulser =
+        EvbufClient.connect(ClientOptions.of(cluster.addresses()).withName("pulser"))) {
+      for (; nextEvent < 10; nextEvent++) {
+        client.put(7, nextEvent, 0, "calib", new byte[1]).join();
+        pulser.put(7, nextEvent, 1, "calib", new byte[1]).join();
+      }
+      LongConsumer physics =
+          event -> {
+            client.put(7, event, 0, "physics", new byte[1]).join();
+            claim(ClaimOptions.of(Queue.READY).withTypes(List.of("physics")))
+                .forEach(claim -> claim.delete().join());
+          };
+      Summary summary =
+          await(physics, text -> text.contains("no worker claims type calib of run 7 (10 events"));
+      assertThat(summary.advice()).contains("Start a worker for type calib of run 7.");
+      assertThat(SummaryText.of(summary)).contains("calib, 0 filling, 10 ready", "2 ok");
+
+      await(
+          event -> client.put(7, event, 0, "calib", new byte[1]).join(),
+          text -> text.contains("readout pulser fell silent after event 9"));
+    }
   }
 
   @Test

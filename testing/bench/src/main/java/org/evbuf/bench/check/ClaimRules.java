@@ -94,7 +94,7 @@ final class ClaimRules {
       return;
     }
     Set<Integer> calledMissing = Arrays.stream(missing).boxed().collect(Collectors.toSet());
-    for (int subdetector = 0; subdetector < plan.subdetectors(); subdetector++) {
+    for (int subdetector : plan.types().subdetectorsOf(index)) {
       Answer put = run.answer(index, subdetector);
       if (calledMissing.contains(subdetector)) {
         if (!Rules.mayBeMissing(run.outcome(index, subdetector))) {

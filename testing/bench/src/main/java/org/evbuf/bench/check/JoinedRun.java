@@ -99,7 +99,7 @@ public final class JoinedRun {
 
   /** The answer to the fragment's first put, or null if it was never sent. */
   @Nullable Answer answer(int index, int subdetector) {
-    if (plan.missingSubdetector(index) == subdetector) {
+    if (!plan.isSent(index, subdetector)) {
       return null;
     }
     byte[] answers = unsaved.get(index);

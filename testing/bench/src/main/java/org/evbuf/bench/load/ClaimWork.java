@@ -113,7 +113,9 @@ final class ClaimWork {
             index,
             index,
             subdetector ->
-                selection.includes(subdetector) && Arrays.binarySearch(missing, subdetector) < 0);
+                selection.includes(subdetector)
+                    && log.plan().types().readsOut(index, subdetector)
+                    && Arrays.binarySearch(missing, subdetector) < 0);
     readCheck.add(fragments);
     if (!readCheck.clean()) {
       intact = false;

@@ -95,23 +95,30 @@ public final class Load implements AutoCloseable {
   private void addWorkers(List<Integer> numbers) {
     Workload workload = context.plan.workload();
     for (int number : numbers) {
-      addWorker(
-          clients.named("worker", number),
-          Queue.READY,
-          workload.workers().slots(),
-          workload.workers().startS());
+      List<String> types = workload.typeOfWorker(number).stream().toList();
+      double startS = types.isEmpty() ? workload.workers().startS() : 0;
+      workers.add(
+          new Worker(
+              context,
+              clients.named("worker", number),
+              Queue.READY,
+              workload.workers().slots(),
+              startS,
+              types,
+              isWarmUp));
     }
     for (int number : share.clientsOf(workload.archivers())) {
-      addWorker(clients.named("archiver", number), Queue.KEPT, ARCHIVER_SLOTS, 0);
+      addArchiver(clients.named("archiver", number), 0);
     }
     if (workload.archivers() == 0 && share.leads()) {
       // Kept events wait out the workload, but the drain must still find them intact.
-      addWorker(clients.named("archiver", 0), Queue.KEPT, ARCHIVER_SLOTS, workload.seconds());
+      addArchiver(clients.named("archiver", 0), workload.seconds());
     }
   }
 
-  private void addWorker(EvbufClient client, Queue queue, int slots, double startS) {
-    workers.add(new Worker(context, client, queue, slots, startS, isWarmUp));
+  private void addArchiver(EvbufClient client, double startS) {
+    workers.add(
+        new Worker(context, client, Queue.KEPT, ARCHIVER_SLOTS, startS, List.of(), isWarmUp));
   }
 
   /** Throws if one of the load's threads has failed. */

@@ -50,7 +50,7 @@ final class Readout {
   long sendDue(long nowUs) {
     while (nextDueUs <= nowUs) {
       int index = plan.indexAt(readout, ordinal++);
-      if (plan.missingSubdetector(index) != subdetector) {
+      if (plan.isSent(index, subdetector)) {
         put(index, context.closedLoop == null ? nextDueUs : context.nowUs());
       }
       lookAhead();
@@ -98,6 +98,7 @@ final class Readout {
         plan.run(),
         plan.trigger().number(index),
         subdetector,
+        plan.types().nameOf(index),
         value,
         result -> {
           long nowUs = context.nowUs();
@@ -150,6 +151,7 @@ final class Readout {
         plan.run(),
         plan.trigger().number(index),
         subdetector,
+        plan.types().nameOf(index),
         value,
         result -> {
           log.repeatAnswered(index, send, result.answer(), context.nowUs());

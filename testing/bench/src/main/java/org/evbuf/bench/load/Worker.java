@@ -1,6 +1,7 @@
 package org.evbuf.bench.load;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class Worker implements WorkerLoop.Listener {
       Queue queue,
       int slots,
       double startS,
+      List<String> types,
       LongPredicate isWarmUp) {
     startUs = Trigger.micros(startS);
     this.context = context;
@@ -51,6 +54,7 @@ final class Worker implements WorkerLoop.Listener {
     int firstRead = queue == Queue.KEPT ? 0 : workers.firstReadSubdetectors();
     options =
         WorkOptions.of(queue, slots)
+            .withTypes(types)
             .withLease(Duration.ofMillis(workers.leaseMs()))
             .withSelection(
                 firstRead == 0
@@ -84,6 +88,15 @@ final class Worker implements WorkerLoop.Listener {
       return CompletableFuture.completedFuture(dismiss(claim, log));
     }
     context.tally.add(Count.CLAIMS, 1);
+    List<String> asked = options.runs().map(Runs::types).orElse(List.of());
+    if (!claim.type().equals(log.plan().types().nameOf(index))
+        || !(asked.isEmpty() || asked.contains(claim.type()))) {
+      log.stray(
+          claim.event(),
+          "was claimed as of type '"
+              + claim.type()
+              + "', which it isn't or its worker didn't ask for");
+    }
     ClaimWork hold = new ClaimWork(context, this, log, index, claim, context.nowUs());
     holds.put(claim, hold);
     return hold.start();

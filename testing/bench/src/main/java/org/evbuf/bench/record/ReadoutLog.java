@@ -74,7 +74,10 @@ public final class ReadoutLog {
       return;
     }
     unsaved.computeIfAbsent(answer, unused -> new RoaringBitmap()).add(index);
-    if (answer == Answer.CONFLICT || answer == Answer.FINISHED || answer == Answer.TOO_LATE) {
+    if (answer == Answer.CONFLICT
+        || answer == Answer.WRONG_TYPE
+        || answer == Answer.FINISHED
+        || answer == Answer.TOO_LATE) {
       oddAnswers.add(new OddAnswer(index, Send.FIRST, answer, nowUs));
     }
   }

@@ -21,7 +21,7 @@ public record Saving(
       for (int index = 0; index < run.plan().events(); index++) {
         if (run.savedAsSent(index)) {
           events++;
-          inWhole += run.plan().subdetectors() - (run.savedWhole(index) ? 0 : 1);
+          inWhole += run.plan().types().fragmentsOf(index) - (run.savedWhole(index) ? 0 : 1);
         } else {
           stranded += run.savedFragments(index);
         }

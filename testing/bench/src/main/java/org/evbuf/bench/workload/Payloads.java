@@ -13,12 +13,14 @@ public final class Payloads {
 
   private final Workload.Size size;
   private final double[] meanBytes;
+  private final TypePlan types;
   private final LogNormal spread;
   private final KeyedRandom sizes;
   private final KeyedRandom giants;
   private final KeyedRandom contents;
 
-  Payloads(Workload.Size size, int subdetectors, KeyedRandom random) {
+  Payloads(Workload.Size size, int subdetectors, TypePlan types, KeyedRandom random) {
+    this.types = types;
     this.size = size;
     meanBytes = new double[subdetectors];
     double sum = 0;
@@ -39,9 +41,9 @@ public final class Payloads {
     return (long) index * Limits.MAX_SUBDETECTORS + subdetector;
   }
 
-  /** Giants aside. */
+  /** Over all events, giants aside. */
   public double meanBytes(int subdetector) {
-    return meanBytes[subdetector];
+    return meanBytes[subdetector] * types.meanSizeFactor(subdetector);
   }
 
   public boolean isGiant(int index, int subdetector) {
@@ -52,7 +54,10 @@ public final class Payloads {
     if (isGiant(index, subdetector)) {
       return size.giantBytes();
     }
-    double bytes = meanBytes[subdetector] * spread.factor(sizes.bits(key(index, subdetector)));
+    double bytes =
+        meanBytes[subdetector]
+            * types.sizeFactor(index)
+            * spread.factor(sizes.bits(key(index, subdetector)));
     return (int) Math.min(Limits.MAX_FRAGMENT_BYTES, Math.round(bytes));
   }
 

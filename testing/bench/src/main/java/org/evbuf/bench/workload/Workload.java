@@ -1,9 +1,12 @@
 package org.evbuf.bench.workload;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.Optional;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.TriggerType;
 import org.jspecify.annotations.Nullable;
 
 /** A workload file with its defaults filled in. testing/benchmark.md describes every field. */
@@ -73,7 +76,13 @@ public record Workload(
       long rangeWidth,
       Readouts readouts,
       Size size,
-      Flaws flaws) {
+      Flaws flaws,
+      List<Type> types) {
+    public Run {
+      // Older records lack them.
+      types = Objects.requireNonNullElse(types, List.of());
+    }
+
     Run with(long number, double rate) {
       return new Run(
           number,
@@ -87,7 +96,23 @@ public record Workload(
           rangeWidth,
           readouts,
           size,
-          flaws);
+          flaws,
+          types);
+    }
+  }
+
+  /**
+   * A trigger type.
+   *
+   * @param subdetectors as in {@code 0-3,7}
+   * @param weight its events' part of the run's, beside the other types' weights
+   * @param sizeFactor its fragments are so many times as large
+   * @param workers how many of the workload's take no other type, and start at once
+   */
+  public record Type(
+      String name, String subdetectors, double weight, double sizeFactor, int workers) {
+    TriggerType declared() {
+      return TriggerType.parse(name + "=" + subdetectors);
     }
   }
 
@@ -189,6 +214,15 @@ public record Workload(
     }
   }
 
+  /** The only type that this worker takes, if there is one. */
+  public Optional<String> typeOfWorker(int worker) {
+    return runs.stream()
+        .flatMap(run -> run.types.stream())
+        .flatMap(type -> Collections.nCopies(type.workers, type.name).stream())
+        .skip(worker)
+        .findFirst();
+  }
+
   public KeyedRandom random() {
     return new KeyedRandom(seed).fork("plan");
   }
@@ -284,7 +318,8 @@ public record Workload(
                 0,
                 like.flaws.retryFraction,
                 like.flaws.conflictFraction,
-                0));
+                0),
+            like.types);
     Workers prompt =
         new Workers(
             workers.count,

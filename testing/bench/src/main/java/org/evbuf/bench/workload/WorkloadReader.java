@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import org.evbuf.bench.workload.Workload.Fault;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.RunSettings;
 
 /** Reads a workload file, and refuses whatever it can't run exactly as written. */
 public final class WorkloadReader {
@@ -87,6 +88,11 @@ public final class WorkloadReader {
     }
     top.check(!runs.isEmpty() || !top.has("runs"), "runs", "must hold a run");
     Fields scanners = top.object("scanners");
+    Workload.Workers workers = workers(top.object("workers"));
+    if (runs.stream().flatMap(run -> run.types().stream()).mapToLong(Workload.Type::workers).sum()
+        >= workers.count()) {
+      throw new BenchException("workers.count must be more than the types' own workers");
+    }
     return new Workload(
         top.text("name", ""),
         top.whole("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
@@ -101,7 +107,7 @@ public final class WorkloadReader {
         List.copyOf(runs),
         top.integer("readout_memory_ms", 2000, 1, MAX_MS),
         top.flag("expect_refusals"),
-        workers(top.object("workers")),
+        workers,
         top.integer("archivers", 1, 0, MAX_CLIENTS),
         new Workload.Scanners(
             scanners.integer("count", 0, 0, MAX_CLIENTS),
@@ -116,6 +122,7 @@ public final class WorkloadReader {
     run.check(startS < stopS, "start_s", "must be before the run's stop");
     Fields numbering = run.object("numbering");
     Fields size = run.object("size");
+    Workload.Readouts readouts = readouts(run);
     Workload.Flaws flaws =
         new Workload.Flaws(
             run.fraction("missing_fraction", 0),
@@ -139,14 +146,36 @@ public final class WorkloadReader {
             numbering.unsigned("jump_by", 0, 0)),
         run.whole("event_spacing", 0, 0, Limits.MAX_EVENT_SPACING),
         run.whole("range_width", 0, 0, Limits.MAX_RANGE_WIDTH),
-        readouts(run),
+        readouts,
         new Workload.Size(
             size.number("mean", 2048, 0, Limits.MAX_FRAGMENT_BYTES),
             size.number("sigma", 0, 0, 10),
             size.number("zipf", 0, 0, 10),
             size.fraction("giant_fraction", 0),
             size.integer("giant_bytes", 0, 0, Limits.MAX_FRAGMENT_BYTES)),
-        flaws);
+        flaws,
+        types(run, readouts.subdetectors()));
+  }
+
+  private static List<Workload.Type> types(Fields run, int subdetectors) {
+
+    List<Workload.Type> types = new ArrayList<>();
+    for (Fields type : run.objects("types")) {
+      type.require("name");
+      types.add(
+          new Workload.Type(
+              type.text("name", "type" + types.size()),
+              type.text("subdetectors", "0-" + (subdetectors - 1)),
+              type.number("weight", 1, 1e-9, 1e9),
+              type.number("size_factor", 1, 0, 1e6),
+              type.integer("workers", 0, 0, MAX_CLIENTS)));
+    }
+    try {
+      var unused = RunSettings.of(subdetectors).withTypes(TypePlan.declared(types));
+    } catch (IllegalArgumentException wrong) {
+      throw new BenchException("a run's types are wrong: " + wrong.getMessage(), wrong);
+    }
+    return List.copyOf(types);
   }
 
   private static Workload.Burst burst(Fields burst) {

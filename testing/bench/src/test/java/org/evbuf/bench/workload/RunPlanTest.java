@@ -95,6 +95,23 @@ class RunPlanTest {
   }
 
   @Test
+  void eventsGetTheirTypesByWeightWithThoseSubdetectorsAndSizes() {
+    RunPlan plan =
+        plan(
+            "'missing_fraction': 0.5, 'types': [{'name': 'all', 'weight': 9}, {'name': 'big', 'subdetectors': '3-4', 'size_factor': 10}]");
+    int[] big =
+        IntStream.range(0, 10_000)
+            .filter(index -> plan.types().nameOf(index).equals("big"))
+            .toArray();
+
+    assertThat(big.length).isBetween(900, 1100);
+    assertThat(IntStream.of(big).map(plan::missingSubdetector)).containsOnly(-1, 3, 4);
+    assertThat(plan.isSent(big[0], 5)).isFalse();
+    assertThat(plan.payloads().length(big[0], 3)).isEqualTo(20_480);
+    assertThat(plan.payloads().meanBytes(3)).isCloseTo(1.9 * 2048, within(0.01));
+  }
+
+  @Test
   void flawsComeAsOftenAsAsked() {
     RunPlan plan =
         plan(

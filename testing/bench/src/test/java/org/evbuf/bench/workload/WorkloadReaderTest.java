@@ -70,6 +70,7 @@ class WorkloadReaderTest {
           """
       'runs': [{}], 'sead': 1                             | unknown field sead
       'runs': [{'size': {'means': 1}}]                    | unknown field runs[0].size.means
+      'runs': [{'types': [{'name': 'a', 'subdetectors': '40'}]}] | a run's types are wrong: a type has subdetector 40
       'run': [{}]                                         | unknown field run;
       'seed': 1                                           | runs is required
       'runs': []                                          | runs must hold a run
