@@ -310,12 +310,8 @@ public final class FakeCluster {
   }
 
   private Reply.Answers answerHeld(Request.HeldBatch batch) {
-    FragmentTable rows = batch.rows();
-    byte[] codes = new byte[rows.count()];
-    for (int row = 0; row < codes.length; row++) {
-      boolean stored = isStored(rows.event(row), rows.subdetector(row));
-      codes[row] = stored ? Reply.Answers.UNVERIFIED : Reply.Answers.AGAIN;
-    }
+    byte[] codes = new byte[batch.rows().count()];
+    Arrays.fill(codes, Reply.Answers.AGAIN);
     return new Reply.Answers(codes, 0, "");
   }
 

@@ -24,9 +24,9 @@ final class ArrivedPut {
   private static final int OVERHEAD_BYTES = 1024;
 
   private static final int LINGER_MS = 60;
+  private static final double REFUSE_AT = 0.9;
 
   final ClientSession session;
-  final Consumer<Reply> caller;
   final long arrivedMs;
 
   /** How long it was held up between the client and here, its socket included. */
@@ -41,6 +41,11 @@ final class ArrivedPut {
   final List<PutQueue.Bucket> buckets = new ArrayList<>(1);
 
   Request.Put request;
+  Consumer<Reply> caller;
+
+  /** For {@link PutRests a rest}: when a part was last stored, or the first was put off. */
+  long progressMs = Long.MAX_VALUE;
+
   long admittedMs;
 
   /** How long it waited here for a ruling. */
@@ -69,6 +74,11 @@ final class ArrivedPut {
   /** The part that has passed of the time from the caller's put to its deadline. */
   double timeSpent(long nowMs) {
     return (double) ageMs(nowMs) / timeoutMs();
+  }
+
+  /** Whether so much of its time is spent that only a refusal would beat the deadline. */
+  boolean isLate(long nowMs) {
+    return timeSpent(nowMs) > REFUSE_AT;
   }
 
   long timeoutMs() {

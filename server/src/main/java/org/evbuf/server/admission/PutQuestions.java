@@ -1,5 +1,6 @@
 package org.evbuf.server.admission;
 
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
@@ -7,16 +8,24 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Refusals;
 
 /** Answers for fragments whose values have stayed with their client. */
 final class PutQuestions {
   private final LabelledValues labelled;
   private final Stats stats;
+  private final Space space;
+  private final Shedder shedder;
 
-  PutQuestions(LabelledValues labelled, Stats stats) {
+  PutQuestions(LabelledValues labelled, Stats stats, Space space, Shedder shedder) {
+    this.space = space;
+    this.shedder = shedder;
     this.labelled = labelled;
     this.stats = stats;
   }
@@ -50,25 +59,66 @@ final class PutQuestions {
     PutReplies.sendUnstored(owner, codes, caller);
   }
 
-  void answerHeld(PutQueue queue, Request.HeldBatch batch, Consumer<Reply> caller) {
+  /**
+   * A fragment that would find no room is refused, just as if it had been sent.
+   *
+   * @param prompt whether the answer is worth a round of heartbeats
+   */
+  void answerHeld(PutQueue queue, Request.HeldBatch batch, boolean prompt, Consumer<Reply> caller) {
     OwnerState owner = queue.owner;
     FragmentTable rows = batch.rows();
     RowHolders.seek(owner, batch.run(), rows);
     RowHolders holders = RowHolders.of(owner, batch.run(), rows);
     byte[] codes = new byte[rows.count()];
+    BitSet toStore = new BitSet(codes.length);
     for (int row = 0; row < codes.length; row++) {
       if (!holders.isHere(row)) {
         codes[row] = holders.code(row);
       } else if (PutPlan.settledAnswer(owner.queries(), batch.run(), rows, row) != null) {
-        codes[row] = Reply.Answers.UNVERIFIED;
+        codes[row] = Reply.Answers.AGAIN;
       } else {
         codes[row] = ofUnsettled(queue, batch.run(), rows.event(row));
+        toStore.set(row, codes[row] == Reply.Answers.AGAIN);
       }
     }
-    Reply answers = new Reply.Answers(codes, owner.health().fillPermille(), "");
-    Objects.requireNonNull(owner.replica.leadership())
-        .confirmReadAtNextHeartbeat(
-            stillOwner -> caller.accept(stillOwner ? answers : Refusals.CHANGING_OWNER));
+    boolean full = refuseWithoutRoom(queue, batch, toStore, codes);
+    boolean refuses = false;
+    for (int row = 0; row < codes.length; row++) {
+      refuses |= codes[row] == Answer.FULL.code();
+      if ((codes[row] == Reply.Answers.AGAIN || codes[row] == Reply.Answers.UNRULED)
+          && shedder.leavesOut(batch.run(), rows.event(row))) {
+        codes[row] = Reply.Answers.LATER;
+      }
+    }
+    Reply answers = new Reply.Answers(codes, full ? 1000 : owner.health().fillPermille(), "");
+    Consumer<Boolean> answer =
+        stillOwner -> caller.accept(stillOwner ? answers : Refusals.CHANGING_OWNER);
+    Leadership<?> leadership = Objects.requireNonNull(owner.replica.leadership());
+    if (!refuses) {
+      caller.accept(answers);
+    } else if (prompt) {
+      leadership.confirmRead(answer);
+    } else {
+      leadership.confirmReadAtNextHeartbeat(answer);
+    }
+  }
+
+  private boolean refuseWithoutRoom(
+      PutQueue queue, Request.HeldBatch batch, BitSet toStore, byte[] codes) {
+    RunConfig config = queue.owner.queries().config(batch.run());
+    if (config == null || toStore.isEmpty()) {
+      return false;
+    }
+    PutRoom room = new PutRoom(queue, space, config, batch.rows(), toStore::get);
+    int[] refused = toStore.stream().filter(room::leavesOut).toArray();
+    for (int row : refused) {
+      CoverageMark.REFUSED_FULL.reached();
+      stats.refusedFragments++;
+      codes[row] = Answer.FULL.code();
+      room.onRefused(row);
+      shedder.onRefused(batch.run(), batch.rows(), row);
+    }
+    return refused.length > 0;
   }
 
   private byte ofUnsettled(PutQueue queue, long run, long event) {

@@ -1,6 +1,8 @@
 package org.evbuf.server.admission;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,24 +14,30 @@ final class RefusedEvents {
   /** A put's default deadline. A readout that lags by more may begin such an event after all. */
   static final int REMEMBERED_MS = 5_000;
 
-  private static final int MAX_BUCKETS = 8192;
+  static final int MAX_EVENTS = 1 << 16;
 
   // An event's state is one of these, or the subdetector that first found no room.
   private static final int NOT_REFUSED = -1;
   private static final int SHED = -2;
   private static final int SENT_AGAIN = -3;
 
-  private record Bucket(int[] states, long untilMs) {}
+  private record Refusal(int state, long untilMs) {}
 
   private final LongSupplier clockMs;
-  private final BucketMap<Bucket> buckets = new BucketMap<>();
+
+  /** By run and event, oldest first. */
+  private final Long2ObjectMap<Long2ObjectLinkedOpenHashMap<Refusal>> runs =
+      new Long2ObjectOpenHashMap<>(2);
+
+  private int events;
+  private long noRoomUntilMs = Long.MIN_VALUE;
 
   RefusedEvents(LongSupplier clockMs) {
     this.clockMs = clockMs;
   }
 
-  void shedBucketOf(long run, long event) {
-    remember(run, event, allIn(SHED));
+  void shed(long run, long event) {
+    remember(run, event, SHED);
   }
 
   boolean isShed(long run, long event) {
@@ -40,10 +48,8 @@ final class RefusedEvents {
   void onNoRoom(long run, long event, int subdetector) {
     int state = stateOf(run, event);
     if (state == NOT_REFUSED || state == subdetector) {
-      Bucket known = buckets.get(run, event);
-      int[] states = known == null ? allIn(NOT_REFUSED) : known.states;
-      states[BucketMap.offsetOf(event)] = state == subdetector ? SENT_AGAIN : subdetector;
-      remember(run, event, states);
+      remember(run, event, state == subdetector ? SENT_AGAIN : subdetector);
+      noRoomUntilMs = clockMs.getAsLong() + REMEMBERED_MS;
     }
   }
 
@@ -53,28 +59,34 @@ final class RefusedEvents {
     return state >= 0 && state != subdetector;
   }
 
+  /** Of events that were refused for room. */
   boolean isEmpty() {
-    return buckets.size() == 0;
+    return clockMs.getAsLong() >= noRoomUntilMs;
   }
 
   void tick() {
-    buckets.removeOldestWhile(bucket -> bucket.untilMs <= clockMs.getAsLong());
+    long nowMs = clockMs.getAsLong();
+    for (Long2ObjectLinkedOpenHashMap<Refusal> refusals : runs.values()) {
+      while (!refusals.isEmpty() && refusals.get(refusals.firstLongKey()).untilMs <= nowMs) {
+        refusals.removeFirst();
+        events--;
+      }
+    }
+    runs.values().removeIf(Long2ObjectMap::isEmpty);
   }
 
   private int stateOf(long run, long event) {
-    Bucket bucket = buckets.get(run, event);
-    return bucket == null ? NOT_REFUSED : bucket.states[BucketMap.offsetOf(event)];
+    Long2ObjectMap<Refusal> refusals = events == 0 ? null : runs.get(run);
+    Refusal refusal = refusals == null ? null : refusals.get(event);
+    return refusal == null ? NOT_REFUSED : refusal.state;
   }
 
-  private void remember(long run, long event, int[] states) {
-    if (buckets.size() < MAX_BUCKETS) {
-      buckets.put(run, event, new Bucket(states, clockMs.getAsLong() + REMEMBERED_MS));
+  private void remember(long run, long event, int state) {
+    if (events < MAX_EVENTS || stateOf(run, event) != NOT_REFUSED) {
+      Refusal former =
+          runs.computeIfAbsent(run, first -> new Long2ObjectLinkedOpenHashMap<>())
+              .putAndMoveToLast(event, new Refusal(state, clockMs.getAsLong() + REMEMBERED_MS));
+      events += former == null ? 1 : 0;
     }
-  }
-
-  private static int[] allIn(int state) {
-    int[] states = new int[BucketMap.EVENTS];
-    Arrays.fill(states, state);
-    return states;
   }
 }

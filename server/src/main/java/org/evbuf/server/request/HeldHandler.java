@@ -12,44 +12,53 @@ import org.evbuf.server.admission.Admission;
 import org.evbuf.server.session.ClientSession;
 
 /**
- * Answers a client's list of the batches that it holds. A node that gets such lists is short of
- * time, and a packet costs it as much as a small put. So the reply travels with the link's next
- * one.
+ * Answers a client's list of the batches that it holds. To a node that is short of time, a packet
+ * costs as much as a small put, so its reply travels with the link's next one.
  */
 final class HeldHandler {
   /** A reply waits no longer for that, nor for a group that has just become stuck. */
   private static final int MAX_WAIT_MS = 300;
 
+  /** For a group that this node does not serve. The batch itself then gets the reason. */
   private static final Reply.Answers NO_ANSWER = new Reply.Answers(new byte[0], 0, "");
 
   /** One reply, gathered from the batches' groups. */
-  private static final class Gathered {
+  private final class Gathered {
     final ClientSession session;
     final Consumer<Reply> caller;
     final Reply.Answers[] answers;
+    final Request.Held held;
     final long dueMs;
     int awaited;
     boolean sent;
 
-    Gathered(ClientSession session, Consumer<Reply> caller, int batches, long dueMs) {
+    Gathered(ClientSession session, Consumer<Reply> caller, Request.Held held, long dueMs) {
       this.session = session;
       this.caller = caller;
       this.dueMs = dueMs;
-      answers = new Reply.Answers[batches];
-      Arrays.fill(answers, NO_ANSWER);
-      awaited = batches;
+      answers = new Reply.Answers[held.batches().size()];
+      this.held = held;
+      awaited = answers.length;
     }
 
     void onReply(int batch, Reply reply) {
       answers[batch] = reply instanceof Reply.Answers given ? given : NO_ANSWER;
-      if (--awaited == 0) {
+      if (--awaited == 0 && admission.isOverloaded()) {
         session.runWithNextReply(this::send);
+      } else if (awaited == 0) {
+        send();
       }
     }
 
     void send() {
       if (!sent) {
         sent = true;
+        Arrays.setAll(
+            answers,
+            batch ->
+                answers[batch] != null
+                    ? answers[batch]
+                    : admission.answerWithoutRefusals(held.batches().get(batch)));
         caller.accept(new Reply.Shed(Arrays.asList(answers)));
       }
     }
@@ -71,8 +80,7 @@ final class HeldHandler {
       BiConsumer<Request.HeldBatch, Consumer<Reply>> toOwner,
       Consumer<Reply> caller) {
     admission.shedAmong(session, held);
-    Gathered gathered =
-        new Gathered(session, caller, held.batches().size(), clockMs.getAsLong() + MAX_WAIT_MS);
+    Gathered gathered = new Gathered(session, caller, held, clockMs.getAsLong() + MAX_WAIT_MS);
     unsent.add(gathered);
     for (int index = 0; index < held.batches().size(); index++) {
       int batch = index;

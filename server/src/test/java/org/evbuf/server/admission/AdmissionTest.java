@@ -10,12 +10,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Link;
@@ -24,17 +25,18 @@ import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts that come faster than the disk takes them. */
 class AdmissionTest {
   private static final int LENGTH = 1 << 19;
 
-  /** More than the node saves within any deadline. */
-  private static final long HOPELESS_BYTES = 1L << 36;
-
   private static final byte SAVED = Answer.SAVED.code();
   private static final byte FULL = Answer.FULL.code();
+  private static final byte TAKEN = Reply.Answers.AGAIN;
+  private static final byte LATER = Reply.Answers.LATER;
 
   private LoneNode node =
       LoneNode.formed((1 << 20) + (64 << 10), RunSettings.of(1).withRangeWidth(1 << 20));
@@ -67,18 +69,23 @@ class AdmissionTest {
     return ((Reply.Answers) node.call(request)).codes();
   }
 
-  /** The codes for events that a readout holds behind so many bytes. */
-  private byte[] held(long event, int events, long aheadBytes) {
-    Request.Put put = node.put(event, events, 1);
-    Request.HeldBatch batch =
-        new Request.HeldBatch(
-            put.group(),
-            put.run(),
-            put.fragments().table(),
-            new Request.Age(1000, 4000),
-            put.senders());
-    Reply reply = node.call(new Request.Held(List.of(batch), aheadBytes, aheadBytes, 0));
+  /** The codes for fragments of these events, which have waited so long in their readout. */
+  private byte[] heldOf(long run, int subdetector, int waitedMs, long... events) {
+    byte[] table = new byte[events.length * FragmentTable.ROW_BYTES];
+    for (int row = 0; row < events.length; row++) {
+      FragmentTable.setRow(table, row, events[row], subdetector, Limits.MAX_FRAGMENT_BYTES, 0);
+    }
+    Request.Age age = new Request.Age(waitedMs, 5000 - waitedMs);
+    RunRecord record = node.map().run(run).orElseThrow();
+    int group = node.map().groupListOf(record)[node.map().placementOf(record).slotOf(events[0])];
+    Request.HeldBatch batch = new Request.HeldBatch(group, run, table, age, List.of());
+    Reply reply = node.call(new Request.Held(List.of(batch), 0, 0, 0));
     return ((Reply.Shed) reply).batches().get(0).codes();
+  }
+
+  /** Each event is more than the node saves within a deadline. */
+  private byte[] held(int subdetector, int waitedMs, long... events) {
+    return heldOf(1, subdetector, waitedMs, events);
   }
 
   /** All puts have waited 2.9 s of their 5. */
@@ -184,56 +191,55 @@ class AdmissionTest {
     node.call(node.put(1, 1, 1));
     overload(1500);
     saturate();
-    assertThat(held(0, 2, HOPELESS_BYTES)).containsExactly(FULL, Reply.Answers.UNVERIFIED);
-    assertThat(held(0, 1, 0)).as("another readout").containsExactly(FULL);
+    assertThat(held(1, 2000, 0, 1)).as("the second has begun").containsExactly(FULL, TAKEN);
+    assertThat(held(0, 0, 0)).as("another readout").containsExactly(FULL);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(FULL);
-    assertThat(codes(node.put(64, 1, 1))).as("the next range").containsExactly(SAVED);
-
-    Request.Put first = node.put(1, 1, 1);
-    byte[] second = first.fragments().table().clone();
-    second[9] = 1;
-    assertThat(
-            codes(
-                new Request.Put(
-                    first.group(), first.run(), new Fragments(second, first.fragments().values()))))
-        .as("the rest of a begun event")
-        .containsExactly(SAVED);
 
     pass(5100);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(SAVED);
   }
 
-  @Test
-  void aBusyNodeTellsAReadoutThatIsAheadToWaitForTheOthers() {
-    assertThat(((Reply.Answers) node.call(node.put(0, 1, 1))).horizonMs()).isZero();
-    overload(1500);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 400, 7_919})
+  void allReadoutsHearTheSameOfEachEventHoweverFarApart(long step) {
+    node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
     saturate();
-    assertThat(((Reply.Answers) node.call(node.put(1, 1, 1))).horizonMs()).isBetween(2000, 2900);
+
+    assertThat(held(0, 0, step, 2 * step, 3 * step)).containsExactly(TAKEN, LATER, LATER);
+    assertThat(held(1, 0, 3 * step, 2 * step, step)).containsExactly(LATER, LATER, TAKEN);
+  }
+
+  @Test
+  void whatADeadReadoutOwesHoldsNothingBackForLong() {
+    saturate();
+    assertThat(held(0, 0, 0, 1, 2, 3, 4, 5)).startsWith(TAKEN).endsWith(LATER);
+    pass(3100);
+    assertThat(held(0, 3100, 5)).containsExactly(TAKEN);
   }
 
   @Test
   void aBusyNodeShedsNothingThatItWillSaveInTime() {
     overload(1500);
     saturate();
-    assertThat(held(0, 1, 1)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 1000, 0, 1)).containsExactly(TAKEN, LATER);
   }
 
   @Test
   void norDoesOneThatWaitsForItsReadouts() {
     overload(1500);
-    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 2000, 0, 1)).containsOnly(TAKEN);
   }
 
   @Test
   void nothingIsShedBeforeTheTriggerCouldHaveObeyedTheBusySignal() {
     saturate();
-    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 2000, 0, 1, 2, 3, 4, 5)).startsWith(TAKEN).endsWith(LATER);
   }
 
   @Test
   void aShortRushOfLatePutsShedsNothing() {
     overload(500);
-    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 2000, 0, 1)).containsOnly(TAKEN);
   }
 
   @Test
@@ -243,18 +249,19 @@ class AdmissionTest {
           .containsExactly(SAVED);
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
-    assertThat(held(0, 1, HOPELESS_BYTES)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 2000, 0, 1)).containsOnly(TAKEN);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/bulk-backlog-sheds-a-light-run.md",
-      withExceptions = AssertionError.class)
-  void aFewBytesAreNotShedForAnotherClientsBacklog() {
+  void aFewBytesAreNotShedForAnotherRunsBacklog() {
+    long light = 2;
+    node.call(new Request.OpenRun(light, RunSettings.of(1)));
     overload(1500);
     saturate();
-    node.ask(node.connect(), new Request.Held(List.of(), 0, HOPELESS_BYTES, 0));
-    assertThat(held(0, 1, 1)).containsExactly(Reply.Answers.AGAIN);
+    assertThat(held(0, 1000, 0, 1)).containsExactly(TAKEN, LATER);
+    assertThat(held(0, 2000, 1)).containsExactly(FULL);
+
+    assertThat(heldOf(light, 0, 1000, 0)).containsExactly(TAKEN);
   }
 
   @Test

@@ -8,8 +8,6 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A put that a full buffer has no room for, while its group changes hands. */
 class FullBufferFailoverScenarioTest {
@@ -36,9 +34,6 @@ class FullBufferFailoverScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/starved-full-buffer-answers-unknown.md",
-      withExceptions = AssertionFailedError.class)
   void aPutThatMeetsAFailoverIsRefused() {
     SimNode owner = scenario.ownerOf(event);
     owner.host().program().pause();

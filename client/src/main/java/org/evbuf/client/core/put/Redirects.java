@@ -69,12 +69,7 @@ final class Redirects {
       }
     }
     return new Reply.Answers(
-        sifted,
-        answers.fillPermille(),
-        answers.message(),
-        answers.creditBytes(),
-        answers.horizonMs(),
-        answers.stages());
+        sifted, answers.fillPermille(), answers.message(), answers.creditBytes(), answers.stages());
   }
 
   /** If so, its group's lack of room says nothing: the other may have saved it. */

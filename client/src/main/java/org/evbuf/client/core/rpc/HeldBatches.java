@@ -4,18 +4,22 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.MalformedException;
 
 /**
- * Tells one node of all the batches that wait for its credit, once they have waited long, and hears
- * which of them it sheds. So what it can't save in time is never sent.
+ * Names the batches that wait for one node, and hears which of their fragments it takes, puts off
+ * or refuses. While the node is short of time or room, no batch goes before that. So what it can't
+ * save is never sent.
  */
 public final class HeldBatches {
   /** A waiting batch, and what is to hear the node's codes for it. */
-  public record Keys(Request.HeldBatch request, Consumer<Reply.Answers> onAnswers) {}
+  public record Keys(
+      RetryingCall batch, Request.HeldBatch request, Consumer<Reply.Answers> onAnswers) {}
 
   /** Of a put's time. The busy signal rises then, and most of the time is still left. */
   private static final double TOLD_AT = 0.2;
@@ -26,41 +30,53 @@ public final class HeldBatches {
   private final ClientContext context;
   private final NodeConnection connection;
   private long toldMs = Long.MIN_VALUE / 2;
-
-  /** The node has answered for the batches up to this deadline. */
-  private long clearedUntilMs = Long.MIN_VALUE;
+  private long fullMs = Long.MIN_VALUE / 2;
+  private long shedMs = Long.MIN_VALUE / 2;
+  private boolean telling;
 
   HeldBatches(ClientContext context, NodeConnection connection) {
     this.context = context;
     this.connection = connection;
   }
 
-  /** The age of the oldest batch at a telling, and the least time between two. */
-  private long gapMs() {
-    return (long) Math.min(TOLD_AT * context.timeoutMs(), LATEST_MS);
+  void onReply(Reply reply) {
+    if (reply instanceof Reply.Answers answers && answers.fillPermille() >= 1000) {
+      fullMs = context.nowMs();
+    }
+  }
+
+  boolean isFull() {
+    return context.nowMs() - fullMs < Limits.CREDIT_LASTS_MS;
+  }
+
+  /** Whether the node has lately refused a held fragment for want of time. */
+  boolean anyShed() {
+    return context.nowMs() - shedMs < Limits.CREDIT_LASTS_MS;
   }
 
   /**
-   * The latest deadline of a batch to tell of. Younger ones wait, or the readout that is furthest
-   * ahead would decide their fate.
+   * A node that is short of time gets few lists, and best in a put's packet. One that only lacks
+   * room gets them at once.
    */
-  long oldUntilMs() {
-    return context.deadlineMs() - gapMs() / 2;
+  boolean isDue(RetryingCall oldest, boolean shortOfTime, boolean sharesPacket) {
+    if (telling || !connection.mayTry()) {
+      return false;
+    } else if (!shortOfTime && isFull()) {
+      return true;
+    }
+    double gapMs = Math.min(TOLD_AT * context.timeoutMs(), LATEST_MS);
+    long sinceMs = shortOfTime ? toldMs : Math.max(toldMs, oldest.deadlineMs - context.timeoutMs());
+    // Every readout must hear of an event well within the work that the node takes at once.
+    double gaps = (shortOfTime ? 0.25 : 1) + (sharesPacket ? 0 : 0.25);
+    return context.nowMs() - sinceMs >= gaps * gapMs && connection.usable();
   }
 
-  /** A telling that can share a put's packet is due sooner. */
-  boolean isDue(RetryingCall oldest, boolean sharesPacket) {
-    long sinceMs = Math.max(toldMs, oldest.deadlineMs - context.timeoutMs());
-    return context.nowMs() - sinceMs >= (sharesPacket ? 1 : 1.5) * gapMs() && connection.usable();
-  }
-
-  boolean isCleared(RetryingCall batch) {
-    return batch.deadlineMs <= clearedUntilMs;
-  }
-
-  void tell(List<Keys> batches, long sentBytes, Runnable onCleared) {
+  void tell(List<Keys> batches, long sentBytes, Runnable onNamed) {
     toldMs = context.nowMs();
-    batches.sort(Comparator.comparingInt(batch -> batch.request.age().leftMs()));
+    if (batches.isEmpty()) {
+      return;
+    }
+    batches.sort(Comparator.comparingLong(keys -> keys.batch.deadlineMs));
     List<Keys> told = new ArrayList<>();
     int rows = 0;
     for (Keys batch : batches) {
@@ -70,31 +86,39 @@ public final class HeldBatches {
       }
     }
     List<Request.HeldBatch> requests = told.stream().map(Keys::request).toList();
-    long untilMs = oldUntilMs();
+    telling = true;
     connection.send(
         new Request.Held(
             requests, sentBytes, connection.queuedPutBytes, toldMs - context.newestBatchMs),
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {
+            telling = false;
+            told.forEach(keys -> keys.batch.named = true);
             if (reply instanceof Reply.Shed shed) {
               pass(shed.batches(), told);
             }
-            clearedUntilMs = Math.max(clearedUntilMs, untilMs);
-            onCleared.run();
+            onNamed.run();
           }
 
           @Override
-          public void onLost(Link.Ending ending, String reason) {}
+          public void onLost(Link.Ending ending, String reason) {
+            telling = false;
+            fullMs = Long.MIN_VALUE / 2;
+          }
         });
   }
 
-  private static void pass(List<Reply.Answers> answers, List<Keys> told) {
+  private void pass(List<Reply.Answers> answers, List<Keys> told) {
     if (answers.size() != told.size()) {
       throw new MalformedException(answers.size() + " answers for " + told.size() + " batches");
     }
     for (int batch = 0; batch < answers.size(); batch++) {
       if (answers.get(batch).codes().length > 0) {
+        onReply(answers.get(batch));
+        for (byte code : answers.get(batch).codes()) {
+          shedMs = code == Answer.FULL.code() && !isFull() ? context.nowMs() : shedMs;
+        }
         told.get(batch).onAnswers.accept(answers.get(batch));
       }
     }

@@ -21,6 +21,9 @@ public abstract class RetryingCall {
   /** It may move only while no sender has the call. */
   public long deadlineMs;
 
+  /** Whether its node has answered a list of {@link HeldBatches} that had it. */
+  public boolean named;
+
   private final boolean changesState;
   private boolean inDoubt;
   private boolean begun;

@@ -3,6 +3,7 @@ package org.evbuf.client.core.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.client.core.FakeCluster.RUN;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -41,16 +42,49 @@ class PutCreditTest extends PutFixture {
   }
 
   @Test
-  void aBatchWaitsUntilItIsAsOldAsTheNodesHorizon() {
-    Reply.Answers saved = new Reply.Answers(new byte[] {Answer.SAVED.code()}, 0, "");
-    scriptPuts(saved.withCredit(1 << 20, 800), saved);
+  void ofOneBatchTheEventsThatTheNodeHasTakenGoAndTheOthersWait() {
     loop.await(put());
-    CompletableFuture<PutResult> ahead = client.put(RUN, event + 1, 0, new byte[1]);
-    loop.pass(700);
-    assertThat(owner.received(Request.Put.class)).hasSize(1);
+    owner.script = request -> request instanceof Request.Held held ? takingOnlyOne(held) : null;
+    owner.announce(new Reply.Holds(List.of(), true));
+    loop.pass(20);
+    CompletableFuture<PutResult> waiting = client.put(RUN, event + 2, 0, new byte[1]);
+    CompletableFuture<PutResult> taken = client.put(RUN, event + 1, 0, new byte[1]);
 
-    loop.pass(300);
-    assertThat(ahead).isCompletedWithValueMatching(PutResult::saved);
+    assertThat(loop.await(taken)).matches(PutResult::saved);
+    loop.pass(2_000);
+    assertThat(waiting).isNotDone();
+    owner.script = request -> null;
+    assertThat(loop.await(waiting)).matches(PutResult::saved);
+    assertThat(owner.received(Request.Put.class))
+        .extracting(PutCreditTest::fragments)
+        .containsExactly(1, 1, 1);
+  }
+
+  private Reply takingOnlyOne(Request.Held held) {
+    List<Reply.Answers> answers = new ArrayList<>();
+    for (Request.HeldBatch batch : held.batches()) {
+      byte[] codes = new byte[batch.rows().count()];
+      for (int row = 0; row < codes.length; row++) {
+        codes[row] =
+            batch.rows().event(row) == event + 1 ? Reply.Answers.AGAIN : Reply.Answers.LATER;
+      }
+      answers.add(new Reply.Answers(codes, 0, ""));
+    }
+    return new Reply.Shed(answers);
+  }
+
+  @Test
+  void aNodeThatHasSaidThatItIsFullIsAskedAtOnceAndGetsNoPayload() {
+    Reply.Answers full = new Reply.Answers(new byte[] {Answer.FULL.code()}, 1000, "");
+    owner.script =
+        request -> request instanceof Request.Held ? new Reply.Shed(List.of(full)) : full;
+
+    for (int i = 0; i < 50; i++) {
+      CompletableFuture<PutResult> result = put();
+      loop.pass(100);
+      assertThat(result).isCompletedWithValueMatching(each -> each.answer() == Answer.FULL);
+    }
+    assertThat(owner.received(Request.Put.class)).hasSize(1);
   }
 
   @Test
@@ -93,7 +127,7 @@ class PutCreditTest extends PutFixture {
     assertThat(loop.await(putLarge(event))).matches(PutResult::overloaded);
     assertThat(owner.received(Request.AskCredit.class)).hasSize(1);
     assertThat(owner.received(Request.Put.class)).isEmpty();
-    assertThat(owner.received(Request.Compare.class)).as("beside the list of held ones").isEmpty();
+    assertThat(owner.received(Request.Held.class)).as("lists that name it").hasSize(1);
   }
 
   @Test
