@@ -120,6 +120,13 @@ final class Outbox {
     if (bytes < LARGE_PART_BYTES) {
       Splicer.COPYING.splice(out, part);
       return;
+    } else if (!part.isReadOnly()
+        && bytes <= GATHER_BYTES
+        && out.writerIndex() < LARGE_PART_BYTES) {
+      // It must be copied anyway. Among its fields it takes one buffer, and no further TLS records.
+      out.capacity(Math.max(out.capacity(), bytes + 2 * LARGE_PART_BYTES));
+      Splicer.COPYING.splice(out, part);
+      return;
     }
     ByteBuf own =
         part.isReadOnly()

@@ -1,5 +1,6 @@
 package org.evbuf.server.node;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads Linux's accounts of the processors that the calling thread may use. See proc(5). */
-final class KernelProcessors implements Processors {
+final class KernelProcessors implements Processors, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(KernelProcessors.class);
 
   /** USER_HZ is 100 on every architecture that Java runs on. */
@@ -25,6 +26,9 @@ final class KernelProcessors implements Processors {
 
   private final Path root;
   private final LongSupplier clockMs;
+  private final ProcFile ofProcess;
+  private final ProcFile ofLoop;
+  private final ProcFile ofCores;
   private BitSet allowed = new BitSet();
   private CpuQuota quota = CpuQuota.NONE;
   private long limitsDueMs = Long.MIN_VALUE;
@@ -38,6 +42,9 @@ final class KernelProcessors implements Processors {
   KernelProcessors(Path root, LongSupplier clockMs) {
     this.root = root;
     this.clockMs = clockMs;
+    ofProcess = new ProcFile(root.resolve("proc/self/stat"));
+    ofLoop = new ProcFile(root.resolve("proc/thread-self/schedstat"));
+    ofCores = new ProcFile(root.resolve("proc/stat"));
   }
 
   @Override
@@ -56,10 +63,10 @@ final class KernelProcessors implements Processors {
   private Times readTimes() throws IOException {
     long nowMs = clockMs.getAsLong();
     boolean sameLimits = nowMs < limitsDueMs || !rereadLimits(nowMs);
-    String process = Files.readString(root.resolve("proc/self/stat"));
+    String process = ofProcess.read();
     String[] fields = process.substring(process.lastIndexOf(')') + 2).split(" ", 14);
     long processUs = US_PER_JIFFY * (Long.parseLong(fields[11]) + Long.parseLong(fields[12]));
-    String[] loopNs = Files.readString(root.resolve("proc/thread-self/schedstat")).split(" ", 3);
+    String[] loopNs = ofLoop.read().split(" ", 3);
     Cores now = readCores();
     long quotaUsedUs = quota.usedUs().orElse(processUs);
     if (sameLimits) {
@@ -106,7 +113,7 @@ final class KernelProcessors implements Processors {
   private Cores readCores() throws IOException {
     // user, nice, system, idle, iowait, irq, softirq, steal
     long[] us = new long[8];
-    for (String line : Files.readAllLines(root.resolve("proc/stat"))) {
+    for (String line : ofCores.read().split("\n", -1)) {
       int nameEnd = line.indexOf(' ');
       if (line.startsWith("cpu")
           && nameEnd > 3
@@ -116,5 +123,12 @@ final class KernelProcessors implements Processors {
       }
     }
     return new Cores(us[3] + us[4], us[0] + us[1] + us[2] + us[5] + us[6], us[7]);
+  }
+
+  @Override
+  public void close() throws IOException {
+    ofProcess.close();
+    ofLoop.close();
+    ofCores.close();
   }
 }

@@ -74,6 +74,7 @@ public final class Node implements AutoCloseable {
   private final IoThreads ioThreads;
   private final FileDisk disk;
   private final LongSupplier clockMs = steadyClock();
+  private final KernelProcessors processors = new KernelProcessors(Path.of("/"), clockMs);
   private final AtomicBoolean stopping = new AtomicBoolean();
   private final CountDownLatch stopDue = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -167,7 +168,7 @@ public final class Node implements AutoCloseable {
                   StoreSizes.of(disk).withRing(SHARE.ringBytes(disk.sizeBytes())),
                   ByteLimits.DEFAULT,
                   warming,
-                  new KernelProcessors(Path.of("/"), clockMs),
+                  processors,
                   dumped,
                   options.nextOnServer(),
                   bootClock(options.advertise()));
@@ -367,7 +368,8 @@ public final class Node implements AutoCloseable {
   }
 
   private void keep() {
-    try (disk) {
+    try (disk;
+        processors) {
       while (!stopDue.await(1, TimeUnit.SECONDS)) {
         for (EventExecutor each : loops) {
           if (each.isShuttingDown()) {

@@ -97,14 +97,16 @@ final class Attendance {
 
   Optional<RollCall> due() {
     checkedIndex = log.lastIndex();
+    if (allAreKnownPresent()) {
+      return Optional.empty();
+    }
     List<Long> present = new ArrayList<>();
     List<Long> absent = new ArrayList<>();
     for (long node : others()) {
       Progress follower = followers.get(node);
       if (follower == null) {
         absent.add(node);
-      } else if (!follower.live() || log.lastIndex() - follower.agreedAt > trailEntries / 2) {
-        // The trail must still reach back to its last word.
+      } else if (isAway(follower)) {
         follower.agreed = false;
         absent.add(node);
       } else if (follower.agreed) {
@@ -116,6 +118,21 @@ final class Attendance {
     return present.isEmpty() && absent.isEmpty()
         ? Optional.empty()
         : Optional.of(call(present, absent));
+  }
+
+  /** The usual case, which each group meets at every tick. */
+  private boolean allAreKnownPresent() {
+    for (Progress follower : followers.all) {
+      if (isAway(follower) || !log.history().says(follower.node, true)) {
+        return false;
+      }
+    }
+    return pending().isEmpty() && !owesLeaver();
+  }
+
+  /** The trail must still reach back to its last word. */
+  private boolean isAway(Progress follower) {
+    return !follower.live() || log.lastIndex() - follower.agreedAt > trailEntries / 2;
   }
 
   /** The other members, and the former ones that still count as present. */

@@ -3,6 +3,7 @@ package org.evbuf.client.core.rpc;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for silence and passed deadlines. One slow timer for all requests costs far fewer wake-ups
@@ -40,6 +41,8 @@ public final class DeadlineTimer {
   private long sweptMs = CoalescingTimer.NEVER;
 
   private long pausedMs;
+  private @Nullable Task beingSwept;
+  private boolean addedAgain;
 
   DeadlineTimer(Loop loop) {
     this.loop = loop;
@@ -47,7 +50,9 @@ public final class DeadlineTimer {
   }
 
   public void add(Task task) {
-    if (tasks.add(task)) {
+    if (task.equals(beingSwept)) {
+      addedAgain = true;
+    } else if (tasks.add(task)) {
       long nowMs = loop.nowMs();
       sweptMs = Math.min(sweptMs, nowMs);
       timer.fireBy(nowMs + PERIOD_MS);
@@ -79,14 +84,23 @@ public final class DeadlineTimer {
     }
     pausedMs += sweptMs < nowMs - MAX_GAP_MS ? nowMs - MAX_GAP_MS - sweptMs : 0;
     sweptMs = nowMs;
-    List<Task> due = List.copyOf(tasks);
-    tasks.clear();
-    restUntilMs = nowMs + Math.min(MAX_REST_MS, due.size() / TASKS_PER_MS);
-    for (Task task : due) {
-      if (task.sweep(nowMs)) {
-        add(task);
+    restUntilMs = nowMs + Math.min(MAX_REST_MS, tasks.size() / TASKS_PER_MS);
+    try {
+      // Most stay for many sweeps, so only those that end are taken out.
+      for (Task task : tasks.toArray(new Task[0])) {
+        beingSwept = task;
+        addedAgain = false;
+        if (!task.sweep(nowMs) && !addedAgain) {
+          tasks.remove(task);
+        }
+      }
+    } finally {
+      beingSwept = null;
+      if (tasks.isEmpty()) {
+        sweptMs = CoalescingTimer.NEVER;
+      } else {
+        timer.fireBy(nowMs + PERIOD_MS);
       }
     }
-    sweptMs = tasks.isEmpty() ? CoalescingTimer.NEVER : sweptMs;
   }
 }
