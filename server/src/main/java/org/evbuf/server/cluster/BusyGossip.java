@@ -253,7 +253,7 @@ public final class BusyGossip {
       distancesSentMs = distances.isPresent() ? nowMs : distancesSentMs;
       for (long target : targets) {
         peers.send(target, now);
-        peers.resetIfSilent(target);
+        peers.links.resetIfSilent(target);
       }
     }
   }

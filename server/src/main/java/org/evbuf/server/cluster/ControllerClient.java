@@ -147,7 +147,7 @@ public final class ControllerClient {
       }
     } else if (controller != 0) {
       peers.sendNow(controller, controllerAddress, false, messages);
-      peers.resetIfSilent(controller);
+      peers.links.resetIfSilent(controller);
     }
     relay.sendRoundIfNeeded(message.report());
     if (searching) {
@@ -199,7 +199,7 @@ public final class ControllerClient {
     // A node that is sick to its neighbours too goes unheard, and is replaced like a dead one.
     boolean taken = !peers.sick(from) && service.onReport(peerReport);
     if (controller == peers.selfId()) {
-      peers.probeIfAsked(from);
+      peers.links.probeIfAsked(from);
     }
     peers.send(
         from,

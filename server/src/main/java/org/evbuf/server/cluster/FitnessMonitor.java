@@ -15,6 +15,7 @@ import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.fitness.Observation;
 import org.evbuf.server.fitness.ProcessorMeter;
 import org.evbuf.server.fitness.Supply;
+import org.evbuf.server.peer.LinkMonitor;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
@@ -114,7 +115,7 @@ public final class FitnessMonitor {
       LOG.warn(
           "This node is unfit to own groups: {}. It gets {}% of a core, syncs take {} ms, round trips {} ms, and its uplink has shown {} kB/s",
           fitness.reason().text(),
-          processor.mostPercent(),
+          processor.percent(),
           syncDelay.longestMs(),
           roundTripMs,
           uplinkBytesPerS / 1000);
@@ -144,9 +145,10 @@ public final class FitnessMonitor {
           justHeard.add(there.supply());
         }
         wantedProbeBytes = Math.max(wantedProbeBytes, there.probeBytes());
-        nearestMs = Math.min(nearestMs, peers.roundTripMsTo(node));
-        uplinkBytesPerS = Math.max(uplinkBytesPerS, peers.bytesPerSTo(node));
-        congestedBytesPerS += peers.dataLinkCongested(node) ? peers.bytesPerSTo(node) : 0;
+        nearestMs = Math.min(nearestMs, peers.links.roundTripMsTo(node));
+        uplinkBytesPerS = Math.max(uplinkBytesPerS, peers.links.bytesPerSTo(node));
+        congestedBytesPerS +=
+            peers.links.dataLinkCongested(node) ? peers.links.bytesPerSTo(node) : 0;
       }
     }
     unreached = down;
@@ -154,29 +156,30 @@ public final class FitnessMonitor {
     boolean congested = replicas.leading().stream().anyMatch(this::waitsForALink);
     int probeBytes = boundedProbe(assessor.doubtedBytesPerS() * PROBE_MS / 1000);
     askedProbeBytes = congested ? probeBytes : 0;
-    peers.setRateProbeBytes(boundedProbe(Math.max(probeBytes, wantedProbeBytes)));
+    peers.links.setRateProbeBytes(boundedProbe(Math.max(probeBytes, wantedProbeBytes)));
     return new Observation(
         supply(),
         living,
         justHeard,
         diskBusyMs,
         congested ? OptionalLong.of(congestedBytesPerS) : OptionalLong.empty(),
-        peers.linkFault().worse(ownFault()));
+        peers.links.linkFault().worse(ownFault()));
   }
 
   /** A follower that reads slowly congests its link too, so only fit ones count. */
   private boolean waitsForALink(Replica replica) {
     Leadership<?> leadership = replica.leadership();
     return leadership != null
-        && leadership.commitLagTicks() >= PeerTable.CONGESTED_MS / Ticks.TICK_MS
+        && leadership.commitLagTicks() >= LinkMonitor.CONGESTED_MS / Ticks.TICK_MS
         && replica.members().voters().stream()
             .anyMatch(
                 voter ->
-                    peers.dataLinkCongested(voter) && peers.healthOf(voter).load().fitness().fit());
+                    peers.links.dataLinkCongested(voter)
+                        && peers.healthOf(voter).load().fitness().fit());
   }
 
   private static int boundedProbe(long bytes) {
-    return (int) Math.min(bytes, PeerTable.MAX_RATE_PROBE_BYTES);
+    return (int) Math.min(bytes, LinkMonitor.MAX_RATE_PROBE_BYTES);
   }
 
   private Reason ownFault() {
@@ -189,12 +192,7 @@ public final class FitnessMonitor {
   }
 
   private Supply supply() {
-    return new Supply(
-        processor.leastPercent(),
-        processor.mostPercent(),
-        syncDelay.longestMs(),
-        roundTripMs,
-        uplinkBytesPerS);
+    return new Supply(processor.percent(), syncDelay.longestMs(), roundTripMs, uplinkBytesPerS);
   }
 
   /** What this node tells the others. */

@@ -105,7 +105,7 @@ public final class ReportRelay {
    * A node that has lost most of its neighbours is better replaced, unless a group needs its word.
    */
   void sendRoundIfNeeded(NodeReport own) {
-    if (!direct() && peers.linkFault() == Fitness.Reason.NONE) {
+    if (!direct() && peers.links.linkFault() == Fitness.Reason.NONE) {
       Set<Long> ways = ways();
       if (2 * linked(ways).size() >= ways.size()
           || replicas.leading().stream().anyMatch(this::lacksOtherReporter)) {

@@ -22,13 +22,11 @@ public final class Assessor {
   /** By then the puts that wait for it have missed their usual deadline. */
   public static final int HUNG_MS = 5000;
 
-  /** A node is short below this share of its neighbours' processor, until it is above the next. */
-  private static final double STARVED_SHARE = 0.55;
-
-  private static final double FED_SHARE = 0.75;
+  /** Above this share of its neighbours' processor, stand-ins can give a node its part. */
+  private static final double STARVED_SHARE = 0.4;
 
   /** Added to both sides of a share, so that the noise in two small figures makes none. */
-  private static final int CORE_SLACK_PERCENT = 20;
+  private static final int CORE_SLACK_PERCENT = 5;
 
   private static final int ROUND_TRIP_SLACK_MS = 50;
 
@@ -59,6 +57,10 @@ public final class Assessor {
       this.onsetMs = onsetMs;
     }
 
+    void observe(boolean bad) {
+      observe(bad, !bad);
+    }
+
     void observe(boolean bad, boolean good) {
       contraryMs = (present ? good : bad) ? contraryMs + PERIOD_MS : 0;
       if (contraryMs >= (present ? RECOVERY_MS : onsetMs)) {
@@ -83,7 +85,8 @@ public final class Assessor {
     Supply own = seen.own();
     long usualSyncMs = usualDelay(seen, Supply::syncMs);
     boolean syncsLate = own.syncMs() > SLOW_FACTOR * usualSyncMs + NodeReport.Gauges.SLOW_SYNC_MS;
-    slowDisk.observe(syncsLate, !syncsLate);
+    // A starved node's syncs are timed by threads that are starved too.
+    slowDisk.observe(syncsLate && !squeezed.present);
     observeLinks(seen);
 
     Reason found = Reason.NONE;
@@ -92,7 +95,6 @@ public final class Assessor {
     } else if (narrowUplink.present) {
       found = Reason.SLOW_LINK;
     } else if (shortMs >= LASTING_MS) {
-      // Its syncs are timed by threads that are starved too.
       found = Reason.STARVED;
     } else if (slowDisk.present || (syncsLate && seen.diskBusyMs() >= STALLED_MS)) {
       found = Reason.SLOW_DISK;
@@ -104,26 +106,22 @@ public final class Assessor {
     return new Fitness(found.worse(seen.fault()));
   }
 
-  /** Its best case against the others' worst: on processors that they share, it is never behind. */
   private void observeProcessor(Observation seen) {
     if (seen.justHeard().isEmpty()) {
       // A node that is seldom run often hears nobody, which must not pass for a recovery.
       return;
     }
-    double share = coreShare(seen, Supply::leastCorePercent);
-    squeezed.observe(share < STARVED_SHARE, coreShare(seen, Supply::mostCorePercent) > FED_SHARE);
-  }
-
-  private static double coreShare(Observation seen, ToIntFunction<Supply> ofOthers) {
-    return (double) (seen.own().mostCorePercent() + CORE_SLACK_PERCENT)
-        / (Math.max(0, usual(seen.own(), seen.justHeard(), ofOthers)) + CORE_SLACK_PERCENT);
+    long usual = usual(seen.own(), seen.justHeard(), Supply::corePercent);
+    squeezed.observe(
+        seen.own().corePercent() + CORE_SLACK_PERCENT
+            < STARVED_SHARE * (usual + CORE_SLACK_PERCENT));
   }
 
   private void observeLinks(Observation seen) {
     Supply own = seen.own();
     long usualTripMs = usualDelay(seen, Supply::roundTripMs);
     boolean far = own.roundTripMs() > SLOW_FACTOR * usualTripMs + ROUND_TRIP_SLACK_MS;
-    distant.observe(far, !far);
+    distant.observe(far);
 
     congested = seen.congestedBytesPerS().isPresent();
     if (congested && !narrowUplink.present) {

@@ -6,7 +6,7 @@ import org.evbuf.server.fitness.Processors.Times;
 
 /**
  * How much of one core the node's loop could get, whether or not it has work. No counter says that,
- * so it gives two bounds. See journal/fitness.md.
+ * so it gives an upper bound. See journal/fitness.md.
  */
 public final class ProcessorMeter {
   /** The kernel counts in steps of 10 ms, which is too coarse for the time between two readings. */
@@ -24,7 +24,6 @@ public final class ProcessorMeter {
   private final Deque<Reading> readings = new ArrayDeque<>();
   private final int periodMs;
   private double granted = 1;
-  private double least = 1;
   private double most = 1;
 
   /** Readings are due {@code periodMs} apart, which is some tens of milliseconds. */
@@ -66,15 +65,9 @@ public final class ProcessorMeter {
     double won = queuedUs <= 0 ? granted : granted * loopUs / (loopUs + queuedUs);
     double limit = Math.min(Math.min(granted, to.quotaCores()), 1 - stoppedUs / windowUs);
     most = Math.min(limit, Math.max(unusedByOthers, won));
-    least = Math.min(most, (idleUs + loopUs) / windowUs);
   }
 
-  /** What the loop has used, and what nobody has. */
-  public int leastPercent() {
-    return (int) Math.round(100 * least);
-  }
-
-  public int mostPercent() {
+  public int percent() {
     return (int) Math.round(100 * most);
   }
 }

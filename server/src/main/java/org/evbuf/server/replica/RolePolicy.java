@@ -87,7 +87,7 @@ final class RolePolicy implements RaftPolicy {
 
   @Override
   public boolean getsNoEntries(long peer) {
-    return peers.dataLinkStalled(peer);
+    return peers.links.dataLinkStalled(peer);
   }
 
   @Override

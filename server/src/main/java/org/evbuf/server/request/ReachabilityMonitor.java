@@ -40,6 +40,9 @@ public final class ReachabilityMonitor {
   /** Clients have little cause to call a node without groups, so it is tried again after this. */
   private static final int UNREACHABLE_MS = 600_000;
 
+  /** By then the clients of a node that was merely slow have left their detours. */
+  private static final int EXCUSED_MS = 10_000;
+
   private record Complainant(ClientSession session, long owner) {}
 
   private record Complaint(long firstMs, long lastMs) {}
@@ -58,7 +61,7 @@ public final class ReachabilityMonitor {
   private final Map<Long, Report> reports = new HashMap<>();
 
   private long ticks;
-  private long diallingUntilMs = Long.MIN_VALUE;
+  private long excusedUntilMs = Long.MIN_VALUE;
   private long rollCalledMs = Long.MIN_VALUE / 2;
   private int mostSessions;
   private long unreachableUntilMs = Long.MIN_VALUE;
@@ -107,7 +110,10 @@ public final class ReachabilityMonitor {
     if (sessions.size() > mostSessions) {
       // Clients are still getting through, as when hundreds of them dial a node that has restarted.
       mostSessions = sessions.size();
-      diallingUntilMs = Math.max(diallingUntilMs, nowMs + LASTING_MS);
+      excusedUntilMs = Math.max(excusedUntilMs, nowMs + LASTING_MS);
+    }
+    if (peers.ownFitness().needsRelief()) {
+      excusedUntilMs = nowMs + EXCUSED_MS;
     }
     tellOwners(nowMs);
     reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
@@ -120,9 +126,10 @@ public final class ReachabilityMonitor {
     long heard = count(sessions, each -> !each.forwarded() && isHeard(each, nowMs));
     // One client alone may be at fault itself, and has its detour.
     if (cutOff > 1 && cutOff > heard) {
-      if (hasCalledRoll(sessions, nowMs) && nowMs >= diallingUntilMs) {
+      if (hasCalledRoll(sessions, nowMs) && nowMs >= excusedUntilMs) {
+        // Complaints die away once the groups have left.
+        allClients = Math.max(heard + cutOff, nowMs < unreachableUntilMs ? allClients : 0);
         unreachableUntilMs = nowMs + UNREACHABLE_MS;
-        allClients = heard + cutOff;
       }
     } else if (heard >= allClients) {
       unreachableUntilMs = Long.MIN_VALUE;

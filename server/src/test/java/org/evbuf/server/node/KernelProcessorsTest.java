@@ -32,19 +32,19 @@ class KernelProcessorsTest {
 
   @Test
   void aNodeGetsAWholeCoreWhetherItIsIdleOrSaturated() throws IOException {
-    assertThat(run().leastPercent()).isEqualTo(100);
+    assertThat(run().percent()).isEqualTo(100);
     own = 100;
-    assertThat(run().leastPercent()).isEqualTo(100);
+    assertThat(run().percent()).isEqualTo(100);
   }
 
   @Test
   void whatAnotherProgramTakesIsMissingWhetherTheNodeIsIdleOrSaturated() throws IOException {
     others = 80;
     queued = 40;
-    assertThat(run().mostPercent()).isEqualTo(20);
+    assertThat(run().percent()).isEqualTo(20);
     own = 20;
     queued = 80;
-    assertThat(run().mostPercent()).isEqualTo(20);
+    assertThat(run().percent()).isEqualTo(20);
   }
 
   @Test
@@ -53,30 +53,29 @@ class KernelProcessorsTest {
     queued = 40;
     run();
     allowed = "0-1,5";
-    assertThat(run().leastPercent()).isEqualTo(100);
+    assertThat(run().percent()).isEqualTo(100);
   }
 
   @Test
   void aProgramThatGivesWayTakesNothing() throws IOException {
     others = 90;
-    assertThat(run().mostPercent()).isEqualTo(100);
+    assertThat(run().percent()).isEqualTo(100);
   }
 
   @Test
   void stolenTimeIsMissingFromIdleCoresTooAndIsNotForgottenWithoutWork() throws IOException {
     allowed = "0-1";
     stolen = 90;
-    assertThat(run().mostPercent()).isBetween(20, 22);
+    assertThat(run().percent()).isBetween(20, 22);
     own = 0;
     stolen = 0;
-    assertThat(run().mostPercent()).isBetween(20, 22);
+    assertThat(run().percent()).isBetween(20, 22);
   }
 
   @Test
   void timeInWhichTheProcessWasStoppedIsMissingThoughNoCounterShowsIt() throws IOException {
     stoppedMs = 400;
-    assertThat(run().mostPercent()).isEqualTo(2);
-    assertThat(meter.leastPercent()).isEqualTo(2);
+    assertThat(run().percent()).isEqualTo(2);
   }
 
   @Test
@@ -84,12 +83,11 @@ class KernelProcessorsTest {
     write("proc/self/cgroup", "0::/pod/node");
     write("sys/fs/cgroup/pod/node/cpu.max", "max 100000");
     write("sys/fs/cgroup/pod/cpu.max", "30000 100000");
-    assertThat(run().mostPercent()).isEqualTo(30);
-    assertThat(meter.leastPercent()).isEqualTo(30);
+    assertThat(run().percent()).isEqualTo(30);
 
     others = 20;
     queued = 90;
-    assertThat(run().mostPercent()).as("beside another process of the pod").isEqualTo(10);
+    assertThat(run().percent()).as("beside another process of the pod").isEqualTo(10);
   }
 
   @Test
@@ -98,10 +96,10 @@ class KernelProcessorsTest {
     write("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "20000");
     write("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_period_us", "50000");
     write("sys/fs/cgroup/cpu,cpuacct/cpu.stat", "nr_periods 7");
-    assertThat(run().mostPercent()).isEqualTo(40);
+    assertThat(run().percent()).isEqualTo(40);
 
     write("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "-1");
-    assertThat(run().mostPercent()).isEqualTo(100);
+    assertThat(run().percent()).isEqualTo(100);
   }
 
   @Test

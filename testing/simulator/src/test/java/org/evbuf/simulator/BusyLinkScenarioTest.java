@@ -7,8 +7,10 @@ import java.util.Set;
 import org.evbuf.protocol.Fitness.Reason;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.world.CpuCost;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +37,16 @@ class BusyLinkScenarioTest {
 
     assertThat(packetsOfStalledLinks).isZero();
     assertThat(verdicts).doesNotContain(Reason.SLOW_LINK, Reason.MUTE, Reason.DEAF);
+  }
+
+  @Test
+  void norIsOneToANodeThatWaitsToJoin() {
+    Simulation forming = new Simulation(1, Layout.of(6, 2), null);
+    forming.network().tap((from, to, message) -> note(message));
+    forming.cluster().addNodes(6);
+    forming.timeline().runFor(10_000);
+
+    assertThat(packetsOfStalledLinks).isZero();
   }
 
   private void note(Object message) {

@@ -100,6 +100,20 @@ class UnreachableOwnerScenarioTest {
     assertThat(prepared).allSatisfy(call -> assertThat(call).isCompleted());
   }
 
+  /** Its clients miss it for seconds on end, and complain. */
+  @Test
+  void aNodeThatWasOnlyStarvedGetsItsGroupsBackAtOnce() {
+    putFor(2_000, readouts);
+    Runnable recover = Sickness.STARVED.afflict(node, network);
+    Runnable heal = cutOff(node, hostsOf(readouts), Cut.SILENT);
+    putFor(4_000, readouts);
+    recover.run();
+    heal.run();
+    putFor(15_000, readouts);
+
+    assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
+  }
+
   @Test
   void theControllerMovesToo() {
     SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
