@@ -32,6 +32,9 @@ public interface RulingHost {
   /** The group has agreed to take a span as a stand-in. */
   void awaitGuest();
 
+  /** What the {@link AwaitedGuests} will add to the time of a further range. */
+  int guestsMs();
+
   /** Those that the group has applied. */
   Rulings rulings();
 

@@ -5,7 +5,7 @@ import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.support.CoverageMark;
 
-/** A slot's stand-in. It takes the next ranges while it is in better condition than their home. */
+/** A slot's stand-in. It takes the ranges that would fare better with it than with their home. */
 final class StandIn extends Candidate {
   /**
    * A wider span may be for scattered numbers, and leaves only a home that is stopped: one slow
@@ -110,22 +110,27 @@ final class StandIn extends Candidate {
     if (takes && want.takeSend(host.nowMs())) {
       ask(Part.REFEREE, referee, want);
     }
-    int patienceMs = contacts.prospectOf(home).patienceMs();
+    // The referee answers only once its ruling has committed.
+    int patienceMs =
+        want.urgent() ? contacts.prospectOf(home).patienceMs() : Contacts.LONG_SILENT_MS;
     boolean awaitsReferee =
         takes
             && !contacts.isUnansweredFor(referee, patienceMs)
             && host.nowMs() - want.sinceMs < patienceMs;
     if (!awaitsReferee && !contacts.isSilent(home)) {
+      want.declined = true;
       judge.rule(slot, new RuledSpan(want.rounds, Ruling.HOME), want.urgent());
     }
   }
 
   /** It stays with a yes, which itself makes its prospect worse. */
   private boolean agrees(Want want) {
+    Prospect ofHome = want.weigh(contacts.prospectOf(home));
+    boolean open = !want.declined && want.rounds.last() - want.rounds.first() < MAX_LENT_ROUNDS;
+    long range = placement.rangeOfSlot(slot.slot(), want.rounds.first());
     if (!want.agreed
-        && (want.rounds.last() - want.rounds.first() < MAX_LENT_ROUNDS
-            || contacts.prospectOf(home).condition() == Condition.STOPPED)
-        && host.prospect().betterThan(want.weigh(contacts.prospectOf(home)))) {
+        && (open || ofHome.condition() == Condition.STOPPED)
+        && host.prospect().later(host.guestsMs()).takes(range, ofHome)) {
       want.agreed = true;
       host.awaitGuest();
     }

@@ -13,6 +13,9 @@ final class Want {
   /** Whether the stand-in has agreed to take these ranges. */
   boolean agreed;
 
+  /** Whether it has proposed HOME, which a later yes could not take back. */
+  boolean declined;
+
   /** What the stand-in has led its readouts to expect. */
   @Nullable Ruling forecast;
 

@@ -39,7 +39,7 @@ record FalseConditions(Function<RulingMessage.Sender, Condition> lie)
             from.part(),
             from.group(),
             from.node(),
-            new Prospect(condition, from.prospect().putMs()));
+            new Prospect(condition, from.prospect().rangeMs()));
     return new PeerMessage.OfRulings(
         sent.group(), new RulingMessage(truth.slot(), liar, truth.to(), truth.body()));
   }
