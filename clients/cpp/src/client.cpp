@@ -298,7 +298,8 @@ std::int64_t Client::worker() const { return link_->worker(); }
 
 Fragments Client::read(const Claim& claim, const Selection& subdetectors) {
   const std::string with = word_for(subdetectors);
-  Reply reply = link_->call(Command("EV.READ", claim.run, claim.event, claim.token, "WITH", with));
+  Reply reply = link_->call_concurrently(
+      Command("EV.READ", claim.run, claim.event, claim.token, "WITH", with));
   return fragments_of(*reply, claim.event, reply);
 }
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr milliseconds kLeastSilence{300};
 constexpr milliseconds kLongestSilence{10'000};
+constexpr std::size_t kSpareLinks = 15;
 
 // Exact as a double, as some Redis clients read it.
 constexpr std::int64_t kLastWorker = (std::int64_t{1} << 53) - 1;
@@ -49,7 +50,7 @@ Link::Link(Options options, std::function<Deadline()> latest, std::optional<mill
       silence_(silence ? std::clamp(*silence, kLeastSilence, kLongestSilence)
                        : milliseconds::zero()),
       password_(options_.password) {
-  if (!options_.password.empty() && options_.ca_file.empty()) {
+  if (!options_.password.empty() && options_.ca_file.empty() && !is_path(options_.host)) {
     throw std::invalid_argument("a password needs a ca_file, so that it isn't sent in the clear");
   }
   if (options_.timeout <= milliseconds::zero()) {
@@ -88,6 +89,30 @@ Reply Link::call(const Command& command, milliseconds wait) {
   return checked(call_many(command.encoded(), 1, wait).front());
 }
 
+Reply Link::call_concurrently(const Command& command) {
+  const auto call_if_free = [&](Link& link) -> Reply {
+    const auto turn = link.try_turn(Deadline{});
+    if (!turn) return nullptr;
+    return checked(link.call_in_turn(command.encoded(), 1, deadline_in(options_.timeout)).front());
+  };
+  if (Reply reply = call_if_free(*this)) return reply;
+  if (!knows_cluster_) return call(command);
+  for (const std::unique_ptr<Link>& spare : spares()) {
+    if (Reply reply = call_if_free(*spare)) return reply;
+  }
+  return spares_[waits_++ % spares_.size()]->call(command);
+}
+
+// They stay with this link's cluster, which must be known.
+const std::vector<std::unique_ptr<Link>>& Link::spares() {
+  std::call_once(spares_made_, [&] {
+    while (spares_.size() < kSpareLinks) {
+      spares_.emplace_back(std::make_unique<Link>(options_))->learn_cluster(cluster_);
+    }
+  });
+  return spares_;
+}
+
 Reply Link::order(const Command& command) {
   const Deadline deadline = deadline_in(options_.timeout);
   const auto turn = take_turn(deadline);
@@ -108,6 +133,11 @@ std::vector<Reply> Link::call_many(std::string_view commands, std::size_t count,
                                    milliseconds wait) {
   const Deadline deadline = deadline_in(options_.timeout) + std::max(wait, milliseconds::zero());
   const auto turn = take_turn(deadline);
+  return call_in_turn(commands, count, deadline);
+}
+
+std::vector<Reply> Link::call_in_turn(std::string_view commands, std::size_t count,
+                                      Deadline deadline) {
   require_no_batches();
   if (count == 0) return {};
   return connected(deadline, [&](Socket& socket, const Limit& limit) {
@@ -205,15 +235,20 @@ void Link::leave_to_parent() {
 bool Link::inherited() const { return process_ != 0 && process_ != getpid(); }
 
 std::unique_lock<std::timed_mutex> Link::take_turn(Deadline deadline) {
+  std::unique_lock turn = try_turn(deadline);
+  if (!turn) throw failure("timed out behind another thread's call");
+  return turn;
+}
+
+std::unique_lock<std::timed_mutex> Link::try_turn(Deadline deadline) {
   // Before the lock, which a thread that the child lacks may hold.
   if (inherited()) {
     throw std::logic_error("this client was used before the fork: make a new one in the child");
   }
   process_ = getpid();
   std::unique_lock turn(turn_, deadline);
-  if (!turn) throw failure("timed out behind another thread's call");
   // Outcomes are matched by their order, so only their sender may follow batches.
-  if (!batch_sizes_.empty() && batch_sender_ != thread_number()) {
+  if (turn && !batch_sizes_.empty() && batch_sender_ != thread_number()) {
     throw std::logic_error("another thread has batches in flight on this client");
   }
   return turn;

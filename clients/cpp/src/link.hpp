@@ -43,6 +43,9 @@ class Link {
   // Throws Refused for an error.
   Reply call(const Command& command, std::chrono::milliseconds wait = {});
 
+  // As `call`, but on a spare connection if another thread has the turn.
+  Reply call_concurrently(const Command& command);
+
   // As `call`, for an EV.ORDER. The gateway takes each step once it has heard that we still wait.
   Reply order(const Command& command);
 
@@ -75,6 +78,9 @@ class Link {
 
  private:
   std::unique_lock<std::timed_mutex> take_turn(Deadline deadline);
+  std::unique_lock<std::timed_mutex> try_turn(Deadline deadline);
+  std::vector<Reply> call_in_turn(std::string_view commands, std::size_t count, Deadline deadline);
+  const std::vector<std::unique_ptr<Link>>& spares();
   void require_no_batches() const;
   void await_greetings(Socket& socket, const Limit& limit);
 
@@ -107,6 +113,10 @@ class Link {
   std::size_t unanswered_greetings_ = 0;
   std::deque<std::size_t> batch_sizes_;
   std::uint64_t batch_sender_ = 0;
+
+  std::once_flag spares_made_;
+  std::vector<std::unique_ptr<Link>> spares_;
+  std::atomic<std::size_t> waits_{0};
 };
 
 }  // namespace evbuf

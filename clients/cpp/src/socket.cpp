@@ -12,6 +12,7 @@
 
 #include <cerrno>
 #include <climits>
+#include <filesystem>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -135,13 +136,15 @@ Socket::Socket(const Options& options, std::chrono::milliseconds silence, const 
   reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
   if (is_path(options.host)) {
     silence_ = {};
+    may_lack_tls_ = false;
     connect_to_path(options.host);
+    if (!options.password.empty()) require_trusted(options.host);
   } else {
     connect(options, limit);
     const int on = 1;
     setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    if (!options.ca_file.empty()) start_tls(options, limit);
   }
-  if (!options.ca_file.empty()) start_tls(options, limit);
 }
 
 void Socket::send(std::string_view bytes, const Limit& limit) {
@@ -246,6 +249,26 @@ void Socket::connect_to_path(const std::string& path) {
   setsockopt(descriptor_.number, SOL_SOCKET, SO_SNDBUF, &kUnixSendBytes, sizeof kUnixSendBytes);
 }
 
+// Before a password goes to a Unix socket, whose listener shows no certificate.
+void Socket::require_trusted(const std::string& path) const {
+  namespace fs = std::filesystem;
+  ucred listener{};
+  socklen_t size = sizeof listener;
+  if (getsockopt(descriptor_.number, SOL_SOCKET, SO_PEERCRED, &listener, &size) == 0 &&
+      (listener.uid == 0 || listener.uid == geteuid())) {
+    return;
+  }
+  for (fs::path folder = path; folder.has_relative_path();) {
+    folder = folder.parent_path();
+    std::error_code unreadable;  // Its permissions then have every bit.
+    const fs::perms mode = fs::status(folder, unreadable).permissions();
+    if ((mode & fs::perms::others_write) != fs::perms::none) {
+      throw ConnectionError("it is another user's, and anyone may write to " + folder.string() +
+                            ", so it gets no password");
+    }
+  }
+}
+
 // Only the authorities in ca_file are trusted, not the system's.
 void Socket::start_tls(const Options& options, const Limit& limit) {
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
@@ -257,7 +280,7 @@ void Socket::start_tls(const Options& options, const Limit& limit) {
   SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
   X509_VERIFY_PARAM* expected = SSL_CTX_get0_param(settings.get());
-  const std::string host = is_path(options.host) ? "localhost" : options.host;
+  const std::string& host = options.host;
   if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1 &&
       X509_VERIFY_PARAM_set1_host(expected, host.c_str(), host.size()) != 1) {
     throw ConnectionError("the host's name can't be checked");
@@ -283,7 +306,7 @@ bool Socket::take_in() {
       transferred(tls_ ? SSL_read(tls_.get(), received_.data(), static_cast<int>(kReadBytes))
                        : recv(descriptor_.number, received_.data(), kReadBytes, 0));
   if (redisReaderFeed(reader_.get(), received_.data(), count) != REDIS_OK) throw std::bad_alloc();
-  heard_ |= count > 0;
+  may_lack_tls_ &= count == 0;
   return count > 0;
 }
 
@@ -306,7 +329,7 @@ bool Socket::wait_for(short events, const Limit& limit) const {
 
 // What to check, after a failure that may come from the credentials.
 std::string Socket::hint() const {
-  if (!tls_) return heard_ ? "" : " at once; if it has credentials, give a ca_file";
+  if (!tls_) return may_lack_tls_ ? " at once; if it has credentials, give a ca_file" : "";
   const long verdict = SSL_get_verify_result(tls_.get());
   return verdict == X509_V_OK ? "" : std::string(": ") + X509_verify_cert_error_string(verdict);
 }

@@ -94,6 +94,7 @@ class Socket {
 
   void connect(const Options& options, const Limit& limit);
   void connect_to_path(const std::string& path);
+  void require_trusted(const std::string& path) const;
   void start_tls(const Options& options, const Limit& limit);
   bool take_in();
   bool wait_for(short events, const Limit& limit) const;
@@ -107,7 +108,7 @@ class Socket {
   std::string joined_;
   std::chrono::milliseconds silence_;
   std::optional<std::chrono::milliseconds> patience_;
-  bool heard_ = false;
+  bool may_lack_tls_ = true;
 };
 
 }  // namespace evbuf

@@ -14,8 +14,8 @@ namespace evbuf {
 struct Options {
   std::string host = "127.0.0.1";  // Or the path of a Unix socket, which starts with a slash.
   int port = 7480;
-  std::string password;                       // Needs a ca_file.
-  std::string ca_file;                        // Turns TLS on.
+  std::string password;                       // Needs a ca_file, or a Unix socket.
+  std::string ca_file;                        // Turns TLS on, except on a Unix socket.
   std::chrono::milliseconds timeout{30'000};  // Bounds each call, on top of a claim's wait.
 
   // Where the password came from. While it is still `as_read`, each new connection reads the file
@@ -34,8 +34,9 @@ struct Options {
 
 class Link;
 
-// One connection to a gateway, and so one worker. Threads that share it take turns. It belongs to
-// the process that first uses it, and throws std::logic_error in a forked child.
+// One connection to a gateway, and so one worker. Threads that share it take turns, except in
+// `read`. It belongs to the process that first uses it, and throws std::logic_error in a forked
+// child.
 //
 // A single call throws Refused unless it succeeds; a batch gives an Outcome for each item. Any call
 // may throw ConnectionError, and the next one then reconnects.
@@ -103,7 +104,7 @@ class Client {
   // Its number in Claim::failed_workers. It stays the same when the client reconnects.
   std::int64_t worker() const;
 
-  // Reads fragments that the claim didn't bring along.
+  // Reads fragments that the claim didn't bring along. Up to 16 threads may read at once.
   Fragments read(const Claim& claim, const Selection& subdetectors = {});
 
   // Restarts the lease. Call it from the work itself, so that a hung filter loses it.

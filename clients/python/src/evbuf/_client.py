@@ -47,7 +47,7 @@ DEFAULT_TIMEOUT_S = 30
 class Client:
     """One connection to a gateway, and so one worker.
 
-    Threads that share it take turns, and a forked child makes a connection of its own.
+    Threads that share it take turns, except in `read`. A forked child makes its own connection.
 
     A single call raises `RefusedError` unless it succeeds; a batch gives an `Outcome` for each
     item. After `ConnectionError` the calls in flight are in doubt. All are safe to send again, and
@@ -66,7 +66,7 @@ class Client:
     ) -> None:
         """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait.
 
-        A `host` that starts with a slash is the path of a Unix socket.
+        A `host` that starts with a slash is the path of a Unix socket, which has no TLS.
         A `Path` as the password names its file, which each new connection reads again.
         `name` is what the status calls this readout or worker, by default host:pid.
         """
@@ -270,9 +270,10 @@ class Client:
         return list(map(_sample, self._link.call("EV.SAMPLE", index(run), *options)))
 
     def read(self, claim: Claim, subdetectors: Iterable[int] | None = None) -> dict[int, bytes]:
-        """Reads fragments that the claim didn't bring along."""
+        """Reads fragments that the claim didn't bring along. Up to 16 threads may read at once."""
         key = (claim.run, claim.event, claim.token)
-        return _mapping(self._link.call("EV.READ", *key, "WITH", _selection(subdetectors)))
+        selection = _selection(subdetectors)
+        return _mapping(self._link.call_concurrently("EV.READ", *key, "WITH", selection))
 
     def renew(self, claim: Claim) -> None:
         """Restarts the lease. Call it from the work itself, so that a hung filter loses it."""

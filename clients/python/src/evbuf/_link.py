@@ -24,6 +24,7 @@ from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 _LONGEST_TIMEOUT_S = 1e9  # Locks and sockets take no endless one.
 _LEAST_SILENCE_S = 0.3
 _LONGEST_SILENCE_S = 10
+_SPARE_LINKS = 15
 
 
 def checked(reply: Any) -> Any:
@@ -64,7 +65,7 @@ class Link:
         name: str | None,
         silence_s: float | None = None,
     ) -> None:
-        if password is not None and ca_file is None:
+        if password is not None and ca_file is None and not is_path(host):
             raise ValueError("a password needs a ca_file, so that it isn't sent in the clear")
         if not timeout_s > 0:
             raise ValueError(f"timeout_s must be above 0, not {timeout_s}")
@@ -84,6 +85,7 @@ class Link:
         self._batch_sizes: deque[int] = deque()
         self._unanswered_greetings = 0
         self._batch_sender = threading.current_thread()
+        self._spares: list[Link] = []
         self.worker = _new_worker()
         _LINKS.add(self)
 
@@ -111,6 +113,27 @@ class Link:
 
     def call(self, *command: object, wait_s: float = 0) -> Any:
         return checked(self.call_many([command], wait_s)[0])
+
+    def call_concurrently(self, *command: object) -> Any:
+        """As `call`, but on a spare connection if another thread has the turn."""
+        for link in self._with_spares():
+            turn = link._turn
+            if turn.acquire(blocking=False):
+                try:
+                    return link.call(*command)
+                finally:
+                    turn.release()
+        return secrets.choice(list(self._with_spares())).call(*command)
+
+    def _with_spares(self) -> Iterator[Link]:
+        """They stay with this link's cluster, so there are none until that is known."""
+        yield self
+        if self.cluster and not self._spares:
+            spares = [self.another() for _ in range(_SPARE_LINKS)]
+            for spare in spares:
+                spare.cluster = self.cluster
+            self._spares = self._spares or spares
+        yield from self._spares
 
     def call_many(self, commands: Sequence[Command], wait_s: float = 0) -> list[Any]:
         return self.call_encoded(encode(commands), len(commands), wait_s)
@@ -164,6 +187,8 @@ class Link:
                 return outcomes_of(read_reply(socket, deadline), self._batch_sizes.popleft())
 
     def close(self) -> None:
+        for spare in self._spares:
+            spare.close()
         if sys.is_finalizing():  # A thread that has stopped for good may have the turn.
             self._turn = threading.RLock()
         with self._turn:
@@ -245,6 +270,8 @@ class Link:
         socket = Socket(self._host, self._port, self._ca_file, deadline, self._silence_s)
         self._socket, self._unanswered_greetings = socket, 0
         if (given := self._password) is not None:
+            if is_path(self._host):
+                socket.require_trusted(self._host)
             password = given.read() if isinstance(given, PasswordFile) else given
             socket.send(encode([("AUTH", password)]), deadline)
             checked(outcome_of(read_reply(socket, deadline)))

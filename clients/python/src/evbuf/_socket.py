@@ -9,17 +9,21 @@ import select
 import signal
 import socket
 import ssl
+import stat
 import struct
 import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
+from pathlib import Path
 from typing import Any
 
 from evbuf._threads import longest_sleep_s, start_daemon
 
 # Of Linux's `tcp_info`: unanswered probes, unacknowledged segments, and ms since the last answer.
 _TCP_INFO = struct.Struct("=3xB20xI28xI")
+# Of its `ucred`.
+_PEER_USER = struct.Struct("=4xI4x")
 _CHUNK_BYTES = 256 << 10
 # A Unix socket's buffer doesn't grow as TCP's does.
 _UNIX_SEND_BYTES = 1 << 20
@@ -68,13 +72,13 @@ class Socket:
         self._unix = is_path(host)
         if self._unix:
             self._socket = _connect_to_path(host, deadline)
-            host, silence_s = "localhost", None
+            ca_file = silence_s = None
         else:
             self._socket = _connect(host, port, deadline, silence_s or math.inf)
         self.received = bytearray()
         # `recv` would map and unmap this much memory at every call.
         self._chunk = memoryview(bytearray(_CHUNK_BYTES))
-        self._may_lack_tls = ca_file is None
+        self._may_lack_tls = ca_file is None and not self._unix
         self._patience_s = self._heard_at = -math.inf
         self._silence_s = silence_s if silence_s and sys.platform == "linux" else math.inf
         try:
@@ -102,6 +106,15 @@ class Socket:
             except (BlockingIOError, ssl.SSLWantWriteError, ssl.SSLWantReadError):
                 self._wait(select.POLLIN | select.POLLOUT, deadline)
                 self._take_in()
+
+    def require_trusted(self, path: str) -> None:
+        """Before a password goes to a Unix socket, whose listener shows no certificate."""
+        if self._listener() in (0, os.geteuid()):
+            return
+        for folder in Path(path).parents:
+            if folder.stat().st_mode & stat.S_IWOTH:
+                why = f"it is another user's, and anyone may write to {folder}"
+                raise ConnectionError(f"{why}, so it gets no password")
 
     def close(self) -> None:
         """Sends nothing, so a forked child can close its copy without harm to its parent."""
@@ -154,6 +167,12 @@ class Socket:
         self._may_lack_tls = False
         self.received += self._chunk[:count]
         return True
+
+    def _listener(self) -> int | None:
+        if sys.platform != "linux":
+            return None
+        peer = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER_USER.size)
+        return int(_PEER_USER.unpack(peer)[0])
 
     def _tcp_info(self) -> tuple[int, ...]:
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

@@ -27,7 +27,10 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Further ones are refused. Default: ${DEFAULT-VALUE}.")
   int maxConnections = GatewayOptions.DEFAULT_MAX_CONNECTIONS;
 
-  @Option(names = "--socket", paramLabel = "FILE", description = "Listen on this Unix socket too.")
+  @Option(
+      names = "--socket",
+      paramLabel = "FILE",
+      description = "Listen on this Unix socket too, with passwords but no TLS.")
   Optional<Path> socket = Optional.empty();
 
   @Mixin final MetricsPort metricsPort = new MetricsPort();

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.NetUtil;
@@ -101,6 +102,7 @@ public final class Gateway implements AutoCloseable {
         Path path = options.socket().get();
         SocketFile.removeIfAbandoned(path);
         listen(overUnix(), UnixDomainSocketAddress.of(path), path.toString());
+        SocketFile.restrict(path);
       }
     } catch (IOException e) {
       close();
@@ -231,7 +233,9 @@ public final class Gateway implements AutoCloseable {
 
   private void accept(Channel channel) {
     Credentials credentials = options.cluster().credentials();
-    tls.ifPresent(host -> channel.pipeline().addLast(host.newHandler(channel.alloc())));
+    if (!(channel instanceof NioDomainSocketChannel)) {
+      tls.ifPresent(host -> channel.pipeline().addLast(host.newHandler(channel.alloc())));
+    }
     if (!connections.tryAcquire()) {
       counts.refusedConnections.increment();
       channel

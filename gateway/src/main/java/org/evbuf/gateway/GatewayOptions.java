@@ -10,13 +10,14 @@ import org.evbuf.client.ClientOptions;
 /**
  * A gateway's settings.
  *
- * @param cluster with secured credentials, the gateway speaks only TLS and asks for a password; no
- *     connection may do more than their role may
+ * @param cluster with secured credentials, the gateway speaks only TLS on TCP, and asks for a
+ *     password; no connection may do more than their role may
  * @param memoryBytes what commands and replies may hold, over all connections; past it, puts are
  *     {@code FULL}, and small commands have 32 MiB more
  * @param patience how long a connection may go without authenticating, finishing the command that
  *     it began, or reading its replies
- * @param socket a Unix socket on which it listens too, with the same TLS and passwords
+ * @param socket a Unix socket on which it listens too, with the same passwords, and permissions in
+ *     place of TLS
  */
 public record GatewayOptions(
     ClientOptions cluster,

@@ -1,5 +1,6 @@
 package org.evbuf.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,8 +10,12 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +85,27 @@ class AccessTest {
             .as(command)
             .isEqualTo(!allowed.contains(command));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0777, rw-------", "02750, rw-rw----"})
+  void aUnixSocketHasPermissionsForTlsAndTheSameRoles(
+      String folderMode, String socketMode, @TempDir Path folder) throws IOException {
+    Files.setAttribute(folder, "unix:mode", Integer.parseInt(folderMode, 8));
+    Path socket = folder.resolve("gateway");
+    site.gateway(site.options(Role.OPERATOR).withSocket(socket));
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(socket)))
+        .isEqualTo(socketMode);
+
+    String close = Wire.encode("EV.CLOSE", 1);
+    String commands =
+        close + Wire.encode("AUTH", password(Role.WORKER)) + close + Wire.encode("QUIT");
+    try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
+      channel.write(US_ASCII.encode(commands));
+      String replies = new String(Channels.newInputStream(channel).readAllBytes(), US_ASCII);
+      assertThat(replies.lines().map(line -> line.split(" ", -1)[0]))
+          .containsExactly("-NOAUTH", "+OK", "-DENIED", "+OK");
     }
   }
 

@@ -42,7 +42,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LibrariesTest {
   private static final List<String> CPP_TESTS =
       List.of(
-          "client_test", "ending_test", "link_test", "unclosed_test", "worker_test", "writer_test");
+          "client_test",
+          "connections_test",
+          "ending_test",
+          "link_test",
+          "unclosed_test",
+          "worker_test",
+          "writer_test");
   private static final int SUBDETECTORS = 40;
 
   @TempDir Path folder;
