@@ -33,6 +33,8 @@ public record NodeSetup(
    */
   private static final String FLAGS_VARIABLE = "EVBUF_BENCH_NODE_FLAGS";
 
+  private static final int SMALL_MACHINE_CORES = 2;
+
   /** The installed {@code bin/evbuf}, and the node's credentials. */
   public record OwnMachine(Path launcher, Path credentials) {}
 
@@ -96,6 +98,10 @@ public record NodeSetup(
       // The flags above go by all of the host's cores. On so few, the optimising compilers would
       // still be at work after minutes of load.
       flags.addAll(List.of("-Devbuf.warmup.seconds=0", "-XX:TieredStopAtLevel=1"));
+    }
+    if (own == null && Runtime.getRuntime().availableProcessors() / nodes == SMALL_MACHINE_CORES) {
+      // It then ends its optimising compiler's work after the warm-up, as on a machine of its own.
+      flags.add("-XX:ActiveProcessorCount=" + SMALL_MACHINE_CORES);
     }
     flags.addAll(Jvm.words(extraFlags));
     List<String> arguments =
