@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
@@ -301,17 +302,19 @@ final class RunCommand {
                     opened.settings().eventSpacing(),
                     Values.count(subdetectors, "subdetector")));
       }
-      long usualWidth = RangeWidth.choose(map, opened.settings(), RangeWidth.EventBytes.UNKNOWN);
+      List<Long> usualWidths = RangeWidth.usual(map, opened.settings());
       if (!repeated
           && rangeWidth == RunSettings.AUTOMATIC_WIDTH
-          && opened.settings().rangeWidth() != usualWidth) {
+          && !usualWidths.contains(opened.settings().rangeWidth())) {
         Output.note(
-            "run %d takes the range width %d from the size of earlier events with %s. Give --range-width if its events differ: the usual one is %d"
+            "run %d takes the range width %d from the size of earlier events with %s. Give --range-width if its events differ: the usual one is %s"
                 .formatted(
                     key.run,
                     opened.settings().rangeWidth(),
                     Values.count(subdetectors, "subdetector"),
-                    usualWidth));
+                    usualWidths.stream()
+                        .map(Object::toString)
+                        .collect(Collectors.joining(" or "))));
       }
       return opened;
     }

@@ -1,5 +1,8 @@
 package org.evbuf.protocol;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** How wide a run's ranges should be. */
 public final class RangeWidth {
   private static final int LARGE_CLUSTER_NODES = 12;
@@ -7,6 +10,14 @@ public final class RangeWidth {
 
   /** A larger range queues at its node, and fills the nodes unevenly. */
   public static final long MAX_RANGE_BYTES = 32 << 20;
+
+  /** What a wide range may have, since packets cost a large cluster more than queues do. */
+  private static final long MAX_WIDE_RANGE_BYTES = 2 * MAX_RANGE_BYTES;
+
+  /**
+   * Wide ranges would fill a smaller node unevenly. This has room for one in each usual replica.
+   */
+  private static final long ROOMY_NODE_BYTES = 24 * MAX_WIDE_RANGE_BYTES;
 
   /** A much smaller one costs more for its messages than for its bytes. */
   private static final long MIN_RANGE_BYTES = 4 << 20;
@@ -50,22 +61,41 @@ public final class RangeWidth {
   /**
    * How many events a range should hold. More take fewer messages and rounds for each event, but
    * all fall on one group at once, so puts wait longer. A large cluster has many readouts and
-   * groups, and so gains most.
+   * groups, and so gains most. See journal/fewer-packets.md.
    */
-  private static int bestEvents(ClusterMap map, int subdetectors, EventBytes size) {
+  private static int bestEvents(
+      ClusterMap map, int subdetectors, EventBytes size, long leastNodeBytes) {
     long nodes = map.nodes().stream().filter(ClusterMap.Node::inService).count();
-    int events = nodes >= LARGE_CLUSTER_NODES ? 128 : 64;
-    long most = Math.max(1, Long.highestOneBit(MAX_RANGE_BYTES / size.least));
+    boolean large = nodes >= LARGE_CLUSTER_NODES;
+    boolean wide = large && leastNodeBytes >= ROOMY_NODE_BYTES;
+    int events = wide ? 512 : large ? 128 : 64;
+    long mostBytes = wide ? MAX_WIDE_RANGE_BYTES : MAX_RANGE_BYTES;
+    long most = Math.max(1, Long.highestOneBit(mostBytes / size.least));
     long least =
         Math.min((long) MAX_WIDENING * events, Long.highestOneBit(MIN_RANGE_BYTES / size.most));
     int bySize = (int) Math.max(least, Math.min(events, most));
     return Math.min(bySize, Integer.highestOneBit(MAX_RANGE_FRAGMENTS / subdetectors));
   }
 
-  /** For a run that is opened without a width. */
-  public static long choose(ClusterMap map, RunSettings settings, EventBytes size) {
-    long events = bestEvents(map, settings.subdetectors(), size);
+  /**
+   * For a run that is opened without a width.
+   *
+   * @param leastNodeBytes the capacity of the smallest node, or 0 if that is unknown
+   */
+  public static long choose(
+      ClusterMap map, RunSettings settings, EventBytes size, long leastNodeBytes) {
+    long events = bestEvents(map, settings.subdetectors(), size, leastNodeBytes);
     return Math.min(Limits.MAX_RANGE_WIDTH, events * Math.max(1, settings.eventSpacing()));
+  }
+
+  /**
+   * What it chooses for events of an unknown size: on small nodes, and on others if that differs.
+   */
+  public static List<Long> usual(ClusterMap map, RunSettings settings) {
+    return Stream.of(0L, ROOMY_NODE_BYTES)
+        .map(nodeBytes -> choose(map, settings, EventBytes.UNKNOWN, nodeBytes))
+        .distinct()
+        .toList();
   }
 
   /** Narrow ranges of consecutive numbers are never a surprise: somebody asked for that width. */
@@ -74,8 +104,8 @@ public final class RangeWidth {
       return Fit.GOOD;
     }
     RunSettings spaced = settings.withEventSpacing(seen.roundedSpacing());
-    long usual = choose(map, spaced, EventBytes.UNKNOWN);
-    long bySize = choose(map, spaced, EventBytes.between(seen.eventBytes(), seen.eventBytes()));
+    long usual = choose(map, spaced, EventBytes.UNKNOWN, 0);
+    long bySize = choose(map, spaced, EventBytes.between(seen.eventBytes(), seen.eventBytes()), 0);
     if (settings.rangeWidth() / TOLERANCE >= Math.max(usual, bySize)) {
       return Fit.TOO_WIDE;
     }

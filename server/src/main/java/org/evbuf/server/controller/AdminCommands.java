@@ -269,8 +269,13 @@ public final class AdminCommands {
     }
     RunSettings spaced =
         asked.withDefaultSpacing(summaries.usualSpacing(map, asked.subdetectors()));
-    return spaced.withRangeWidth(
-        RangeWidth.choose(map, spaced, summaries.usualEventBytes(map, asked.subdetectors())));
+    RangeWidth.EventBytes size = summaries.usualEventBytes(map, asked.subdetectors());
+    long leastNodeBytes =
+        liveness.freshReports().stream()
+            .mapToLong(report -> report.gauges().capacityBytes())
+            .min()
+            .orElse(0);
+    return spaced.withRangeWidth(RangeWidth.choose(map, spaced, size, leastNodeBytes));
   }
 
   private boolean forming() {
