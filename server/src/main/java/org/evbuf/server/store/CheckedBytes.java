@@ -2,6 +2,8 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.WrappedByteBuf;
+import java.util.OptionalInt;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.EarlyFingerprints;
 
 /**
@@ -14,13 +16,20 @@ public final class CheckedBytes {
   /** A put's values, each of which matches the hash in its row. */
   public static final class Values extends WrappedByteBuf {
     public final EarlyFingerprints fingerprints;
-    private final int crc;
+
+    /** Empty for a put that may share its entry, and so its CRC, with others. */
+    private final OptionalInt crc;
 
     public Values(ByteBuf values, EarlyFingerprints fingerprints) {
-      this(values, fingerprints, crcOf(values));
+      this(
+          values,
+          fingerprints,
+          values.readableBytes() > ByteLimits.DEFAULT.joinedPut()
+              ? OptionalInt.of(crcOf(values))
+              : OptionalInt.empty());
     }
 
-    private Values(ByteBuf values, EarlyFingerprints fingerprints, int crc) {
+    private Values(ByteBuf values, EarlyFingerprints fingerprints, OptionalInt crc) {
       super(values);
       this.fingerprints = fingerprints;
       this.crc = crc;
@@ -43,8 +52,8 @@ public final class CheckedBytes {
   }
 
   static int crcOf(ByteBuf values) {
-    return values instanceof Values checked
-        ? checked.crc
+    return values instanceof Values checked && checked.crc.isPresent()
+        ? checked.crc.getAsInt()
         : Checksums.of(values, values.readerIndex(), values.readableBytes());
   }
 }

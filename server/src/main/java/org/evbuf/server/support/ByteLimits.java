@@ -83,6 +83,16 @@ public record ByteLimits(int unitBytes) {
     return 2 * unitBytes;
   }
 
+  /** Puts are joined into entries of up to this size, which stay in the processor's cache. */
+  public int joinedEntry() {
+    return unitBytes / 4;
+  }
+
+  /** A larger put has an entry of its own. */
+  public int joinedPut() {
+    return joinedEntry() / 2;
+  }
+
   /** The entries that one follower may leave unacknowledged: all that its group has under way. */
   public int followerWindow() {
     return groupPutWindow();
