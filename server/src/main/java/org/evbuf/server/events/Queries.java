@@ -171,7 +171,10 @@ public final class Queries {
     if (event == null) {
       return 0;
     }
-    boolean awaited = event.state == EventState.FILLING && !event.has(rows.subdetector(row));
+    boolean awaited =
+        event.state == EventState.FILLING
+            && !isOfAnotherType(event, rows, row)
+            && !event.has(rows.subdetector(row));
     return awaited ? index.clockMs.getAsLong() - event.sinceMs : -1;
   }
 
