@@ -69,7 +69,7 @@ class ForwardingTest implements Link.Listener {
       assertThat(ask(new Request.Forward(another.address(0)))).isInstanceOf(Reply.Busy.class);
     }
     assertThat(ask(new Request.Forward(cluster.address(0)))).isInstanceOf(Reply.Busy.class);
-    assertThat(ask(new Request.Hears(cluster.address(0)))).isEqualTo(new Reply.Count(0));
+    assertThat(ask(new Request.Hears(cluster.address(0), 1, false))).isEqualTo(new Reply.Count(0));
   }
 
   @Test

@@ -296,9 +296,9 @@ public sealed interface PeerMessage {
   @Tag(56)
   record FilterFailed(List<Sighting> sightings) implements PeerMessage {}
 
-  /** So many clients keep telling the sender that they can't reach the receiver. */
+  /** These clients keep telling the sender that they can't reach the receiver. */
   @Tag(18)
-  record Unreachable(int clients) implements PeerMessage {}
+  record Unreachable(List<Long> clients) implements PeerMessage {}
 
   sealed interface OfReadouts extends PeerMessage {}
 

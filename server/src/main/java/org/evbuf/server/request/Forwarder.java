@@ -3,9 +3,11 @@ package org.evbuf.server.request;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
@@ -42,19 +44,19 @@ public final class Forwarder {
   }
 
   /** Only other members of the cluster count, so a client can't have it dial anything else. */
-  boolean hears(String address) {
+  /** The peer at this address, if it is live. */
+  Optional<Long> heardAt(String address) {
     return cachedMap.map().nodes().stream()
-        .anyMatch(
-            node ->
-                node.address().equals(address)
-                    && node.id() != peers.selfId()
-                    && peers.live(node.id()));
+        .filter(node -> node.address().equals(address))
+        .map(ClusterMap.Node::id)
+        .filter(id -> id != peers.selfId() && peers.live(id))
+        .findFirst();
   }
 
   void open(Link client, Call call, String address, Consumer<Reply> caller) {
     if (client.forwarded()) {
       caller.accept(CHAINED);
-    } else if (hears(address)) {
+    } else if (heardAt(address).isPresent()) {
       byClient.put(client, new Splice(client, address));
       passOn(client, new Call(call.id(), call.clusterId(), address, Request.Locate.PING));
     } else {

@@ -1,35 +1,35 @@
 package org.evbuf.server.request;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Reply;
-import org.evbuf.protocol.Request;
 import org.evbuf.server.cluster.FitnessMonitor;
 import org.evbuf.server.cluster.OwnershipPolicy;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.session.ClientSession;
 
 /**
  * Notices an owner that its peers can reach and most of its clients can't, which no election would
- * replace. Such clients complain to the followers, which tell the owner how many they are. The
+ * replace. Such clients complain to one of its neighbours, which tell the owner who they are. The
  * owner alone knows how many do reach it, so it decides whether it is unfit.
  */
 public final class ReachabilityMonitor {
   private static final int PERIOD_TICKS = 8;
 
-  /** A client counts once it has complained for this long, which outlasts an election. */
-  private static final int LASTING_MS = 1_000;
+  /** Clients count as still dialling for this long after a link more than ever has opened. */
+  private static final int DIALLING_MS = 1_000;
 
   /** A client that still can't reach the owner repeats its complaint well within this time. */
-  private static final int EXPIRY_MS = 3 * Request.AwaitOwner.WAIT_MS;
+  private static final int EXPIRY_MS = 1_500;
 
   /** A client that has called within this time reaches this node. */
   private static final int HEARD_MS = 2_000;
@@ -43,11 +43,9 @@ public final class ReachabilityMonitor {
   /** By then the clients of a node that was merely slow have left their detours. */
   private static final int EXCUSED_MS = 10_000;
 
-  private record Complainant(ClientSession session, long owner) {}
+  private record Complaint(long client, long node) {}
 
-  private record Complaint(long firstMs, long lastMs) {}
-
-  private record Report(int clients, long atMs) {}
+  private record Report(List<Long> clients, long atMs) {}
 
   private final LongSupplier clockMs;
   private final PeerTable peers;
@@ -55,9 +53,9 @@ public final class ReachabilityMonitor {
   private final FitnessMonitor fitness;
 
   /** About other nodes. */
-  private final Map<Complainant, Complaint> complaints = new LinkedHashMap<>();
+  private final Map<Complaint, Long> complainedMs = new LinkedHashMap<>();
 
-  /** About this node, by follower. */
+  /** About this node, by neighbour. */
   private final Map<Long, Report> reports = new HashMap<>();
 
   private long ticks;
@@ -82,23 +80,13 @@ public final class ReachabilityMonitor {
     ownership.prefer(reports::containsKey);
   }
 
-  /** Notes the request's complaint, if it is about the node that still owns the group. */
-  void onAwaitOwner(ClientSession session, Request.AwaitOwner request) {
-    Replica replica = replicas.get(request.group());
-    long owner = replica == null ? 0 : replica.leader();
-    if (!request.unreachable().isEmpty()
-        && owner != peers.selfId()
-        && request.unreachable().equals(peers.addressOf(owner))) {
-      long nowMs = clockMs.getAsLong();
-      complaints.merge(
-          new Complainant(session, owner),
-          new Complaint(nowMs, nowMs),
-          (earlier, later) -> new Complaint(earlier.firstMs, later.lastMs));
-    }
+  /** The client keeps failing to reach a node that this one hears. */
+  void onComplaint(long client, long node) {
+    complainedMs.put(new Complaint(client, node), clockMs.getAsLong());
   }
 
-  void onReport(long follower, PeerMessage.Unreachable report) {
-    reports.put(follower, new Report(report.clients(), clockMs.getAsLong()));
+  void onReport(long neighbour, PeerMessage.Unreachable report) {
+    reports.put(neighbour, new Report(report.clients(), clockMs.getAsLong()));
   }
 
   void tick(Collection<ClientSession> sessions) {
@@ -110,15 +98,17 @@ public final class ReachabilityMonitor {
     if (sessions.size() > mostSessions) {
       // Clients are still getting through, as when hundreds of them dial a node that has restarted.
       mostSessions = sessions.size();
-      excusedUntilMs = Math.max(excusedUntilMs, nowMs + LASTING_MS);
+      excusedUntilMs = Math.max(excusedUntilMs, nowMs + DIALLING_MS);
     }
     if (peers.ownFitness().needsRelief()) {
       excusedUntilMs = nowMs + EXCUSED_MS;
     }
     tellOwners(nowMs);
     reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
-    // A client complains to every follower, so their counts overlap.
-    int complaining = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
+    long complaining =
+        replicas.leading().isEmpty()
+            ? 0
+            : reports.values().stream().flatMap(each -> each.clients.stream()).distinct().count();
     // One that has found a detour complains no more.
     long detoured =
         count(sessions, each -> each.forwarded() && each.hasPut && isHeard(each, nowMs));
@@ -138,14 +128,11 @@ public final class ReachabilityMonitor {
   }
 
   private void tellOwners(long nowMs) {
-    complaints.values().removeIf(complaint -> nowMs - complaint.lastMs > EXPIRY_MS);
-    Map<Long, Integer> clientsByOwner = new TreeMap<>();
-    complaints.forEach(
-        (complainant, complaint) -> {
-          if (!complainant.session.closed() && complaint.lastMs - complaint.firstMs >= LASTING_MS) {
-            clientsByOwner.merge(complainant.owner, 1, Integer::sum);
-          }
-        });
+    complainedMs.values().removeIf(atMs -> nowMs - atMs > EXPIRY_MS);
+    Map<Long, List<Long>> clientsByOwner = new TreeMap<>();
+    for (Complaint each : complainedMs.keySet()) {
+      clientsByOwner.computeIfAbsent(each.node, first -> new ArrayList<>()).add(each.client);
+    }
     clientsByOwner.forEach(
         (owner, clients) -> peers.send(owner, new PeerMessage.Unreachable(clients)));
   }

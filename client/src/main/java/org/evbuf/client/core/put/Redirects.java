@@ -233,8 +233,16 @@ final class Redirects {
         route.sender().dropNeedless();
       }
       open.removeIf(put -> !Redirects.mayMove(put));
-      inquiry = open.isEmpty() ? null : this;
-      return open.isEmpty();
+      inquiry = isNeedless() ? null : this;
+      return inquiry == null;
+    }
+
+    /** Once the batch's own group answers again, it will say so if a range isn't its own. */
+    @Override
+    public boolean isNeedless() {
+      return route.sender().isHeldUp(nowMs())
+          ? open.stream().noneMatch(Redirects::mayMove)
+          : open.stream().noneMatch(Redirects::isDisowned);
     }
 
     @Override

@@ -64,11 +64,6 @@ final class DialPacer {
     return connection.needsRedial() && paces();
   }
 
-  /** Whether the node waits for its turn, so that its being down is the client's own doing. */
-  boolean isWaiting(NodeConnection connection) {
-    return wanted.containsKey(connection);
-  }
-
   /** Runs {@code onDialled} once the node has had its turn, which may be at once. */
   void await(NodeConnection connection, Runnable onDialled) {
     // Silent nodes can fill every slot, and must not take the calls to others past their deadline.

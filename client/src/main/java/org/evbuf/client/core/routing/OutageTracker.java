@@ -92,7 +92,9 @@ public final class OutageTracker {
   void sweep(long nowMs, long oldestSentMs) {
     if (!lacksOwner()) {
       long lateMs = Math.min(3 * sender.context.rtt.usualMs(), MAX_ASK_OWNER_MS);
-      if (nowMs - Math.max(oldestSentMs, askedMs) >= Math.max(ASK_OWNER_MS, lateMs)) {
+      // A node that loses a group no longer says that it is stuck.
+      if (nowMs - Math.max(oldestSentMs, askedMs) >= Math.max(ASK_OWNER_MS, lateMs)
+          && !sender.locator.owner().window.isStuck(group)) {
         askedMs = nowMs;
         locate();
       }

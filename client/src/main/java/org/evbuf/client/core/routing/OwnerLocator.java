@@ -44,9 +44,6 @@ public final class OwnerLocator {
   /** When the replicas that announce their groups are next asked all the same. */
   private long nextCheckMs = Long.MIN_VALUE;
 
-  /** When a node was last asked, and named the presumed owner. */
-  private long namedMs = Long.MIN_VALUE / 2;
-
   private long announcedMs = Long.MIN_VALUE / 2;
 
   /** {@code onFound} hears whenever there may be somewhere new to send. */
@@ -83,11 +80,11 @@ public final class OwnerLocator {
    * Whether the owner may be slow but is not known to be down. Under load even pings take a while.
    */
   boolean ownerIsUp() {
-    return !ownerUnknown && !ownerIsUnreachable();
+    return !isLost() && owner.quietMs() < SLOW_MS;
   }
 
-  private boolean ownerIsUnreachable() {
-    return owner.down() || owner.quietMs() >= SLOW_MS;
+  private boolean isLost() {
+    return ownerUnknown || owner.down();
   }
 
   public String trouble() {
@@ -143,17 +140,15 @@ public final class OwnerLocator {
       long elapsedMs = nowMs - beganMs;
       nextRoundMs = nowMs + gapMs(elapsedMs);
       boolean eager = elapsedMs < EAGER_FOR_MS;
-      boolean checks = !eager && nowMs >= nextCheckMs;
+      boolean checks = !eager && isLost() && nowMs >= nextCheckMs;
       if (eager || checks) {
         nextCheckMs = nowMs + (eager ? 0 : Math.min(ANNOUNCED_GAP_MS, elapsedMs));
       }
-      // Only complaints that go on make an owner that its peers still reach give up the group.
-      boolean complains = !eager && hasComplaint() && nowMs - namedMs < ANNOUNCED_GAP_MS;
       List<String> replicas = maps.replicasOf(group);
       for (String address : replicas) {
         NodeConnection replica = connections.at(address);
         // While the owner may be merely slow, ask only one follower at a time.
-        if ((complains || isWorthAsking(replica, checks))
+        if (isWorthAsking(replica, checks)
             && (!found()
                 || askedMs.values().stream().allMatch(sinceMs -> unanswered(sinceMs, nowMs)))) {
           ask(replica, nowMs);
@@ -170,14 +165,11 @@ public final class OwnerLocator {
     return nextRoundMs;
   }
 
-  private boolean hasComplaint() {
-    return ownerIsUnreachable() && !owner.connecting() && !pacer.isWaiting(owner);
-  }
-
   /**
    * Hundreds of readouts miss an owner at once, and after a restart of all nodes they miss every
    * owner. Their questions would hold up the elections, so a node that announces its groups is only
-   * checked now and then. The controller announces nothing.
+   * checked now and then, and not for an owner that is merely late. The controller announces
+   * nothing.
    */
   private boolean isWorthAsking(NodeConnection replica, boolean checks) {
     return group == ClusterMap.CONTROLLER
@@ -221,14 +213,13 @@ public final class OwnerLocator {
     }
     askedMs.put(connection, nowMs);
     connection.send(
-        new Request.AwaitOwner(group, term, hasComplaint() ? owner.address : ""),
+        new Request.AwaitOwner(group, term),
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {
             askedMs.remove(connection);
             if (reply instanceof Reply.Owner hint) {
               onHint(connection, hint);
-              namedMs = hint.address().equals(owner.address) ? nowMs : namedMs;
             } else if (reply instanceof Reply.Refused refused
                 && refused.answer() == Answer.WRONG_CLUSTER
                 && !found()) {

@@ -1,6 +1,5 @@
 package org.evbuf.client.core.routing;
 
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
@@ -53,12 +53,14 @@ public final class Router {
     pacer.dialAhead();
   }
 
-  /** The node that was heard last, of those that are linked and seem to work. It dials none. */
+  /** Any node that is linked and seems to work, so that clients spread out. It dials none. */
   public Optional<NodeConnection> linkedNode() {
-    return maps.mapIndex().addresses.stream()
-        .map(connections::at)
+    List<String> addresses = maps.mapIndex().addresses;
+    int first = context.random.nextInt(Math.max(1, addresses.size()));
+    return IntStream.range(first, first + addresses.size())
+        .mapToObj(place -> connections.at(addresses.get(place % addresses.size())))
         .filter(node -> node.linked() && node.usable() && !node.seemsFrozen())
-        .min(Comparator.comparingLong(NodeConnection::quietMs));
+        .findFirst();
   }
 
   /** 0 until a map is known. Any thread may ask. */

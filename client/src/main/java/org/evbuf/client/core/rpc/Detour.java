@@ -124,7 +124,8 @@ final class Detour implements Link.Listener {
     witness = null;
     askedMs = context.nowMs();
     if (peer != null) {
-      peer.send(new Request.Hears(node.address), new Question(peer));
+      boolean complains = askedMs - QUESTION_GAP_MS >= heardSinceMs && !node.connecting();
+      peer.send(new Request.Hears(node.address, context.client, complains), new Question(peer));
     }
   }
 

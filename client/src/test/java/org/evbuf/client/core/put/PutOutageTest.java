@@ -105,6 +105,8 @@ class PutOutageTest extends PutFixture {
     cluster.nodes.stream().filter(node -> !node.equals(owner)).forEach(FakeNode::kill);
     owner.script = request -> request instanceof Request.Put ? FakeNode.SILENCE : NO_OWNER;
     owner.saySoonThatItIsStuck(GROUP);
+    // A node names a group that it has lost for one tick.
+    loop.schedule(525, () -> owner.announce(Reply.Holds.NONE));
     long startMs = loop.nowMs();
     assertThat(offer().answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(loop.nowMs() - startMs).isLessThan(700);
