@@ -81,7 +81,11 @@ final class FlowModel {
     /** Many nodes on {@link SharedHosts}, through longer bursts. It takes 2 minutes, and 5 GB. */
     STOLEN,
     /** Of twelve equal nodes, three in turn lose most of their processor for seconds. */
-    THIEVES
+    THIEVES,
+    /**
+     * Of fifteen machines with slow commits, three have 0.6 of the others' speed, and one a third.
+     */
+    SLOW_MACHINES
   }
 
   /** A lull comes first, and after each burst. */
@@ -103,6 +107,7 @@ final class FlowModel {
         case FAST -> new Setup(3, 600, quick, LULL_MS, 1, 0);
         case STOLEN -> new Setup(30, 6, new CpuCost(50, 0.07), 0, 30, 500);
         case THIEVES -> new Setup(12, 6, new CpuCost(50, 0.07), 0, 12, 500);
+        case SLOW_MACHINES -> new Setup(15, 7, new CpuCost(50, 0.07), 0, 15, 500);
         case LATE_FARM -> onSmallMachines(LULL_MS);
         case NO_FARM, REPAIR -> onSmallMachines(2 * (LULL_MS + BURST_MS));
         default -> onSmallMachines(0);
@@ -178,6 +183,7 @@ final class FlowModel {
         switch (trouble) {
           case STOLEN -> Traffic.LASTING;
           case THIEVES -> new Traffic(8, 50, 4, 2, 5_000, 5_000);
+          case SLOW_MACHINES -> new Traffic(8, 25, 4, 2, 5_000, 3_000);
           default -> Traffic.BRIEF;
         };
     fragment = new byte[RANGE_BYTES / traffic.rangeWidth / traffic.readouts];
@@ -195,6 +201,12 @@ final class FlowModel {
         if (i % 4 == 3) {
           timeline.afterMs(3_000 + 600L * i, () -> rob(node));
         }
+      }
+      if (trouble == Case.SLOW_MACHINES) {
+        SimNode node = nodes.get(i);
+        node.setCost(setup.cost.times(i == 0 ? 3 : i % 4 == 2 && i < 12 ? 1 / 0.6 : 1));
+        node.disk().setSlowestUs(60_000);
+        simulation.network().lag(node.host(), 15);
       }
       nodePrograms.add(nodes.get(i).host().program());
     }
@@ -270,7 +282,7 @@ final class FlowModel {
   private Runnable troubleOfFirstBurst() {
     SimNode victim = nodes.get(0);
     return switch (trouble) {
-      case QUICK, BURSTS, LATE_FARM, NO_FARM, STOLEN, THIEVES -> () -> {};
+      case QUICK, BURSTS, LATE_FARM, NO_FARM, STOLEN, THIEVES, SLOW_MACHINES -> () -> {};
       case FAST -> () -> nodes.forEach(node -> node.disk().setSlowestUs(200));
       case REPAIR ->
           () -> {
