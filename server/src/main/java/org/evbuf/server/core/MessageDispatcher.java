@@ -14,6 +14,7 @@ import org.evbuf.server.maintenance.Salvages;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.replica.PaceGossip;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.request.RequestDispatcher;
@@ -30,6 +31,7 @@ final class MessageDispatcher {
   private final SeedAddresses seedAddresses;
   private final GroupCensus census;
   private final BusyGossip gossip;
+  private final PaceGossip paces;
   private final ReturnCheck returnCheck;
   private final Succession succession;
   private final RequestDispatcher requests;
@@ -45,6 +47,7 @@ final class MessageDispatcher {
       SeedAddresses seedAddresses,
       GroupCensus census,
       BusyGossip gossip,
+      PaceGossip paces,
       ReturnCheck returnCheck,
       Succession succession,
       RequestDispatcher requests) {
@@ -58,6 +61,7 @@ final class MessageDispatcher {
     this.seedAddresses = seedAddresses;
     this.census = census;
     this.gossip = gossip;
+    this.paces = paces;
     this.returnCheck = returnCheck;
     this.succession = succession;
     this.requests = requests;
@@ -128,6 +132,8 @@ final class MessageDispatcher {
       census.onCount(count);
     } else if (message instanceof PeerMessage.Pressure pressure) {
       gossip.hear(from, pressure);
+    } else if (message instanceof PeerMessage.Paces news) {
+      paces.hear(news);
     } else if (message instanceof PeerMessage.OfRulings ofRulings) {
       replicas.rulingRouter.onMessage(from, ofRulings);
     } else if (message instanceof PeerMessage.OfRoom ofRoom) {

@@ -18,6 +18,7 @@ import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.rulings.RulingMessage;
+import org.evbuf.server.rulings.RunPaces;
 import org.evbuf.server.store.Checksums;
 import org.evbuf.server.store.Room;
 
@@ -156,6 +157,10 @@ public sealed interface PeerMessage {
   /** For the owner of the group. */
   @Tag(125)
   record OfRulings(int group, RulingMessage message) implements PeerMessage {}
+
+  /** How far runs with stand-ins have just got in the sender's groups. */
+  @Tag(126)
+  record Paces(List<RunPaces.Reached> runs) implements PeerMessage {}
 
   /** The receiver began this boot with less on its disk than it had once promised. */
   @Tag(6)
