@@ -19,7 +19,7 @@ final class OwedBytes {
 
   private static final class Taken {
     final int group;
-    final long untilMs;
+    long untilMs;
 
     /** Not of an event that began long ago, since its other fragments may have come. */
     final boolean expectsAll;
@@ -28,15 +28,14 @@ final class OwedBytes {
     int namedCount;
     long heldBytes;
 
-    Taken(int group, long untilMs, boolean expectsAll, int subdetectors) {
+    Taken(int group, boolean expectsAll, int subdetectors) {
       this.group = group;
-      this.untilMs = untilMs;
       this.expectsAll = expectsAll;
       named = new BitSet(subdetectors);
     }
   }
 
-  /** Oldest first. */
+  /** The one that was heard of longest ago comes first. */
   private final Long2ObjectLinkedOpenHashMap<Taken> events = new Long2ObjectLinkedOpenHashMap<>();
 
   // By subdetector.
@@ -54,22 +53,23 @@ final class OwedBytes {
     namedOfExpected = new int[subdetectors];
   }
 
-  /** Counts the event until {@code untilMs} at most. */
-  void take(int group, long event, boolean begun, long untilMs) {
+  /** Call {@link #count} next. */
+  void take(int group, long event, boolean begun) {
     if (events.size() == RefusedEvents.MAX_EVENTS) {
       end(events.removeFirst());
     }
-    events.put(event, new Taken(group, untilMs, !begun, usualBytes.length));
+    events.put(event, new Taken(group, !begun, usualBytes.length));
     expectedEvents += begun ? 0 : 1;
   }
 
-  /** A readout holds this fragment, or it has arrived. */
-  void count(FragmentTable rows, int row, boolean arrived) {
+  /** A readout holds this fragment, or it has arrived. Its event counts until {@code untilMs}, unless more is heard of it. */
+  void count(FragmentTable rows, int row, boolean arrived, long untilMs) {
     long event = rows.event(row);
-    Taken taken = events.get(event);
+    Taken taken = events.getAndMoveToLast(event);
     if (taken == null) {
       return;
     }
+    taken.untilMs = untilMs;
     int bytes = Limits.PUT_OVERHEAD_BYTES + rows.length(row);
     boolean first = name(taken, rows.subdetector(row), bytes);
     if (first != arrived) {

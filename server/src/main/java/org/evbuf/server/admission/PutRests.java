@@ -1,5 +1,6 @@
 package org.evbuf.server.admission;
 
+import org.evbuf.server.support.Ticks;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ import org.evbuf.server.support.Invariant;
  * It still takes its link's credit, and so goes back to its client if it gets nowhere.
  */
 final class PutRests {
+  /** Replicas report their room about so often. */
+  private static final int LONGEST_GAP_MS = 4 * Ticks.TICK_MS;
+
   /** Takes a rest as if it had just arrived. */
   interface Entrance {
     void enter(PutQueue queue, ArrivedPut rest);
@@ -43,7 +47,7 @@ final class PutRests {
       if (reply instanceof Reply.Answers first) {
         long nowMs = clockMs.getAsLong();
         // The waits double, as a client's would.
-        waiting.add(new Waiting(this, first, 2 * nowMs - progressMs + 1));
+        waiting.add(new Waiting(this, first, nowMs + 1 + Math.min(nowMs - progressMs, LONGEST_GAP_MS)));
       } else {
         count(-put.bytes);
         caller.accept(reply);
@@ -73,13 +77,15 @@ final class PutRests {
   private record Waiting(Rest rest, Reply.Answers first, long dueMs) {}
 
   private final ByteLimits limits;
+  private final SaveRate rate;
   private final LongSupplier clockMs;
   private final Entrance entrance;
   private final List<Waiting> waiting = new ArrayList<>();
   private long bytes;
 
-  PutRests(ByteLimits limits, LongSupplier clockMs, Entrance entrance) {
+  PutRests(ByteLimits limits, SaveRate rate, LongSupplier clockMs, Entrance entrance) {
     this.limits = limits;
+    this.rate = rate;
     this.clockMs = clockMs;
     this.entrance = entrance;
   }
@@ -90,8 +96,8 @@ final class PutRests {
     long nowMs = clockMs.getAsLong();
     long progressMs = storesAny ? nowMs : Math.min(nowMs, put.progressMs);
     if (rest.table().length > 0
-        && nowMs - progressMs < PutQueue.STUCK_MS
-        && bytes < limits.crowdedPuts()) {
+        && nowMs - progressMs < PutQueue.STUCK_MS + 2 * rate.commitMs()
+        && bytes < limits.maxWaitingPuts()) {
       count(put.bytes);
       Fragments copy = new Fragments(rest.table(), Unpooled.copiedBuffer(rest.values()));
       put.caller = new Rest(queue, put, copy, progressMs)::onFirstPart;
@@ -101,6 +107,10 @@ final class PutRests {
   private void count(int more) {
     bytes += more;
     Invariant.check(bytes >= 0, "the rests of puts are miscounted");
+  }
+
+  boolean anyWaitOf(long run) {
+    return waiting.stream().anyMatch(each -> each.rest.put.request.run() == run);
   }
 
   /** Call it in every turn. */

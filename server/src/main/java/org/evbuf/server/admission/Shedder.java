@@ -1,5 +1,6 @@
 package org.evbuf.server.admission;
 
+import org.evbuf.server.scheduler.Load;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.function.LongSupplier;
@@ -21,10 +22,15 @@ final class Shedder {
   /** Of a put's time: the work that a node takes at once. Its rate may halve meanwhile. */
   private static final double TAKEN = 0.2;
 
+  private static final double MOST_STRETCH = 3;
+
   /** Of a put's time: how long an event may wait to be taken, against the busy signal. */
   private static final double PATIENCE = 0.3;
 
-  /** At the full size a node gets a range every 0.6 s, and may hold back only one of several. */
+  /**
+   * After so long, a node stops holding back, and counts no more on an event that nobody names. At
+   * the full size it gets a range every 0.6 s, and may hold back only one of several.
+   */
   private static final int ENDS_MS = 2_000;
 
   /**
@@ -42,6 +48,8 @@ final class Shedder {
 
   private final SaveRate rate;
   private final OverloadDetector overload;
+  private final Load load;
+  private final PutRests rests;
   private final LongSupplier clockMs;
   private final Long2ObjectMap<OwedBytes> runs = new Long2ObjectLinkedOpenHashMap<>();
   private int ownedGroups;
@@ -50,11 +58,19 @@ final class Shedder {
   private double arrivedBytes;
   private double owingMs = Ticks.TICK_MS;
 
+  /**
+   * It grows while the node holds back though payloads don't queue, as when readouts lag. So the
+   * node doesn't idle.
+   */
+  private double stretch = 1;
+
   private long heldBackMs = Long.MIN_VALUE / 2;
   private long firstShedMs;
   private long lastShedMs = Long.MIN_VALUE / 2;
 
-  Shedder(SaveRate rate, OverloadDetector overload, LongSupplier clockMs) {
+  Shedder(SaveRate rate, OverloadDetector overload, Load load, PutRests rests, LongSupplier clockMs) {
+    this.rests = rests;
+    this.load = load;
     this.rate = rate;
     this.overload = overload;
     this.clockMs = clockMs;
@@ -77,7 +93,7 @@ final class Shedder {
   void onRefused(long run, FragmentTable rows, int row) {
     OwedBytes owed = runs.get(run);
     if (owed != null) {
-      owed.count(rows, row, true);
+      owed.count(rows, row, true, clockMs.getAsLong() + ENDS_MS);
     }
   }
 
@@ -106,9 +122,9 @@ final class Shedder {
           }
           spareBytes -= Math.max(eventBytes, rows.length(row));
         }
-        owed.take(queue.owner.replica.group, event, begun, nowMs + 2 * (long) batch.takenMs());
+        owed.take(queue.owner.replica.group, event, begun);
       }
-      owed.count(rows, row, batch.arrived);
+      owed.count(rows, row, batch.arrived, nowMs + Math.min(ENDS_MS, batch.timeoutMs));
       arrivedBytes += batch.arrived ? Limits.PUT_OVERHEAD_BYTES + rows.length(row) : 0;
     }
   }
@@ -121,20 +137,26 @@ final class Shedder {
 
   /** How much more of the batch's run the node has the time and the room for. */
   private double spareBytes(PutQueue queue, OwedBytes owed, Batch batch) {
+    if (rests.anyWaitOf(batch.run)) {
+      return 0;
+    }
     // Runs share the node evenly, so a light one doesn't wait for another's backlog.
     double ownBytes = owed.total();
     double aheadBytes = 0;
     for (OwedBytes run : runs.values()) {
       aheadBytes += Math.min(ownBytes, run.total());
     }
-    // Where payloads don't queue, it is the readouts' lists that take the time.
-    double timeBytes = (rate.saturated() ? 1 : 1.5) * batch.takenMs() * arrivedBytes / owingMs;
+    double timeBytes = stretch * batch.takenMs() * arrivedBytes / owingMs;
     // The health gives each group half of its even share of the room.
     double roomBytes = 2.0 * queue.owner.health().ordinaryBytes() * ownedGroups;
+    if (aheadBytes >= timeBytes && rate.saturated()) {
+      // Workers and copies must yield to a backlog that no put's wait shows yet.
+      load.onPut((long) batch.takenMs(), (int) Math.min(aheadBytes, Integer.MAX_VALUE));
+    }
     return 1 + Math.max(0, Math.min(timeBytes, roomBytes)) - aheadBytes;
   }
 
-  /** If not, the event waits or is shed. A payload that is here already can't wait. */
+  /** If not, the event waits or is shed. A payload that is here already is not put off. */
   private boolean takes(PutQueue queue, Batch batch, long event, boolean fits) {
     long nowMs = clockMs.getAsLong();
     double patienceMs = PATIENCE * batch.timeoutMs;
@@ -142,7 +164,7 @@ final class Shedder {
       heldBackMs = nowMs;
       // As in CoDel (RFC 8289), it falls while shedding lasts: a long queue saves no more events.
       double fallMs = sheds(nowMs) ? (lastShedMs - firstShedMs) / 2.0 : 0;
-      patienceMs = batch.arrived ? 0 : patienceMs - fallMs;
+      patienceMs -= fallMs;
     }
     if (nowMs - batch.madeMs < patienceMs
         || !(sheds(nowMs) || overload.isIgnored(batch.lastPutMs))) {
@@ -184,6 +206,8 @@ final class Shedder {
       owed.lapse(nowMs);
       owing |= owed.events() > 0 || nowMs - owed.heardMs <= Ticks.TICK_MS;
     }
+    double step = (holdsBack(nowMs) && !rate.saturated() ? 1.0 : -1.0) / Ticks.PER_SECOND;
+    stretch = Math.max(1, Math.min(stretch + step, MOST_STRETCH));
     if (owing) {
       double fading = 1 - 1.0 / Ticks.PER_SECOND;
       arrivedBytes *= fading;

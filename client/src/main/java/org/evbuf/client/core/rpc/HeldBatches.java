@@ -93,10 +93,14 @@ public final class HeldBatches {
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {
-            telling = false;
-            told.forEach(keys -> keys.batch.named = true);
-            if (reply instanceof Reply.Shed shed) {
-              pass(shed.batches(), told);
+            try {
+              if (reply instanceof Reply.Shed shed) {
+                pass(shed.batches(), told);
+              } else {
+                told.forEach(keys -> keys.batch.named = true);
+              }
+            } finally {
+              telling = false;
             }
             onNamed.run();
           }
@@ -120,6 +124,8 @@ public final class HeldBatches {
           shedMs = code == Answer.FULL.code() && !isFull() ? context.nowMs() : shedMs;
         }
         told.get(batch).onAnswers.accept(answers.get(batch));
+      } else {
+        told.get(batch).batch.named = true;
       }
     }
   }
