@@ -20,10 +20,14 @@ final class SaveRate {
   /** Below 1, since a commit takes longer when more is let in. */
   private static final double COMMIT_WEIGHT = 0.75;
 
+  /** The log's memory and the links to peers hold so many windows. */
+  private static final int MOST_WIDENING = 4;
+
   private static final class Sample {
     long ms;
     long bytes;
     long commitMs;
+    long diskMs;
     double heldByteMs;
     int puts;
     long queuedBytes;
@@ -35,6 +39,9 @@ final class SaveRate {
   private long committedMs = Long.MIN_VALUE / 2;
   private double bytesPerMs;
   private double commitMs;
+  private double lastCommitMs;
+  private double leastCommitMs;
+  private double diskMs;
   private double heldMs;
   private boolean saturated;
 
@@ -55,8 +62,9 @@ final class SaveRate {
     sample.commitMs += inLogMs;
     sample.puts++;
     // A commit waits for the sync under way, and then for its own.
-    long diskMs = Math.min(inLogMs, 2L * syncMs.getAsInt());
-    sample.queuedBytes += sinceSentMs - diskMs > QUEUE_MS / 3 ? bytes : 0;
+    long syncsMs = Math.min(inLogMs, 2L * syncMs.getAsInt());
+    sample.diskMs += syncsMs;
+    sample.queuedBytes += sinceSentMs - syncsMs > QUEUE_MS / 3 ? bytes : 0;
     committedMs = nowMs;
   }
 
@@ -67,7 +75,11 @@ final class SaveRate {
       if (saturated || sampled > bytesPerMs) {
         bytesPerMs += SAMPLE_WEIGHT * (sampled - bytesPerMs);
       }
-      commitMs += SAMPLE_WEIGHT * ((double) sample.commitMs / sample.puts - commitMs);
+      double sampledCommitMs = (double) sample.commitMs / sample.puts;
+      leastCommitMs = Math.min(sampledCommitMs, lastCommitMs);
+      lastCommitMs = sampledCommitMs;
+      commitMs += SAMPLE_WEIGHT * (sampledCommitMs - commitMs);
+      diskMs += SAMPLE_WEIGHT * ((double) sample.diskMs / sample.puts - diskMs);
       heldMs = sample.heldByteMs / Math.max(1, sample.bytes);
       sample = new Sample();
     }
@@ -95,9 +107,23 @@ final class SaveRate {
     return commitMs;
   }
 
+  /** The same in the quicker of the last two samples, so that one stall doesn't count. */
+  double leastCommitMs() {
+    return leastCommitMs;
+  }
+
+  /**
+   * By what factor the windows of the log and the workers are wider than on quick disks. What only
+   * waits for a sync takes no processor or link meanwhile, so it comes on top.
+   */
+  double widening() {
+    return Math.min(1 + bytesPerMs * diskMs / limits.putWindow(), MOST_WIDENING);
+  }
+
   /** The put bytes that all readouts together may have unanswered here. */
   double windowBytes() {
     double bytes = bytesPerMs * (QUEUE_MS + COMMIT_WEIGHT * commitMs);
-    return Math.max(limits.leastIntake(), Math.min(bytes, limits.mostIntake()));
+    double syncingBytes = (widening() - 1) * limits.putWindow();
+    return Math.max(limits.leastIntake(), Math.min(bytes, limits.mostIntake() + syncingBytes));
   }
 }

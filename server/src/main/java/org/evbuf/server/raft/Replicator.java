@@ -52,13 +52,14 @@ final class Replicator<E extends LogEntry> {
   }
 
   private void replicate(Progress follower, long due) {
-
+    long windowBytes =
+        Math.max(limits.followerWindow(), log.bytesBetween(log.commit(), log.lastIndex()));
     while (follower.sent < due
         && follower.live()
         && follower.pausedTicks == 0
         && follower.sent >= log.baseIndex()
         && travellingBytes(follower, Math.max(follower.match, follower.rewoundTo), follower.sent)
-            < limits.followerWindow()
+            < windowBytes
         && host.canSendEntries(follower.node)) {
       long last = follower.sent + 1;
       while (last < due

@@ -93,7 +93,7 @@ public record ByteLimits(int unitBytes) {
     return joinedEntry() / 2;
   }
 
-  /** The entries that one follower may leave unacknowledged: all that its group has under way. */
+  /** The entries that one follower may leave unacknowledged, unless more are uncommitted. */
   public int followerWindow() {
     return groupPutWindow();
   }

@@ -265,9 +265,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/overload-on-slow-disks-ends-in-doubt.md",
-      withExceptions = AssertionError.class)
   void aWaitingPutIsRefusedOnceACommitWouldOutlastItsDeadline() {
     Link link = node.connect();
     for (int event = 0; event < 8; event++) {

@@ -26,7 +26,7 @@ class WorkerQueueTest {
   private long nowMs;
   private long putsWaitMs;
   private final Load load = new Load(ByteLimits.DEFAULT, () -> 0, () -> putsWaitMs);
-  private final WorkerQueue queue = new WorkerQueue(ByteLimits.DEFAULT, load, () -> nowMs);
+  private final WorkerQueue queue = new WorkerQueue(() -> WINDOW_BYTES, load, () -> nowMs);
   private final ClientSession session = new ClientSession(null, null);
   private final List<Consumer<Reply>> delivering = new ArrayList<>();
   private final List<Reply> refusals = new ArrayList<>();

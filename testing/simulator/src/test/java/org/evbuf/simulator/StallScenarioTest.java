@@ -72,6 +72,12 @@ class StallScenarioTest {
     assertThat(OverloadModel.run(1, slowDisks).wholePerS()).isGreaterThan(1_500);
   }
 
+  @Test
+  void windowsWidenForSlowSyncs() {
+    OverloadModel.Case slowDisks = new OverloadModel.Case(2_000, 8_000, 0.05, 300, false);
+    assertThat(OverloadModel.run(1, slowDisks.withRoom()).unsavedPuts()).isZero();
+  }
+
   /** Without the restart, the longest put takes 0.5 s. */
   @Test
   @ExpectedToFail(
