@@ -28,7 +28,6 @@ final class SaveRate {
     long bytes;
     long commitMs;
     long diskMs;
-    double heldByteMs;
     int puts;
     long queuedBytes;
   }
@@ -42,7 +41,6 @@ final class SaveRate {
   private double lastCommitMs;
   private double leastCommitMs;
   private double diskMs;
-  private double heldMs;
   private boolean saturated;
 
   SaveRate(ByteLimits limits, IntSupplier syncMs) {
@@ -51,12 +49,8 @@ final class SaveRate {
     bytesPerMs = (double) limits.putWindow() / QUEUE_MS;
   }
 
-  /**
-   * The put had waited {@code heldMs} in its client when it was sent, {@code sinceSentMs} ago. Of
-   * that it spent {@code inLogMs} in the log.
-   */
-  void onCommitted(int bytes, int heldMs, long sinceSentMs, long inLogMs, long nowMs) {
-    sample.heldByteMs += (double) bytes * heldMs;
+  /** The put was sent {@code sinceSentMs} ago. Of that it spent {@code inLogMs} in the log. */
+  void onCommitted(int bytes, long sinceSentMs, long inLogMs, long nowMs) {
     sample.ms += Math.min(sinceSentMs, nowMs - committedMs);
     sample.bytes += bytes;
     sample.commitMs += inLogMs;
@@ -73,14 +67,14 @@ final class SaveRate {
       double sampled = (double) sample.bytes / sample.ms;
       saturated = sample.queuedBytes > sample.bytes / 2;
       if (saturated || sampled > bytesPerMs) {
-        bytesPerMs += SAMPLE_WEIGHT * (sampled - bytesPerMs);
+        // By ratio, so that it follows a node that is robbed as quickly as one that recovers.
+        bytesPerMs *= StrictMath.pow(sampled / bytesPerMs, SAMPLE_WEIGHT);
       }
       double sampledCommitMs = (double) sample.commitMs / sample.puts;
       leastCommitMs = Math.min(sampledCommitMs, lastCommitMs);
       lastCommitMs = sampledCommitMs;
       commitMs += SAMPLE_WEIGHT * (sampledCommitMs - commitMs);
       diskMs += SAMPLE_WEIGHT * ((double) sample.diskMs / sample.puts - diskMs);
-      heldMs = sample.heldByteMs / Math.max(1, sample.bytes);
       sample = new Sample();
     }
   }
@@ -91,11 +85,6 @@ final class SaveRate {
    */
   boolean saturated() {
     return saturated;
-  }
-
-  /** How long the last sample's bytes had waited in their clients, in the mean. */
-  double heldMs() {
-    return heldMs;
   }
 
   double bytesPerMs() {

@@ -27,7 +27,6 @@ import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts that come faster than the disk takes them. */
 class AdmissionTest {

@@ -30,11 +30,14 @@ class IntakeTest {
   }
 
   private void saves(int bytesPerS, int commitMs, boolean queues) {
-    for (int tick = 0; tick < 10 * Ticks.PER_SECOND; tick++) {
+    saves(bytesPerS, commitMs, queues, 10);
+  }
+
+  private void saves(int bytesPerS, int commitMs, boolean queues, int seconds) {
+    for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
       nowMs += Ticks.TICK_MS;
       rate.onCommitted(
           bytesPerS / Ticks.PER_SECOND,
-          0,
           commitMs + (queues ? SaveRate.QUEUE_MS : 0),
           commitMs,
           nowMs);
@@ -60,6 +63,14 @@ class IntakeTest {
     links.forEach(link -> intake.onPut(link, BATCH, 10 * BATCH));
 
     assertThat(links.stream().mapToLong(intake::creditOf).sum()).isBetween(13L * MB, 14L * MB);
+  }
+
+  @Test
+  void theRateOfANodeThatIsRobbedFallsWithinASecond() {
+    saves(80 * MB, 100, true);
+    saves(8 * MB, 100, true, 1);
+
+    assertThat(rate.bytesPerMs() * 1000).isLessThan(25 * MB);
   }
 
   @Test
