@@ -62,7 +62,10 @@ final class OwedBytes {
     expectedEvents += begun ? 0 : 1;
   }
 
-  /** A readout holds this fragment, or it has arrived. Its event counts until {@code untilMs}, unless more is heard of it. */
+  /**
+   * A readout holds this fragment, or it has arrived. Its event counts until {@code untilMs},
+   * unless more is heard of it.
+   */
   void count(FragmentTable rows, int row, boolean arrived, long untilMs) {
     long event = rows.event(row);
     Taken taken = events.getAndMoveToLast(event);

@@ -1,6 +1,5 @@
 package org.evbuf.server.admission;
 
-import org.evbuf.server.support.Ticks;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Ticks;
 
 /**
  * Near a full buffer a put may fit only in parts, as the replicas report their room. The
@@ -47,7 +47,8 @@ final class PutRests {
       if (reply instanceof Reply.Answers first) {
         long nowMs = clockMs.getAsLong();
         // The waits double, as a client's would.
-        waiting.add(new Waiting(this, first, nowMs + 1 + Math.min(nowMs - progressMs, LONGEST_GAP_MS)));
+        waiting.add(
+            new Waiting(this, first, nowMs + 1 + Math.min(nowMs - progressMs, LONGEST_GAP_MS)));
       } else {
         count(-put.bytes);
         caller.accept(reply);

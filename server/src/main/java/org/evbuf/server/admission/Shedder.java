@@ -1,6 +1,5 @@
 package org.evbuf.server.admission;
 
-import org.evbuf.server.scheduler.Load;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.function.LongSupplier;
@@ -9,6 +8,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 
@@ -68,7 +68,8 @@ final class Shedder {
   private long firstShedMs;
   private long lastShedMs = Long.MIN_VALUE / 2;
 
-  Shedder(SaveRate rate, OverloadDetector overload, Load load, PutRests rests, LongSupplier clockMs) {
+  Shedder(
+      SaveRate rate, OverloadDetector overload, Load load, PutRests rests, LongSupplier clockMs) {
     this.rests = rests;
     this.load = load;
     this.rate = rate;

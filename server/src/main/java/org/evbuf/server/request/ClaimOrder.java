@@ -65,8 +65,8 @@ final class ClaimOrder {
   }
 
   void onClaimed(Next next) {
-    if (next.fresh) {
-      CoverageMark.BACKLOG_PASSED.reached();
+    if (next.fresh && next.owner != null) {
+      CoverageMark.BACKLOG_PASSED.reachedIn(next.owner.replica.group);
     } else {
       oldestWentMs = clockMs.getAsLong();
     }

@@ -1,6 +1,6 @@
 package org.evbuf.server.support;
 
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Paths that seldom run in production, marked so that tests can show that they reach them. */
 public enum CoverageMark {
@@ -56,14 +56,20 @@ public enum CoverageMark {
   RESULT_HELD_BACK,
   SALVAGED;
 
-  private static Consumer<CoverageMark> observer = path -> {};
+  private static final int NO_GROUP = -1;
+
+  private static ObjIntConsumer<CoverageMark> observer = (path, group) -> {};
 
   public void reached() {
-    observer.accept(this);
+    reachedIn(NO_GROUP);
+  }
+
+  public void reachedIn(int group) {
+    observer.accept(this, group);
   }
 
   /** Replaces the process's observer, which is called on the thread that reaches a path. */
-  public static void observe(Consumer<CoverageMark> next) {
+  public static void observe(ObjIntConsumer<CoverageMark> next) {
     observer = next;
   }
 }

@@ -78,7 +78,7 @@ class AdmissionTest {
     RunRecord record = node.map().run(run).orElseThrow();
     int group = node.map().groupListOf(record)[node.map().placementOf(record).slotOf(events[0])];
     Request.HeldBatch batch = new Request.HeldBatch(group, run, table, age, List.of());
-    Reply reply = node.call(new Request.Held(List.of(batch), 0, 0, 0));
+    Reply reply = node.call(new Request.Held(List.of(batch), 0, 0));
     return ((Reply.Shed) reply).batches().get(0).codes();
   }
 
@@ -115,7 +115,7 @@ class AdmissionTest {
     LoneNode roomy = LoneNode.formed(8 << 20, RunSettings.of(1).withRangeWidth(1 << 20));
     roomy.stallDisk(true);
     Set<CoverageMark> reached = ConcurrentHashMap.newKeySet();
-    CoverageMark.observe(reached::add);
+    CoverageMark.observe((path, group) -> reached.add(path));
     List<Supplier<Reply>> replies =
         IntStream.range(0, 400)
             .mapToObj(i -> roomy.ask(roomy.connect(), roomy.put(i, 1, 26_000)))

@@ -84,8 +84,8 @@ class BurstTest {
   void onePutBeginsNoMoreEventsThanTheIndexHasRoomFor() {
     LoneNode node = node(Limits.MAX_SUBDETECTORS);
     byte[] codes = ((Reply.Answers) node.call(node.put(0, Limits.MAX_BATCH_FRAGMENTS, 1))).codes();
-    assertThat(codes).startsWith(Answer.SAVED.code()).endsWith(Reply.Answers.AGAIN);
+    assertThat(codes).startsWith(Answer.SAVED.code()).endsWith(Answer.FULL.code());
     // At 80 KB an event, 16 MB of index hold about 200.
-    assertThat(codes[200]).isEqualTo(Reply.Answers.AGAIN);
+    assertThat(codes[200]).isEqualTo(Answer.FULL.code());
   }
 }

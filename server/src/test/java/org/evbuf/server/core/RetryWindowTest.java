@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.function.Supplier;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -17,6 +18,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.net.Link;
 import org.evbuf.server.fuzz.LoneNode;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
@@ -161,10 +163,15 @@ class RetryWindowTest {
       FragmentTable.addRow(table, event, subdetector, 0, FragmentHasher.hash(new byte[0], 0, 0));
     }
     Fragments fragments = new Fragments(ByteBufUtil.getBytes(table), Unpooled.EMPTY_BUFFER);
+    Link link = node.connect();
     while (true) {
-      byte code = ((Reply.Answers) node.call(new Request.Put(GROUP, run, fragments))).codes()[0];
-      if (code != Reply.Answers.AGAIN) {
-        return Answer.of(code);
+      Supplier<Reply> reply = node.ask(link, new Request.Put(GROUP, run, fragments));
+      while (reply.get() == null) {
+        tick();
+      }
+      if (reply.get() instanceof Reply.Answers answers
+          && answers.codes()[0] != Reply.Answers.AGAIN) {
+        return Answer.of(answers.codes()[0]);
       }
       tick();
     }

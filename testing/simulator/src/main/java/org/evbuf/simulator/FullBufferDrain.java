@@ -102,7 +102,7 @@ final class FullBufferDrain {
     while (!load.done()) {
       long before = load.settledFragments();
       simulation.demand(
-          () -> load.settledFragments() > before,
+          () -> load.settledFragments() > before || load.done(),
           EVERY_EVENT_FINISHES,
           () -> "a full buffer has stopped, though readouts offer " + load.waiting());
     }

@@ -27,7 +27,7 @@ class OverloadModelTest {
 
   /** The limits leave some room, since any change to the nodes deals the seeds anew. */
   @ExpectedToFail(
-      value = "journal/bugs/full-buffer-in-an-overload-splits-events.md",
+      value = "journal/bugs/full-buffer-in-an-overload-finishes-less.md",
       withExceptions = AssertionError.class)
   @Test
   void everySeedFinishesWholeEventsAtNearlyTheCapacity() {

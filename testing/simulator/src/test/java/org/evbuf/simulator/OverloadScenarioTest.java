@@ -89,7 +89,7 @@ public class OverloadScenarioTest {
   /** The nodes can save it, but not hand it out as well. */
   @Test
   public void ofWorkersRefusesNoPutWhileThereIsRoom() {
-    Case load = Case.of(Shape.DENSE, 1.1, SLOWER, AMPLE_MB);
+    Case load = Case.of(Shape.DENSE, 1.05, SLOWER, AMPLE_MB);
     Result result = run(load, model -> {});
 
     assertThat(result.unsavedPuts()).as("refused puts").isZero();

@@ -50,6 +50,10 @@ class PlantedBugTest {
         SingleHolderScenarioTest.class, method, SingleHolderScenarioTest.TWO_HOLDERS);
   }
 
+  private static Catcher overload(String method, String complaint) {
+    return new Catcher(OverloadScenarioTest.class, method, complaint);
+  }
+
   private record Catch(long seed, Throwable failure) {}
 
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
@@ -104,6 +108,24 @@ class PlantedBugTest {
             "aShareFullOfHalfBuiltEventsDrains",
             "shares filled the buffer"),
         new Patch("peer.ShareGossip", "isUsedUp", "if ($0 != null) return false;")),
+    SENDING_BEYOND_THE_CREDIT(
+        overload("withDenseNumbers", "on their way"),
+        new Patch("client.core.rpc.SendWindow", "mayGo", "if ($1 != null) return true;")),
+    SENDING_THE_REST_OF_A_PUT_BACK(
+        overload("thatFillsTheBuffer", "twice"),
+        new Patch("admission.PutRests", "keepRestOf", "if ($1 != null) return;")),
+    SENDING_PAYLOADS_TO_A_FULL_NODE(
+        overload("ofASlowFarm", "sent over saved"),
+        new Patch("client.core.rpc.HeldBatches", "isFull", "if ($0 != null) return false;")),
+    TAKING_EVERY_EVENT(
+        overload("withDenseNumbers", "in doubt"),
+        new Patch("admission.Shedder", "limitsEvents", "if ($1 != null) return false;")),
+    REFUSING_PUTS_FOR_WORKERS(
+        overload("ofWorkersRefusesNoPutWhileThereIsRoom", "refused puts"),
+        new Patch("admission.WorkerQueue", "isOpen", "if ($1 != null) return true;")),
+    STARVING_A_BACKLOG(
+        overload("withDenseNumbers", "the oldest event's turn"),
+        new Patch("request.ClaimOrder", "next", "oldestWentMs = clockMs.getAsLong();")),
     IGNORING_A_HEAD_START(
         new Catcher(
             HeadStartScenarioTest.class,

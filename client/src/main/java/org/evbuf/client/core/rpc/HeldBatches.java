@@ -71,7 +71,7 @@ public final class HeldBatches {
     return context.nowMs() - sinceMs >= gaps * gapMs && connection.usable();
   }
 
-  void tell(List<Keys> batches, long sentBytes, Runnable onNamed) {
+  void tell(List<Keys> batches, Runnable onNamed) {
     toldMs = context.nowMs();
     if (batches.isEmpty()) {
       return;
@@ -88,8 +88,7 @@ public final class HeldBatches {
     List<Request.HeldBatch> requests = told.stream().map(Keys::request).toList();
     telling = true;
     connection.send(
-        new Request.Held(
-            requests, sentBytes, connection.queuedPutBytes, toldMs - context.newestBatchMs),
+        new Request.Held(requests, connection.queuedPutBytes, toldMs - context.newestBatchMs),
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {

@@ -396,7 +396,7 @@ public final class Checker {
 
   /**
    * A filter's claim that names no run. The result is each grant, if any. It may pass older events
-   * if a node without time to spare has meanwhile passed over its backlog.
+   * only if its own group has meanwhile passed over its backlog.
    */
   public Consumer<Grant> claimOfAnyRun() {
     long askedAt = ++moment;
@@ -407,7 +407,7 @@ public final class Checker {
       if (grant.filterAttempts() == 1 && !run.salvaged) {
         headStarts.onFirstClaim(run.event(grant.event()), grant, run.settings, run.orders);
       }
-      if (coverage.count(CoverageMark.BACKLOG_PASSED) == passedBefore) {
+      if (!coverage.passedBacklogSince(groups.groupOf(grant.run(), grant.event()), passedBefore)) {
         headStarts.onFreeChoice(grant, run.settings, askedAt, askedMs);
       }
     };

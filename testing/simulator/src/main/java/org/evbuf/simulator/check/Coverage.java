@@ -1,6 +1,7 @@
 package org.evbuf.simulator.check;
 
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.evbuf.server.support.CoverageMark;
@@ -10,10 +11,11 @@ public final class Coverage {
   private static final ThreadLocal<Coverage> OF_THREAD = ThreadLocal.withInitial(Coverage::new);
 
   static {
-    CoverageMark.observe(path -> OF_THREAD.get().add(path));
+    CoverageMark.observe((path, group) -> OF_THREAD.get().add(path, group));
   }
 
   private final Map<CoverageMark, Long> counts = new EnumMap<>(CoverageMark.class);
+  private final Map<Integer, Long> lastPassByGroup = new HashMap<>();
   private boolean checking;
 
   private Coverage() {}
@@ -23,9 +25,12 @@ public final class Coverage {
     return OF_THREAD.get();
   }
 
-  private void add(CoverageMark path) {
+  private void add(CoverageMark path, int group) {
     if (!checking) {
       counts.merge(path, 1L, Long::sum);
+      if (path == CoverageMark.BACKLOG_PASSED) {
+        lastPassByGroup.put(group, count(path));
+      }
     }
   }
 
@@ -38,6 +43,11 @@ public final class Coverage {
 
   public long count(CoverageMark path) {
     return counts.getOrDefault(path, 0L);
+  }
+
+  /** Whether the group's backlog has been passed over since that path had this count. */
+  boolean passedBacklogSince(int group, long count) {
+    return lastPassByGroup.getOrDefault(group, 0L) > count;
   }
 
   public Set<CoverageMark> reached() {
