@@ -84,3 +84,7 @@ So `main` costs a tenth more. Which change does that is untraced. The machine's 
 4. [A light run beside a bulk backlog](bugs/bulk-backlog-sheds-a-light-run.md), [a full buffer](bugs/full-buffer-in-an-overload-splits-events.md), and a node so slow that one range outlasts the deadline.
 5. Puts that get `AGAIN` near a full buffer are still sent twice.
 6. The targets on one host, with `evbuf bench --curve`, and each change taken out of the whole.
+
+## Why it levels off so low
+
+**The question.** A trial on 0.16.0 saved 4,500 events a second whole on such machines, and this build 3,100. Is that the machines, the intake, the repairs, or something else that has changed since? One host can't say, as loopback hides what a packet costs.
