@@ -45,6 +45,17 @@ class RunPlanTest {
   }
 
   @Test
+  void aBunchIsOneRangeThoughNumbersAreSkipped() {
+    Trigger trigger =
+        plan("'bunch': 128, 'numbering': {'first': 1, 'skip_fraction': 0.01}").trigger();
+
+    for (int index = 1; index < trigger.events(); index++) {
+      assertThat(trigger.dueUs(index) == trigger.dueUs(index - 1))
+          .isEqualTo(trigger.number(index) / 128 == trigger.number(index - 1) / 128);
+    }
+  }
+
+  @Test
   void aRunKeepsToItsOwnStartAndStop() {
     Trigger trigger = plan("'start_s': 10, 'stop_s': 12").trigger();
 
