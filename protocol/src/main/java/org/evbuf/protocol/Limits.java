@@ -27,7 +27,9 @@ public final class Limits {
   /** The put bytes that a link may have unanswered before its node has given it credit. */
   public static final int FIRST_CREDIT_BYTES = 64 << 10;
 
-  /** Credit that no reply has renewed for this long falls back to that. */
+  /**
+   * How long a node awaits a batch that it has called for, and what it has said of its load holds.
+   */
   public static final int CREDIT_LASTS_MS = 2_000;
 
   /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */

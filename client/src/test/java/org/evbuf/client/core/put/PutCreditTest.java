@@ -42,6 +42,18 @@ class PutCreditTest extends PutFixture {
   }
 
   @Test
+  void creditOutlastsTheGapBetweenANodesRanges() {
+    scriptPuts(
+        new Reply.Answers(new byte[] {Answer.SAVED.code()}, 0, "", 1 << 20), FakeNode.SILENCE);
+    loop.await(put());
+    loop.pass(4_000);
+
+    assertThat(putLarge(event + 1)).isNotDone();
+    assertThat(owner.received(Request.AskCredit.class)).isEmpty();
+    assertThat(owner.received(Request.Put.class)).hasSize(2);
+  }
+
+  @Test
   void ofOneBatchTheEventsThatTheNodeHasTakenGoAndTheOthersWait() {
     loop.await(put());
     owner.script = request -> request instanceof Request.Held held ? takingOnlyOne(held) : null;
