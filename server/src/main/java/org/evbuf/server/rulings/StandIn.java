@@ -1,6 +1,8 @@
 package org.evbuf.server.rulings;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.support.CoverageMark;
@@ -13,11 +15,17 @@ final class StandIn extends Candidate {
    */
   private static final int MAX_LENT_ROUNDS = 256;
 
+  private static final int MAX_FORECASTS = 8;
+
   private final Judge judge;
   private final Placement placement;
   private final int home;
   private final int own;
   private final int referee;
+
+  /** By round, what readouts expect. A home asks again and again, and they must hear only once. */
+  private final NavigableMap<Long, Boolean> toldAway = new TreeMap<>();
+
   private long pingAtMs = Long.MIN_VALUE;
 
   StandIn(
@@ -86,12 +94,15 @@ final class StandIn extends Candidate {
   /** Readouts send a range where the one before went, unless they hear otherwise in time. */
   private void forecast(Want want, boolean away) {
     long first = want.rounds.first();
+    Boolean told = toldAway.put(first, away);
+    if (toldAway.size() > MAX_FORECASTS) {
+      toldAway.pollFirstEntry();
+    }
     boolean presumedAway =
-        want.forecast == null
-            ? holderOf(first - 1) == Holder.HERE
-                || wantOf(first - 1).filter(earlier -> earlier.agreed).isPresent()
-            : want.forecast == Ruling.AWAY;
-    want.forecast = away ? Ruling.AWAY : Ruling.HOME;
+        told != null
+            ? told
+            : holderOf(first - 1) == Holder.HERE
+                || wantOf(first - 1).filter(earlier -> earlier.agreed).isPresent();
     if (away != presumedAway) {
       long range = placement.rangeOfSlot(slot.slot(), first);
       host.announce(new Reply.Forecast(away ? own : home, slot.run(), slot.slot(), range));

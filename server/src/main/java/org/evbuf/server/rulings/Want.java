@@ -1,7 +1,5 @@
 package org.evbuf.server.rulings;
 
-import org.jspecify.annotations.Nullable;
-
 /** A span on which a ruling is sought. */
 final class Want {
   /** Whoever still needs the ruling by then asks anew. */
@@ -15,9 +13,6 @@ final class Want {
 
   /** Whether it has proposed HOME, which a later yes could not take back. */
   boolean declined;
-
-  /** What the stand-in has led its readouts to expect. */
-  @Nullable Ruling forecast;
 
   /** Whether a put waits for it. */
   private boolean urgent;

@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
@@ -49,6 +51,28 @@ class SparseRangesScenarioTest {
 
     assertThat(puts).allMatch(Pending::ended);
     assertThat(awaitedRulings).hasSizeLessThan((puts.size() - before) / 20);
+  }
+
+  /** Each forecast is a packet to every readout. */
+  @Test
+  void readoutsHearEachForecastOnceThoughRulingsAreSlow() {
+    List<Reply> forecasts = new ArrayList<>();
+    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 50));
+    trigger(GAP_IN_BURST_MS, 8_000);
+    scenario
+        .simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Response sent && sent.reply() instanceof Reply.Forecast) {
+                forecasts.add(sent.reply());
+              }
+            });
+
+    scenario.cluster.nodes().get(3).host().processor().starve(0.8);
+    trigger(GAP_IN_BURST_MS, 30_000);
+
+    assertThat(forecasts).isNotEmpty().doesNotHaveDuplicates();
   }
 
   private void trigger(int gapOfNodeMs, int forMs) {
