@@ -75,6 +75,7 @@ Where the index is what fills a node, as with half-built events of 40 fragments,
 
 - **A trigger type** is one more column of `FragmentTable`, a byte a row, which is empty in a run without types. `Request.Put`, `Request.Compare` and `Command.Put` carry it as the last carries fingerprints. `Event.compare` is the place to refuse another type.
   In a stored event, bit 0x40 of the flags is free to say that a type's byte follows them, and the object has padding for it. Each event already stores its own count of cells, so one of a small type can have just its type's, with the run mapping subdetectors to places.
+  [Trigger types](trigger-types.md) took the bit and the cells, but put the type into the length's top byte.
 - **Rows in columns.** Nearly all code reads a table through `FragmentTable`'s accessors, so the 22-byte rows can become columns there. `PutHandler.admitted`, `Payloads.Wanted` and `Sender.check` are the others that know the row's size. Stored entries then need a further `@FormerComponents` on `Command.Put`.
 - **One pass for each put.** `PutHandler.put` makes the one table that has all columns. What is worked out for each row, such as its holder and its event, belongs beside it. An event's cells need no change for that.
 

@@ -75,7 +75,7 @@ final class FailedPuts {
         key,
         puts,
         text + closedBlocks,
-        "The readouts' logs say why: the events were closed, finished or put before with other data, or the puts were invalid. If a block was closed too soon, or the event numbers have begun again, go on in a new run.");
+        "The readouts' logs say why: the events were closed, finished or put before with other data or another type, or the puts were invalid. If a block was closed too soon, or the event numbers have begun again, go on in a new run.");
   }
 
   /** Adds the causes that the cluster's present state doesn't show. */
