@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Encrypts and decrypts an open link's bytes, with the engine of its finished handshake.
  *
  * <p>Netty's own handler takes a buffer and a promise for each 16 KB record, and writes a few
- * records to a system call. This one writes a whole flush at once, and decrypts a whole read
+ * records to a system call. This one writes up to 240 KiB at once, and decrypts a whole read
  * straight into the buffer from which its frames are handled (journal/cost-of-an-event.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write fails the later ones, or the read.
@@ -66,7 +66,8 @@ final class TlsRecords extends ChannelDuplexHandler {
           context.write(records, promise);
           return;
         }
-        context.write(records);
+        // While the socket takes each at once, the next gets the same memory, still in the cache.
+        context.writeAndFlush(records);
       }
       context.write(Unpooled.EMPTY_BUFFER, promise);
     } finally {
