@@ -88,9 +88,9 @@ public record ByteLimits(int unitBytes) {
     return unitBytes / 4;
   }
 
-  /** A larger put has an entry of its own. */
+  /** A larger put has an entry of its own, which costs no more than copying it would. */
   public int joinedPut() {
-    return joinedEntry() / 2;
+    return joinedEntry() / 4;
   }
 
   /** The entries that one follower may leave unacknowledged, unless more are uncommitted. */
