@@ -14,10 +14,6 @@ final class NhCompressor {
   static final int BLOCK_WORDS = 256;
   private static final int PAIR_BYTES = 2 * Long.BYTES;
 
-  /** A loop over an array is quicker than one over a buffer, even with the copy. */
-  private static final ThreadLocal<long[]> BLOCK =
-      ThreadLocal.withInitial(() -> new long[BLOCK_WORDS]);
-
   private final long[] key = new long[BLOCK_WORDS];
 
   /** Takes {@link #BLOCK_WORDS} words of the secret. */
@@ -25,14 +21,16 @@ final class NhCompressor {
     secret.get(key);
   }
 
-  /** The last bytes, which fill no pair, stay as they are. */
-  byte[] compress(ByteBuf values, int index, int length) {
+  /**
+   * The last bytes, which fill no pair, stay as they are. Each block is copied to {@code block}
+   * first, as a loop over an array is quicker than one over a buffer.
+   */
+  byte[] compress(ByteBuf values, int index, int length, long[] block) {
     int restBytes = length % PAIR_BYTES;
     LongBuffer words =
         values.nioBuffer(index, length - restBytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     int blocks = (words.remaining() + BLOCK_WORDS - 1) / BLOCK_WORDS;
     ByteBuffer result = ByteBuffer.allocate(PAIR_BYTES * blocks + restBytes);
-    long[] block = BLOCK.get();
     while (words.hasRemaining()) {
       int count = Math.min(words.remaining(), BLOCK_WORDS);
       words.get(block, 0, count);

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NhCompressorTest {
   private final Random random = new Random(1);
   private final long[] key = random.longs(NhCompressor.BLOCK_WORDS).toArray();
+  private final long[] block = new long[NhCompressor.BLOCK_WORDS];
   private final NhCompressor compressor = new NhCompressor(LongBuffer.wrap(key));
 
   @ParameterizedTest
@@ -26,8 +27,8 @@ class NhCompressorTest {
     random.nextBytes(value);
     ByteBuf direct = Unpooled.directBuffer().writeZero(3).writeBytes(value).writeLong(-1);
 
-    assertThat(compressor.compress(direct, 3, length))
-        .isEqualTo(compressor.compress(Unpooled.wrappedBuffer(value), 0, length))
+    assertThat(compressor.compress(direct, 3, length, block))
+        .isEqualTo(compressor.compress(Unpooled.wrappedBuffer(value), 0, length, block))
         .isEqualTo(byDefinition(Unpooled.wrappedBuffer(value)));
     direct.release();
   }
@@ -39,7 +40,8 @@ class NhCompressorTest {
     Set<ByteBuffer> results = new HashSet<>();
     for (int bit = 0; bit < Byte.SIZE * length; bit++) {
       value[bit / Byte.SIZE] = (byte) (1 << bit % Byte.SIZE);
-      results.add(ByteBuffer.wrap(compressor.compress(Unpooled.wrappedBuffer(value), 0, length)));
+      results.add(
+          ByteBuffer.wrap(compressor.compress(Unpooled.wrappedBuffer(value), 0, length, block)));
       value[bit / Byte.SIZE] = 0;
     }
 
