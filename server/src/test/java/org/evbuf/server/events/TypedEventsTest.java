@@ -91,6 +91,23 @@ class TypedEventsTest {
   }
 
   @Test
+  void inAFullBufferAnEventIsCoveredByTheOffersOfItsOwnType() {
+    openWithTypes();
+    Offers offers = new Offers(machine, RUN, length -> length, 1024);
+    put(2, 3, CALIB);
+    for (int round = 0; round < 2; round++) {
+      for (int subdetector : new int[] {3, 399}) {
+        offers.onRefused(0, subdetector, CALIB, 100);
+        offers.onRefused(1, subdetector, PHYSICS, 100);
+      }
+      offers.onRefused(2, 399, CALIB, 100);
+    }
+
+    assertThat(offers.candidates()).containsExactly(0L, 2L);
+    assertThat(offers.unoffered(1).cardinality()).isEqualTo(398);
+  }
+
+  @Test
   void aSubdetectorsPlaceIsItsRankInItsType() {
     Random random = new Random(1);
     BitSet subdetectors = new BitSet();
