@@ -1,8 +1,6 @@
-# 12. Puts are slow for over 10 s after a restart of all nodes
+# 12. Puts were slow for over 10 s after a restart of all nodes
 
-Status: open
-
-Harm: stall
+Status: fixed
 
 **Found by** an audit of the known limits, in the record of [that restart on 30 machines](../restart-of-all.md).
 
@@ -22,7 +20,7 @@ The client was changed to leave the comparisons out. These are the puts that end
 
 None ended the collapse, and none was kept. The first question is how a range leaves a hung owner, and the second is how an overloaded one learns what to shed.
 
-**What is left.** The pings and questions, which then are as many as the puts, and work on speed.
+**Fix.** [Clients no longer ask a slow node ever more](../needless-calls.md), and a backlog has one message for each range. The model is normal after 8 or 9 s.
+**It has not been measured again on machines,** and the false elections remain unexplained.
 
-**Tests.** `StallScenarioTest.putsAreNormalTenSecondsAfterARestartOfAll`, marked as expected to fail. The model has no handshakes or cold code, so each frame costs 700 µs instead.
-Without the restart no put takes over 0.5 s. After it, puts still ran out their 5 s when the model ended, 16 s later. At 550 µs a frame it is normal after 6 s.
+**Tests.** `StallScenarioTest.putsAreNormalTenSecondsAfterARestartOfAll`. The model has no handshakes or cold code, so each frame costs 700 µs instead. Before the fix, puts still ran out their 5 s when it ended.

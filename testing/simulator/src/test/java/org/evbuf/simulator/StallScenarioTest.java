@@ -80,9 +80,6 @@ class StallScenarioTest {
 
   /** Without the restart, the longest put takes 0.5 s. */
   @Test
-  @ExpectedToFail(
-      value = "Busy nodes are slow to work off what the readouts held",
-      withExceptions = AssertionError.class)
   void putsAreNormalTenSecondsAfterARestartOfAll() {
     BurstModel model =
         new BurstModel(9, RunSettings.of(40).withRangeWidth(16), 125, new CpuCost(700, 0.11));

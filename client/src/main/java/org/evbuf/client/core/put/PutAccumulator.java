@@ -38,7 +38,7 @@ public final class PutAccumulator implements Relay {
   private static final int MIN_LINGER_MS = 3;
   private static final int MAX_LINGER_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
-  private static final int MAX_HOLD_MS = 48;
+  private static final int MAX_HOLD_MS = 120;
 
   private final ClientContext context;
   private final Router router;
@@ -414,12 +414,17 @@ public final class PutAccumulator implements Relay {
   /**
    * Whether a small batch waits for another linger. It does so only when slow answers show that the
    * nodes are busy, and either more of its range is coming or its group has requests outstanding
-   * anyway.
+   * anyway. The newest also waits while its group lacks an owner, so that a backlog has few
+   * messages.
    */
   private boolean isHeldBack(PutBatch batch, boolean rangeGoesOn) {
     long holdMs = Math.max(batch.groupBusyMs(), rangeGoesOn ? context.rtt.usualMs() / 3 : 0);
+    long mostMs = Math.min(MAX_HOLD_MS, context.timeoutMs() / 10);
     long waitedMs = context.deadlineMs() - batch.deadlineMs;
-    return batch.small() && waitedMs + MAX_LINGER_MS < Math.min(MAX_HOLD_MS, holdMs);
+    if (batch.equals(newest) && !batch.isOffer() && batch.route.sender().outage.lacksOwner()) {
+      holdMs = mostMs;
+    }
+    return batch.small() && waitedMs + MAX_LINGER_MS < Math.min(mostMs, holdMs);
   }
 
   public void submitOpenBatches() {

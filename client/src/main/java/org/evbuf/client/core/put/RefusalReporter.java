@@ -31,6 +31,9 @@ import org.evbuf.protocol.WriterNews;
 public final class RefusalReporter {
   private static final int GATHER_MS = 1000;
 
+  /** While refusals go on, every readout has some, and one node gets all their reports. */
+  private static final int LONGEST_GAP_MS = 5 * GATHER_MS;
+
   /** Bounds the memory of a caller that makes up runs or writers while the cluster is down. */
   private static final int MAX_UNSENT = 4096;
 
@@ -55,6 +58,8 @@ public final class RefusalReporter {
 
   private volatile boolean flushing;
   private volatile boolean urgent;
+  private volatile long countedMs = Long.MIN_VALUE / 2;
+  private long gatheredMs = Long.MIN_VALUE / 2;
   private long sequence;
 
   /** What was gathered last. The first is sent as it is until the controller has answered. */
@@ -67,7 +72,7 @@ public final class RefusalReporter {
     this.maps = maps;
     this.router = router;
     this.client = client;
-    timer = new CoalescingTimer(context.loop, this::send);
+    timer = new CoalescingTimer(context.loop, this::sendIfDue);
     notices = new RefusalNotices(context, router, this::noticeSoon);
     noticeTimer = new CoalescingTimer(context.loop, notices::send);
   }
@@ -90,6 +95,7 @@ public final class RefusalReporter {
 
   /** Any thread may call it. */
   void count(long run, RefusalCounts counts) {
+    countedMs = context.nowMs();
     sendSoonIf(add(unsent, run, counts, RefusalCounts::plus));
     if (notices.add(run, counts)) {
       context.post(this::noticeSoon, () -> {});
@@ -148,6 +154,7 @@ public final class RefusalReporter {
 
   private synchronized void gather() {
     urgent = false;
+    gatheredMs = unsent.isEmpty() ? gatheredMs : context.nowMs();
     while (!unsent.isEmpty() || !unsentWriters.isEmpty()) {
       List<RefusalReport.OfRun> runs = new ArrayList<>();
       while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
@@ -168,6 +175,19 @@ public final class RefusalReporter {
       allReported.complete(null);
     }
     return allReported.isDone();
+  }
+
+  private synchronized boolean hasOnlyNewRefusals() {
+    return unanswered.isEmpty() && unsentWriters.isEmpty() && !flushing;
+  }
+
+  private void sendIfDue() {
+    long dueMs = Math.min(countedMs + GATHER_MS, gatheredMs + LONGEST_GAP_MS);
+    if (context.nowMs() < dueMs && hasOnlyNewRefusals()) {
+      timer.fireBy(dueMs);
+    } else {
+      send();
+    }
   }
 
   private void send() {

@@ -76,7 +76,7 @@ public final class OutageTracker {
     return outage != null && outage.stopped();
   }
 
-  boolean lacksOwner() {
+  public boolean lacksOwner() {
     return !sender.locator.ownerIsUp() || sender.locator.owner().equals(unready);
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -96,6 +97,25 @@ class PutRefusalTest extends PutFixture {
     useAnotherRelease(false);
     loop.pass(60_000);
     assertThat(cluster.received(Request.ReportRefusals.class)).isNotEmpty();
+  }
+
+  @Test
+  void lastingRefusalsAreReportedSeldomAndTheLastWithinASecond() {
+    scriptPuts(FakeCluster.answers(Answer.RUN_CLOSED));
+    for (int i = 0; i < 120; i++) {
+      assertThat(loop.await(put()).answer()).isEqualTo(Answer.RUN_CLOSED);
+      loop.pass(100);
+    }
+    loop.pass(1_000);
+
+    List<Request.ReportRefusals> reports = cluster.received(Request.ReportRefusals.class);
+    assertThat(reports).hasSize(4);
+    assertThat(
+            reports.stream()
+                .flatMap(sent -> sent.report().runs().stream())
+                .mapToLong(run -> run.counts().closed())
+                .sum())
+        .isEqualTo(120);
   }
 
   @Test
