@@ -87,21 +87,28 @@ final class OverloadModel {
       int slowestSyncMs,
       boolean obedient,
       int diskMb,
-      Shape shape) {
+      Shape shape,
+      int slots) {
     /** On nodes that hold about seven seconds of their capacity. */
     Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient) {
-      this(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 100, Shape.DENSE);
+      this(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 100, Shape.DENSE, SLOTS);
     }
 
     /** At a multiple of the capacity, for 15 s, on nodes that are so many times slower. */
     static Case of(Shape shape, double factor, int slower, int diskMb) {
       int eventsPerS = (int) (factor * shape.capacity / slower);
-      return new Case(eventsPerS, 15_000, 0.05 * slower, 2, false, diskMb, shape);
+      return new Case(eventsPerS, 15_000, 0.05 * slower, 2, false, diskMb, shape, SLOTS);
     }
 
     /** On nodes that the overload doesn't fill. */
     Case withRoom() {
-      return new Case(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 4 * diskMb, shape);
+      return new Case(eventsPerS, forMs, byteUs, slowestSyncMs, obedient, 4 * diskMb, shape, slots);
+    }
+
+    /** A claim's limit in bytes isn't shrunken, so one a second would otherwise feed the farm. */
+    Case withSmallClaims() {
+      return new Case(
+          eventsPerS, forMs, byteUs, slowestSyncMs, obedient, diskMb, shape, SLOTS / SHRINK);
     }
 
     double calmEventsPerS() {
@@ -289,7 +296,7 @@ final class OverloadModel {
       simulation
           .newClient(Role.WORKER)
           .unchecked()
-          .workAsync(WorkOptions.of(Queue.READY, SLOTS), this::filter);
+          .workAsync(WorkOptions.of(Queue.READY, load.slots), this::filter);
     }
     followBusySignal(simulation.newClient(Role.READOUT).unchecked());
   }

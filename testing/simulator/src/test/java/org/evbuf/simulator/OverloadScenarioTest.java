@@ -1,5 +1,6 @@
 package org.evbuf.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Consumer;
@@ -86,10 +87,22 @@ public class OverloadScenarioTest {
     assertLevelsOff(Case.of(Shape.DENSE, 0.8, 2, 40), model -> model.filterMs = 4_000, 500);
   }
 
-  /** The nodes can save it, but not hand it out as well. */
   @Test
   public void ofWorkersRefusesNoPutWhileThereIsRoom() {
-    Case load = Case.of(Shape.DENSE, 1.05, SLOWER, AMPLE_MB);
+    assertOnlyWorkersFallBehind(1.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/workers-get-time-while-puts-are-shed.md",
+      withExceptions = AssertionError.class)
+  void norDoesAGreaterOne() {
+    assertOnlyWorkersFallBehind(1.25);
+  }
+
+  /** The nodes can save so much, but not hand it out as well. */
+  private static void assertOnlyWorkersFallBehind(double factor) {
+    Case load = Case.of(Shape.DENSE, factor, SLOWER, AMPLE_MB).withSmallClaims();
     Result result = run(load, model -> {});
 
     assertThat(result.unsavedPuts()).as("refused puts").isZero();
