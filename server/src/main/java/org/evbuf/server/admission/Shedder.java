@@ -4,33 +4,31 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.FragmentTable;
-import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.peer.NodeHealth;
-import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.support.CoverageMark;
-import org.evbuf.server.support.Ticks;
 
 /**
- * Decides on each event as a whole, when a readout names it. A saturated node <em>takes</em> only
- * as many as it can soon save. The others wait in all their readouts, and are <em>shed</em> if that
- * lasts while the trigger ignores the busy signal. Refusing fragments at random would leave no
- * event whole. See journal/shedding.md.
+ * Decides on each event as a whole, when a readout first names it. A busy node <em>takes</em> it if
+ * it can save it in time, beside all that it is owed already. Otherwise the event stays in all its
+ * readouts, and is <em>shed</em> if the trigger ignores the busy signal. Refusing fragments at
+ * random would leave no event whole. See journal/shedding.md.
  */
 final class Shedder {
-  /** Of a put's time: the work that a node takes at once. Its rate may halve meanwhile. */
-  private static final double TAKEN = 0.2;
-
-  private static final double MOST_STRETCH = 3;
-
-  /** Of a put's time: how long an event may wait to be taken, against the busy signal. */
-  private static final double PATIENCE = 0.3;
+  /** Of a put's time: the most work that is taken. Holding back any sooner only costs packets. */
+  private static final double MOST = 0.65;
 
   /**
-   * After so long, a node stops holding back, and counts no more on an event that nobody names. At
-   * the full size it gets a range every 0.6 s, and may hold back only one of several.
+   * While shedding lasts, that falls to this, as in CoDel (RFC 8289), half as fast as the clock. A
+   * longer queue would save no more events, and leave no time for a stall.
    */
+  private static final double LEAST = 0.4;
+
+  /** How far one batch may take the node past its limit. */
+  private static final double OVERRUN = 1.2;
+
+  /** At the full size a node gets a range every 0.6 s, and may hold back only one of several. */
   private static final int ENDS_MS = 2_000;
 
   /**
@@ -41,37 +39,24 @@ final class Shedder {
   private record Batch(
       long run, FragmentTable rows, long madeMs, long timeoutMs, long lastPutMs, boolean arrived) {
     /** However long a deadline is, the node remembers its choices only so long. */
-    double takenMs() {
-      return TAKEN * Math.min(timeoutMs, RefusedEvents.REMEMBERED_MS);
+    long rememberedMs() {
+      return Math.min(timeoutMs, RefusedEvents.REMEMBERED_MS);
     }
   }
 
   private final SaveRate rate;
   private final OverloadDetector overload;
-  private final Load load;
   private final PutRests rests;
   private final LongSupplier clockMs;
   private final Long2ObjectMap<OwedBytes> runs = new Long2ObjectLinkedOpenHashMap<>();
   private int ownedGroups;
 
-  // Both fade within a second, and give the rate at which owed bytes have lately come.
-  private double arrivedBytes;
-  private double owingMs = Ticks.TICK_MS;
-
-  /**
-   * It grows while the node holds back though payloads don't queue, as when readouts lag. So the
-   * node doesn't idle.
-   */
-  private double stretch = 1;
-
   private long heldBackMs = Long.MIN_VALUE / 2;
   private long firstShedMs;
   private long lastShedMs = Long.MIN_VALUE / 2;
 
-  Shedder(
-      SaveRate rate, OverloadDetector overload, Load load, PutRests rests, LongSupplier clockMs) {
+  Shedder(SaveRate rate, OverloadDetector overload, PutRests rests, LongSupplier clockMs) {
     this.rests = rests;
-    this.load = load;
     this.rate = rate;
     this.overload = overload;
     this.clockMs = clockMs;
@@ -108,8 +93,11 @@ final class Shedder {
         runs.computeIfAbsent(batch.run, run -> new OwedBytes(config.settings().subdetectors()));
     owed.heardMs = nowMs;
     boolean limited = limitsEvents(queue, nowMs);
-    double spareBytes = limited ? spareBytes(queue, owed, batch) : 0;
+    double budgetBytes = limited ? budgetBytes(queue, batch, nowMs) : 0;
+    double aheadBytes = limited ? aheadBytes(owed) : 0;
     double eventBytes = limited ? owed.ofOneEvent() : 0;
+    // A batch is taken whole if need be, since its parts would each cost a put.
+    boolean fits = aheadBytes <= budgetBytes && !(limited && rests.anyWaitOf(batch.run));
     FragmentTable rows = batch.rows;
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
@@ -118,64 +106,60 @@ final class Shedder {
       } else if (!owed.isTaken(event)) {
         boolean begun = queue.begun(batch.run, event);
         if (limited && !begun) {
-          if (!takes(queue, batch, event, spareBytes > 0)) {
+          if (!takes(queue, batch, event, fits && aheadBytes <= OVERRUN * budgetBytes)) {
             continue;
           }
-          spareBytes -= Math.max(eventBytes, rows.length(row));
+          aheadBytes += Math.max(eventBytes, rows.length(row));
         }
         owed.take(queue.owner.replica.group, event, begun);
       }
-      owed.count(rows, row, batch.arrived, nowMs + Math.min(ENDS_MS, batch.timeoutMs));
-      arrivedBytes += batch.arrived ? Limits.PUT_OVERHEAD_BYTES + rows.length(row) : 0;
+      owed.count(rows, row, batch.arrived, nowMs + (long) (MOST * batch.rememberedMs()));
     }
   }
 
   /** A full group has its own choice of events, which needs their refusals. */
   private boolean limitsEvents(PutQueue queue, long nowMs) {
-    return (rate.saturated() || holdsBack(nowMs))
+    return ((rate.saturated() && overload.busy()) || holdsBack(nowMs))
         && queue.owner.health().intake() == NodeHealth.Intake.ALL;
   }
 
-  /** How much more of the batch's run the node has the time and the room for. */
-  private double spareBytes(PutQueue queue, OwedBytes owed, Batch batch) {
-    if (rests.anyWaitOf(batch.run)) {
-      return 0;
-    }
-    // Runs share the node evenly, so a light one doesn't wait for another's backlog.
+  /** Runs share the node evenly, so a light one doesn't wait for another's backlog. */
+  private double aheadBytes(OwedBytes owed) {
     double ownBytes = owed.total();
-    double aheadBytes = 0;
+    double bytes = 0;
     for (OwedBytes run : runs.values()) {
-      aheadBytes += Math.min(ownBytes, run.total());
+      bytes += Math.min(ownBytes, run.total());
     }
-    double timeBytes = stretch * batch.takenMs() * arrivedBytes / owingMs;
+    return bytes;
+  }
+
+  /** What the node has the time and the room for. */
+  private double budgetBytes(PutQueue queue, Batch batch, long nowMs) {
+    double fallMs = sheds(nowMs) ? (lastShedMs - firstShedMs) / 2.0 : 0;
+    double limitMs = Math.max(LEAST * batch.rememberedMs(), MOST * batch.rememberedMs() - fallMs);
+    double timeMs = Math.max(limitMs - rate.leastCommitMs(), limitMs / 2);
     // The health gives each group half of its even share of the room.
     double roomBytes = 2.0 * queue.owner.health().ordinaryBytes() * ownedGroups;
-    if (aheadBytes >= timeBytes && rate.saturated()) {
-      // Workers and copies must yield to a backlog that no put's wait shows yet.
-      load.onPut((long) batch.takenMs(), (int) Math.min(aheadBytes, Integer.MAX_VALUE));
-    }
-    return 1 + Math.max(0, Math.min(timeBytes, roomBytes)) - aheadBytes;
+    return Math.max(0, Math.min(timeMs * rate.bytesPerMs(), roomBytes));
   }
 
   /** If not, the event waits or is shed. A payload that is here already is not put off. */
   private boolean takes(PutQueue queue, Batch batch, long event, boolean fits) {
     long nowMs = clockMs.getAsLong();
-    double patienceMs = PATIENCE * batch.timeoutMs;
-    if (!fits) {
-      heldBackMs = nowMs;
-      // As in CoDel (RFC 8289), it falls while shedding lasts: a long queue saves no more events.
-      double fallMs = sheds(nowMs) ? (lastShedMs - firstShedMs) / 2.0 : 0;
-      patienceMs -= fallMs;
+    boolean ignored = sheds(nowMs) || overload.isIgnored(batch.lastPutMs);
+    // Once a node sheds, an old event's other readouts would hear of it too late.
+    double oldMs = (sheds(nowMs) ? LEAST : MOST) * batch.timeoutMs;
+    if (fits && !(ignored && nowMs - batch.madeMs > oldMs)) {
+      return true;
     }
-    if (nowMs - batch.madeMs < patienceMs
-        || !(sheds(nowMs) || overload.isIgnored(batch.lastPutMs))) {
-      return fits || batch.arrived;
+    heldBackMs = nowMs;
+    if (!ignored) {
+      return batch.arrived;
     }
     CoverageMark.RANGE_SHED.reached();
     queue.refused.shed(batch.run, event);
     firstShedMs = sheds(nowMs) ? firstShedMs : nowMs;
     lastShedMs = nowMs;
-    heldBackMs = nowMs;
     return false;
   }
 
@@ -202,18 +186,7 @@ final class Shedder {
   void tick(int ownedGroups) {
     this.ownedGroups = ownedGroups;
     long nowMs = clockMs.getAsLong();
-    boolean owing = false;
-    for (OwedBytes owed : runs.values()) {
-      owed.lapse(nowMs);
-      owing |= owed.events() > 0 || nowMs - owed.heardMs <= Ticks.TICK_MS;
-    }
-    double step = (holdsBack(nowMs) && !rate.saturated() ? 1.0 : -1.0) / Ticks.PER_SECOND;
-    stretch = Math.max(1, Math.min(stretch + step, MOST_STRETCH));
-    if (owing) {
-      double fading = 1 - 1.0 / Ticks.PER_SECOND;
-      arrivedBytes *= fading;
-      owingMs = owingMs * fading + Ticks.TICK_MS;
-    }
+    runs.values().forEach(owed -> owed.lapse(nowMs));
     runs.values().removeIf(owed -> nowMs - owed.heardMs > RefusedEvents.REMEMBERED_MS);
   }
 }

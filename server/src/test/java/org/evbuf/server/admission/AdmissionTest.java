@@ -40,6 +40,9 @@ class AdmissionTest {
   private LoneNode node =
       LoneNode.formed((1 << 20) + (64 << 10), RunSettings.of(1).withRangeWidth(1 << 20));
 
+  /** How long ago the readout last put anything. */
+  private int idleMs;
+
   private List<Supplier<Reply>> putEach(Link link, long firstEvent, int events) {
     return LongStream.range(firstEvent, firstEvent + events)
         .mapToObj(event -> node.ask(link, node.put(event, 1, LENGTH)))
@@ -78,7 +81,7 @@ class AdmissionTest {
     RunRecord record = node.map().run(run).orElseThrow();
     int group = node.map().groupListOf(record)[node.map().placementOf(record).slotOf(events[0])];
     Request.HeldBatch batch = new Request.HeldBatch(group, run, table, age, List.of());
-    Reply reply = node.call(new Request.Held(List.of(batch), 0, 0));
+    Reply reply = node.call(new Request.Held(List.of(batch), 0, idleMs));
     return ((Reply.Shed) reply).batches().get(0).codes();
   }
 
@@ -190,7 +193,7 @@ class AdmissionTest {
     node.call(node.put(1, 1, 1));
     overload(1500);
     saturate();
-    assertThat(held(1, 2000, 0, 1)).as("the second has begun").containsExactly(FULL, TAKEN);
+    assertThat(held(1, 3500, 0, 1)).as("the second has begun").containsExactly(FULL, TAKEN);
     assertThat(held(0, 0, 0)).as("another readout").containsExactly(FULL);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(FULL);
 
@@ -198,47 +201,66 @@ class AdmissionTest {
     assertThat(codes(node.put(0, 1, 1))).containsExactly(SAVED);
   }
 
+  /** More than the node saves within a deadline. */
+  private static long[] manyEvents(long step) {
+    return LongStream.rangeClosed(1, 100).map(index -> index * step).toArray();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 400, 7_919})
   void allReadoutsHearTheSameOfEachEventHoweverFarApart(long step) {
     node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
+    overload(1500);
     saturate();
 
-    assertThat(held(0, 0, step, 2 * step, 3 * step)).containsExactly(TAKEN, LATER, LATER);
-    assertThat(held(1, 0, 3 * step, 2 * step, step)).containsExactly(LATER, LATER, TAKEN);
+    byte[] codes = held(0, 0, manyEvents(step));
+    assertThat(codes).startsWith(TAKEN).endsWith(FULL);
+    assertThat(held(1, 0, manyEvents(step))).isEqualTo(codes);
   }
 
   @Test
   void whatADeadReadoutOwesHoldsNothingBackForLong() {
+    overload(1500);
     saturate();
-    assertThat(held(0, 0, 0, 1, 2, 3, 4, 5)).startsWith(TAKEN).endsWith(LATER);
-    pass(3100);
-    assertThat(held(0, 3100, 5)).containsExactly(TAKEN);
+    assertThat(held(0, 0, manyEvents(1))).endsWith(FULL);
+    for (int event = 200; event < 203; event++) {
+      assertThat(held(0, 0, event)).containsExactly(FULL);
+      pass(1100);
+    }
+    assertThat(held(0, 0, 300)).containsExactly(TAKEN);
   }
 
   @Test
   void aBusyNodeShedsNothingThatItWillSaveInTime() {
     overload(1500);
     saturate();
-    assertThat(held(0, 1000, 0, 1)).containsExactly(TAKEN, LATER);
+    assertThat(held(0, 1000, 0)).containsExactly(TAKEN);
+  }
+
+  @Test
+  void whatATriggerPutBeforeItPausedOnlyWaits() {
+    overload(1500);
+    saturate();
+    idleMs = 2000;
+    assertThat(held(0, 2000, manyEvents(1))).startsWith(TAKEN).endsWith(LATER);
   }
 
   @Test
   void norDoesOneThatWaitsForItsReadouts() {
     overload(1500);
-    assertThat(held(0, 2000, 0, 1)).containsOnly(TAKEN);
+    assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
   }
 
   @Test
   void nothingIsShedBeforeTheTriggerCouldHaveObeyedTheBusySignal() {
     saturate();
-    assertThat(held(0, 2000, 0, 1, 2, 3, 4, 5)).startsWith(TAKEN).endsWith(LATER);
+    assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
   }
 
   @Test
   void aShortRushOfLatePutsShedsNothing() {
     overload(500);
-    assertThat(held(0, 2000, 0, 1)).containsOnly(TAKEN);
+    assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
   }
 
   @Test
@@ -248,7 +270,7 @@ class AdmissionTest {
           .containsExactly(SAVED);
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
-    assertThat(held(0, 2000, 0, 1)).containsOnly(TAKEN);
+    assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
   }
 
   @Test
@@ -257,8 +279,7 @@ class AdmissionTest {
     node.call(new Request.OpenRun(light, RunSettings.of(1)));
     overload(1500);
     saturate();
-    assertThat(held(0, 1000, 0, 1)).containsExactly(TAKEN, LATER);
-    assertThat(held(0, 2000, 1)).containsExactly(FULL);
+    assertThat(held(0, 1000, manyEvents(1))).endsWith(FULL);
 
     assertThat(heldOf(light, 0, 1000, 0)).containsExactly(TAKEN);
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -31,7 +30,6 @@ public final class HeldBatches {
   private final NodeConnection connection;
   private long toldMs = Long.MIN_VALUE / 2;
   private long fullMs = Long.MIN_VALUE / 2;
-  private long shedMs = Long.MIN_VALUE / 2;
   private boolean telling;
 
   HeldBatches(ClientContext context, NodeConnection connection) {
@@ -49,11 +47,6 @@ public final class HeldBatches {
     return context.nowMs() - fullMs < Limits.CREDIT_LASTS_MS;
   }
 
-  /** Whether the node has lately refused a held fragment for want of time. */
-  boolean anyShed() {
-    return context.nowMs() - shedMs < Limits.CREDIT_LASTS_MS;
-  }
-
   /**
    * A node that is short of time gets few lists, and best in a put's packet. One that only lacks
    * room gets them at once.
@@ -65,10 +58,10 @@ public final class HeldBatches {
       return true;
     }
     double gapMs = Math.min(TOLD_AT * context.timeoutMs(), LATEST_MS);
-    long sinceMs = shortOfTime ? toldMs : Math.max(toldMs, oldest.deadlineMs - context.timeoutMs());
-    // Every readout must hear of an event well within the work that the node takes at once.
-    double gaps = (shortOfTime ? 0.25 : 1) + (sharesPacket ? 0 : 0.25);
-    return context.nowMs() - sinceMs >= gaps * gapMs && connection.usable();
+    // Until the node asks, only a batch that has waited twice as long is worth a list.
+    long madeMs = oldest.deadlineMs - context.timeoutMs();
+    double sinceMs = shortOfTime ? toldMs : Math.max((double) toldMs, madeMs + gapMs);
+    return context.nowMs() - sinceMs >= (sharesPacket ? 0.75 : 1) * gapMs && connection.usable();
   }
 
   void tell(List<Keys> batches, Runnable onNamed) {
@@ -119,9 +112,6 @@ public final class HeldBatches {
     for (int batch = 0; batch < answers.size(); batch++) {
       if (answers.get(batch).codes().length > 0) {
         onReply(answers.get(batch));
-        for (byte code : answers.get(batch).codes()) {
-          shedMs = code == Answer.FULL.code() && !isFull() ? context.nowMs() : shedMs;
-        }
         told.get(batch).onAnswers.accept(answers.get(batch));
       } else {
         told.get(batch).batch.named = true;
