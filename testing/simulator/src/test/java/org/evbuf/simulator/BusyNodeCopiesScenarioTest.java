@@ -76,4 +76,20 @@ class BusyNodeCopiesScenarioTest {
 
     assertThat(holders()).hasSize(3);
   }
+
+  @Test
+  void putsThatAreAtRiskGoFirstButTheCopyComesWithinItsMinute() {
+    for (int event = 1; event <= 4 * READOUTS; event++) {
+      putWithoutEnd(scenario.simulation.newClient(Role.READOUT), event % READOUTS + 1);
+    }
+    scenario.pass(8_000);
+    SimNode owner = scenario.ownerOf(0);
+    assertThat(holders()).hasSize(2);
+    holders().stream().filter(node -> node != owner).forEach(SimNode::cutPower);
+
+    scenario.pass(5_000);
+    assertThat(holders()).hasSize(2);
+    scenario.pass(45_000);
+    assertThat(holders()).hasSize(3);
+  }
 }
