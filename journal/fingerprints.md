@@ -96,5 +96,5 @@ A [mass resend](bugs/mass-resend-overloads.md) of 330 MB took 1.5, 0.8, 1.0 and 
 ## What is left
 
 - Events from before format 14 can still be forged as they could, until they are gone.
-- A quicker pass needs vector instructions, and so native code or a newer JDK.
+- [NH now goes before Polymur](put-path.md#nh-before-polymur), which more than halves the pass where there is an optimising compiler. The figures above are from before that.
 - A copy on disk and a value on its way to a worker are guarded by XXH3, against damage alone.
