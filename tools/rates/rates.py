@@ -6,6 +6,9 @@ import time
 
 import evbuf
 
+BLOCK_EVENTS = 100
+BLOCK_BYTES = 1 << 20
+
 
 def put(client, run, events, fragments, size):
     value = b"x" * size
@@ -13,6 +16,16 @@ def put(client, run, events, fragments, size):
         for event in range(events):
             for subdetector in range(fragments):
                 writer.put(event, subdetector, value)
+    return 0
+
+
+def put_blocks(client, run, events, fragments, size):
+    rows = max(1, min(BLOCK_EVENTS, BLOCK_BYTES // size))
+    block = memoryview(b"x" * size * rows).cast("B", (rows, size))
+    with client.writer(run) as writer:
+        for first in range(0, events, rows):
+            for subdetector in range(fragments):
+                writer.put_block(first, subdetector, block[: events - first])
     return 0
 
 
@@ -36,4 +49,5 @@ def work(client, run, events, fragments, handler_ms):
 
 with evbuf.Client.from_environment() as connected:
     for command, *numbers in map(str.split, sys.stdin):
-        print({"put": put, "work": work}[command](connected, *map(int, numbers)), flush=True)
+        call = {"put": put, "blocks": put_blocks, "work": work}[command]
+        print(call(connected, *map(int, numbers)), flush=True)

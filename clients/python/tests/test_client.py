@@ -53,6 +53,18 @@ class ClientTest(unittest.TestCase):
         self.client.put(self.run_number, event, 0, EVERY_BYTE)
         self.client.put(self.run_number, event, 1, b"")
 
+    def test_a_block_is_saved_row_by_row_but_for_a_conflict(self) -> None:
+        samples = np.arange(700 * 2 * 9, dtype="<u2").reshape(700, 2, 9)
+        self.client.put(self.run_number, 600, 1, b"other")
+        with self.assertRaises(LostError) as raised, self.client.writer(self.run_number) as writer:
+            writer.put_block(0, 0, samples[:, 0])
+            writer.put_block(0, 1, samples[:, 1])
+        self.assertEqual([loss[:2] for loss in raised.exception.losses], [(600, 1)])
+        for event in 0, 511, 512, 599, 601, 699:
+            for part in 0, 1:
+                saved = self.client.get(self.run_number, event, part)
+                self.assertEqual(saved, samples[event, part].tobytes())
+
     def test_events_are_put_claimed_and_counted_by_trigger_type(self) -> None:
         run = self.run_number + 9000
         self.client.open_run(run, 3, types=["physics=0-2", "calib=1"])

@@ -43,7 +43,7 @@ def answering_each(
                 if commands_seen is not None:
                     commands_seen.append(words)
                 replies = [
-                    reply_to_event(int(event)) + b"\r\n"
+                    reply_to_event(int(event.partition(b":")[0])) + b"\r\n"
                     for event in words[4::3]
                     if b"OFFER" in words[0]
                 ]

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 # In the formats of PEP 3118. Z begins a complex number, but alone it is a wide string of ctypes.
 _FIELD_NAME = re.compile(r":[^:]*:")
 _POINTER = re.compile(r"[OP&Xz]|Z(?![efdg])")
+_RECORD = re.compile(r"[}sx]$")  # A structure, or a string of bytes.
 
 
 def word_of(value: object) -> bytes:
@@ -34,6 +35,17 @@ def copy_of(data: Buffer) -> bytes:
     view = view_of(data)
     # The cast refuses a buffer that isn't contiguous.
     return view.cast("B").tobytes() if view.nbytes else b""
+
+
+def rows_of(data: Buffer) -> tuple[bytes, int]:
+    """A copy in C's order, whatever its layout in memory, with the length of its first axis."""
+    view = view_of(data)
+    if view.ndim == 0 or (view.ndim == 1 and not _RECORD.search(view.format)):
+        raise ValueError(
+            f"a block needs a row or a record for each event, but its shape is {view.shape}:"
+            " reshape it, or cast a memoryview of it, to (events, the size of each)"
+        )
+    return view.tobytes(), len(view)
 
 
 def view_of(data: Buffer) -> memoryview:

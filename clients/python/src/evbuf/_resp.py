@@ -56,7 +56,9 @@ def put_command(
 
 
 def encode_batch(
-    start: Command, fragments: Sequence[tuple[int, int, bytes]], suffixes: Sequence[bytes]
+    start: Command,
+    fragments: Sequence[tuple[int, int, bytes | memoryview]],
+    suffixes: Sequence[bytes],
 ) -> bytes:
     """A command that ends in fragments, each with its `type_suffix`."""
     pieces: list[bytes | memoryview] = [b"*%d\r\n" % (len(start) + 3 * len(fragments))]

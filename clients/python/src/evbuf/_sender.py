@@ -10,11 +10,13 @@ import math
 import re
 import secrets
 import time
-from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 
-from evbuf._failures import Account, Failures
+from evbuf._entries import BATCH_BYTES, BATCH_FRAGMENTS, Block, Entry, Held, entries_of
+from evbuf._failures import Failures
 from evbuf._link import Link
 from evbuf._log import BackgroundLog
 from evbuf._resp import encode_batch
@@ -23,8 +25,6 @@ from evbuf._wakeup import Wakeup
 
 OnOutcome = Callable[[Fragment, Outcome], object]
 
-_BATCH_FRAGMENTS = 512
-_BATCH_BYTES = 2 << 20
 _BATCHES_IN_FLIGHT = 8
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
@@ -35,17 +35,8 @@ _IDLE_GREETING_S = 1.0  # So a lost connection is replaced before the writer is 
 _LONGEST_GREETING_S = 5.0
 _RESCUERS_CONNECTION = 1 << 30  # So that its news of the writer counts as the latest.
 _AWAITED = re.compile(r"(?:OWNERLESS|STOPPED) (\d+(?: OR \d+)?)")
-
-
-@dataclass(slots=True, eq=False)
-class Entry:
-    fragment: Fragment
-    cost: int
-    account: Account
-    type_suffix: bytes
-    in_doubt: bool = False
-    group: str | None = None
-    """What it waits for, once the gateway has handed it back: one group, or either of two."""
+_NUMBER = attrgetter("number")
+_SAVED = Outcome(Answer.SAVED)
 
 
 @dataclass(slots=True)
@@ -80,7 +71,7 @@ class Sender:
         self._failures, self._missing_bytes = failures, missing_bytes
 
         # Callers change these, and then notify `work`.
-        self.inbox: deque[Entry] = deque()
+        self.inbox: deque[Held] = deque()
         self.give_up_at = math.inf
         self.has_rescuer = self._replaced = False
         self.work = Wakeup()
@@ -95,11 +86,12 @@ class Sender:
         self.reporting: list[tuple[Entry, Outcome]] = []
         self.progress = Wakeup()
 
-        self._arriving: list[Entry] = []
-        self._held: OrderedDict[Entry, int] = OrderedDict()
+        self._arriving: list[Held] = []
+        self._held: dict[int, Held] = {}
+        """By their numbers."""
         self._taken = 0
-        self._unsent: deque[Entry] = deque()
-        self._in_flight: deque[list[Entry]] = deque()
+        self._unsent: deque[Held] = deque()
+        self._in_flight: deque[list[Held]] = deque()
         self._to_resend: list[Entry] = []
         self._outages: dict[str, _Outage] = {}
         self._resend_at = self._dial_at = self._probe_at = 0.0
@@ -152,8 +144,8 @@ class Sender:
 
     def _unsettled(self) -> list[Entry]:
         """Looks in the order of their way, so that none is missed if the thread goes on."""
-        inbox, arriving, held = list(self.inbox), list(self._arriving), list(self._held)
-        return list(dict.fromkeys(held + arriving + inbox))
+        inbox, arriving, held = list(self.inbox), list(self._arriving), list(self._held.values())
+        return list(dict.fromkeys(entries_of(sorted(held, key=_NUMBER) + arriving + inbox)))
 
     def _end_in_its_place(self, unsaved: list[tuple[Fragment, Outcome]], patience_s: float) -> None:
         """The thread reports for as long as it goes on, and the rescuer only what that leaves."""
@@ -168,7 +160,7 @@ class Sender:
                 self._failures.add(account, Loss(*fragment[:2], outcome))
         self.ended = True
 
-    def _exchange(self, batch: list[Entry]) -> None:
+    def _exchange(self, batch: list[Held]) -> None:
         try:
             if batch:
                 self._in_flight.append(batch)
@@ -206,15 +198,21 @@ class Sender:
         self._link.close()
         self._greeted = False
 
-    def _offer(self, batch: list[Entry], latest: float) -> None:
+    def _offer(self, batch: list[Held], latest: float) -> None:
         start = ("EV.OFFER", self._run, self._given_up, self._given_up_in_doubt)
-        command = encode_batch(
-            start, [entry.fragment for entry in batch], [entry.type_suffix for entry in batch]
-        )
-        self._link.send_batch(command, len(batch), latest)
+        fragments: list[tuple[int, int, bytes | memoryview]] = []
+        suffixes = []
+        for each in batch:
+            if isinstance(each, Block):
+                fragments += each.rows()
+                suffixes += [each.type_suffix] * each.count
+            else:
+                fragments.append(each.fragment)
+                suffixes.append(each.type_suffix)
+        self._link.send_batch(encode_batch(start, fragments, suffixes), len(fragments), latest)
         self._given_up = self._given_up_in_doubt = 0
 
-    def _next_batch(self) -> list[Entry] | None:
+    def _next_batch(self) -> list[Held] | None:
         """Waits for work: a batch to send, an empty one to receive or greet, or None to end."""
         while True:
             give_up_at = self.give_up_at  # Read first: a put that sees it unset is in the inbox.
@@ -251,18 +249,33 @@ class Sender:
         with contextlib.suppress(IndexError):  # A put that meets a close takes its entry back.
             # In one step, so that a rescuer finds each entry wherever a finalizer stops this one.
             self._arriving.extend(itertools.islice(iter(self.inbox.popleft, None), len(self.inbox)))
-        for entry in self._arriving:
-            self._held[entry] = self._taken
-            self._taken += 1
-            self._unsent.append(entry)
+        for each in self._arriving:
+            each.number = self._taken
+            self._held[each.number] = each
+            self._taken += each.count
+            if isinstance(each, Block) and not each.fits_a_batch:
+                self._unsent += self._split(each)
+            else:
+                self._unsent.append(each)
         self._arriving = []
 
-    def _take_batch(self) -> list[Entry]:
-        batch = [self._unsent.popleft()]
-        room = _BATCH_BYTES - batch[0].cost
-        while self._unsent and self._unsent[0].cost <= room and len(batch) < _BATCH_FRAGMENTS:
-            room -= self._unsent[0].cost
-            batch.append(self._unsent.popleft())
+    def _split(self, block: Block) -> Sequence[Held]:
+        parts, number = block.parts(), block.number
+        for part in parts:
+            part.number = number
+            number += part.count
+        # In one step, for a rescuer. The first part takes the block's place.
+        self._held.update({part.number: part for part in parts})
+        return parts
+
+    def _take_batch(self) -> list[Held]:
+        unsent = self._unsent
+        batch = [unsent.popleft()]
+        room, places = BATCH_BYTES - batch[0].cost, BATCH_FRAGMENTS - batch[0].count
+        while unsent and (room := room - unsent[0].cost) >= 0:
+            if (places := places - unsent[0].count) < 0:
+                break
+            batch.append(unsent.popleft())
         return batch
 
     def _probe(self, now: float) -> None:
@@ -297,7 +310,7 @@ class Sender:
         missing_bytes = self._missing_bytes()
         stopped = [reversed(self._outages[group].entries) for group in self._stopped_groups()]
         ended = []
-        for entry in heapq.merge(*stopped, key=self._held.__getitem__, reverse=True):
+        for entry in heapq.merge(*stopped, key=_NUMBER, reverse=True):
             if missing_bytes <= 0:
                 break
             assert entry.group is not None
@@ -311,13 +324,34 @@ class Sender:
         self._report(ended)
 
     def _end_flight(self, outcome: Outcome) -> None:
-        entries = [each for batch in self._in_flight for each in batch]
+        held = [each for batch in self._in_flight for each in batch]
         self._in_flight.clear()
-        self._settle(entries, [outcome] * len(entries))
+        self._settle(held, [outcome] * sum(each.count for each in held))
 
-    def _settle(self, entries: list[Entry], outcomes: list[Outcome]) -> None:
+    def _settle_blocks(
+        self, batch: list[Held], outcomes: list[Outcome]
+    ) -> list[tuple[Entry, Outcome]]:
+        """Ends those of which nobody needs to hear, and gives all other fragments one by one."""
+        rest: list[tuple[Entry, Outcome]] = []
+        left = iter(outcomes)
+        for each in batch:
+            if not isinstance(each, Block):
+                rest.append((each, next(left)))
+                continue
+            own = list(itertools.islice(left, each.count))
+            if self._on_outcome is None and own.count(_SAVED) == each.count:
+                self._pause_s = _FIRST_PAUSE_S
+                self._highest_saved = max(self._highest_saved, max(each.events))
+                del self._held[each.number]
+                self.settled += each.count
+                self.settled_bytes += each.cost
+            else:
+                rest += zip(entries_of(self._split(each)), own, strict=True)
+        return rest
+
+    def _settle(self, batch: list[Held], outcomes: list[Outcome]) -> None:
         ended = []
-        for entry, outcome in zip(entries, outcomes, strict=True):
+        for entry, outcome in self._settle_blocks(batch, outcomes):
             if outcome.answer is Answer.SAVED:
                 self._pause_s = _FIRST_PAUSE_S
                 if (event := entry.fragment.event) > self._highest_saved:
@@ -345,7 +379,7 @@ class Sender:
         entry.group = group
         outage = self._outages.setdefault(group, _Outage(outcome))
         outage.latest = outcome
-        bisect.insort(outage.entries, entry, key=self._held.__getitem__)
+        bisect.insort(outage.entries, entry, key=_NUMBER)
         self.trouble = f"{outcome.answer.name} {outcome.message}"
 
     def _resend_later(self, entry: Entry, outcome: Outcome) -> None:
@@ -368,12 +402,13 @@ class Sender:
                     self._failures.add(entry.account, error)
             elif outcome.answer is not Answer.SAVED and not self._replaced:
                 self._failures.add(entry.account, Loss(*entry.fragment[:2], outcome))
-            del self._held[entry]
+            del self._held[entry.number]
             freed_bytes += entry.cost
             self.settled += 1
         self.reporting = []
         self.settled_bytes += freed_bytes
-        self.settled_in_order = next(iter(self._held.values()), self._taken)
+        later = range(self.settled_in_order, self._taken)
+        self.settled_in_order = next(filter(self._held.__contains__, later), self._taken)
         self.progress.notify_all()
 
     def _sign_off(self) -> None:
@@ -395,10 +430,13 @@ class Sender:
         try:
             self.give_up_at = 0  # Also if a bug ends the thread, so that no put is taken in vain.
             self._empty_inbox()
+            for block in [each for each in self._held.values() if isinstance(each, Block)]:
+                self._split(block)
+            left = list(entries_of(sorted(self._held.values(), key=_NUMBER)))
             if not self.has_rescuer:  # That counts its own.
-                self._given_up_in_doubt += len(self._held)
+                self._given_up_in_doubt += len(left)
             outcome = Outcome(Answer.UNKNOWN, f"the writer was closed first: {self.trouble}")
-            self._report([(each, outcome) for each in self._held])
+            self._report([(each, outcome) for each in left])
             self._sign_off()
         finally:
             self._link.close()

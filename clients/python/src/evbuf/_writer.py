@@ -8,16 +8,18 @@ import os
 import sys
 import threading
 import time
+from collections.abc import Iterable, Sequence
 from operator import index
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, SupportsIndex
 
 from evbuf import _exit
-from evbuf._buffers import copy_of
+from evbuf._buffers import copy_of, rows_of
+from evbuf._entries import OVERHEAD_BYTES, Block, Entry, Held
 from evbuf._failures import Failures
 from evbuf._link import Link
 from evbuf._log import LOG, BackgroundLog
 from evbuf._resp import type_suffix
-from evbuf._sender import Entry, OnOutcome, Sender
+from evbuf._sender import OnOutcome, Sender
 from evbuf._threads import finalizer_waits, start_daemon
 from evbuf._values import Answer, Fragment, RefusedError
 
@@ -27,11 +29,25 @@ if TYPE_CHECKING:
 __all__ = ["OnOutcome", "Writer"]
 
 _SUBDETECTORS = 4096
-_OVERHEAD_BYTES = 256  # What a fragment costs besides its data, so that empty ones count too.
 _SPARE_DIVISOR = 64  # Room is made for this fraction of the buffer more, so that few puts wait.
 _LEAST_FAILURES_KEPT = 1 << 16
 _FIRST_DIAL_S = 1.0  # The gateway can record the end only of a writer that it knows.
 _HELD_UP_S = 2.5  # An `on_outcome` that takes this long, or a sender so late, is held up.
+
+
+def _check_key(event: int, subdetector: int) -> None:
+    """The gateway would refuse the whole batch that held a wrong one."""
+    if not (0 <= event < 1 << 64 and 0 <= subdetector < _SUBDETECTORS):
+        raise ValueError(f"no key has event {event} and subdetector {subdetector}")
+
+
+def _numbers_of(events: SupportsIndex | Iterable[SupportsIndex], rows: int) -> Sequence[int]:
+    if not isinstance(events, Iterable):
+        return range(index(events), index(events) + rows)
+    numbers = list(map(index, events))
+    if len(numbers) != rows:
+        raise ValueError(f"the block has {rows} rows, but {len(numbers)} event numbers")
+    return numbers
 
 
 class Writer:
@@ -49,7 +65,7 @@ class Writer:
         self._timeout_s, self._buffer_bytes = link.timeout_s, buffer_bytes
         self._process = os.getpid()
         # A thread that goes on putting hears of its failures before a buffer's worth has gathered.
-        self._failures = Failures(max(_LEAST_FAILURES_KEPT, buffer_bytes // _OVERHEAD_BYTES + 1))
+        self._failures = Failures(max(_LEAST_FAILURES_KEPT, buffer_bytes // OVERHEAD_BYTES + 1))
         self._sender = Sender(
             link, index(run), on_outcome, self._failures, self._missing_bytes, BackgroundLog()
         )
@@ -58,7 +74,7 @@ class Writer:
         self._taking = threading.RLock()
         self._taken = 0
         self._taken_bytes = 0
-        self._waiting: list[Entry] = []
+        self._waiting: list[Held] = []
 
         self._thread: threading.Thread | None = None
         self._in_child = _exit.is_child()
@@ -87,18 +103,43 @@ class Writer:
         """
         self._check_caller()
         fragment = Fragment(index(event), index(subdetector), copy_of(data))
-        # The gateway would refuse the whole batch that held such a key.
-        if not (0 <= fragment.event < 1 << 64 and 0 <= fragment.subdetector < _SUBDETECTORS):
-            raise ValueError(f"no key has event {event} and subdetector {subdetector}")
-        sender, account = self._sender, self._failures.own_account()
+        _check_key(fragment.event, fragment.subdetector)
+        cost, suffix = len(fragment.data) + OVERHEAD_BYTES, type_suffix(type) if type else b""
+        self._add(Entry(fragment, cost, self._failures.own_account(), suffix))
+
+    def put_block(
+        self,
+        events: SupportsIndex | Iterable[SupportsIndex],
+        subdetector: int,
+        data: Buffer,
+        *,
+        type: str = "",
+    ) -> None:
+        """As a `put` of each row of an array, but far cheaper, and it takes all or none.
+
+        `events` is the first of consecutive events, or has each row's. A row is all that belongs
+        to one index of the first axis, in C's order. The block must fit into `buffer_bytes`.
+        """
+        self._check_caller()
+        copy, count = rows_of(data)
+        numbers, subdetector = _numbers_of(events, count), index(subdetector)
+        if not count:
+            return
+        _check_key(min(numbers), subdetector)
+        _check_key(max(numbers), subdetector)
+        account, suffix = self._failures.own_account(), type_suffix(type)
+        block = Block(numbers, subdetector, memoryview(copy), len(copy) // count, account, suffix)
+        if block.cost > self._buffer_bytes:
+            raise ValueError(
+                f"a block of {count} fragments needs {block.cost} bytes, but buffer_bytes is"
+                f" {self._buffer_bytes}: put fewer events at once"
+            )
+        self._add(block)
+
+    def _add(self, entry: Held) -> None:
+        sender, account = self._sender, entry.account
         if self._in_child:  # Each time, as asyncio may have undone it.
             _exit.guard_child()
-        entry = Entry(
-            fragment,
-            len(fragment.data) + _OVERHEAD_BYTES,
-            account,
-            type_suffix(type) if type else b"",
-        )
         if not self._take(entry):
             self._await_room(entry)
         sender.work.notify_all()
@@ -171,23 +212,23 @@ class Writer:
         if self._thread and threading.get_ident() == self._thread.ident and not self._sender.ended:
             raise RuntimeError("on_outcome can't call its own writer")
 
-    def _take(self, entry: Entry) -> bool:
+    def _take(self, entry: Held) -> bool:
         """If it fits beside the put that has waited longest, which smaller ones so can't starve."""
         first = self._waiting[:1]
         reserved_bytes = first[0].cost if first and first[0] is not entry else 0
-        sender = self._sender
+        sender, count, cost = self._sender, entry.count, entry.cost
         with self._taking:
             if sender.give_up_at < math.inf:
                 raise RuntimeError("the writer is closed")
             used_bytes = self._taken_bytes - sender.settled_bytes + reserved_bytes
-            if used_bytes and used_bytes + entry.cost > self._buffer_bytes:
+            if used_bytes and used_bytes + cost > self._buffer_bytes:
                 return False
-            self._taken += 1
-            self._taken_bytes += entry.cost
+            self._taken += count
+            self._taken_bytes += cost
             sender.inbox.append(entry)
         return True
 
-    def _take_back(self, entry: Entry) -> bool:
+    def _take_back(self, entry: Held) -> bool:
         """After a close, which it may have missed. Whatever the sender has taken, it reports."""
         try:
             self._sender.inbox.remove(entry)
@@ -195,7 +236,7 @@ class Writer:
             return False
         return True
 
-    def _await_room(self, entry: Entry) -> None:
+    def _await_room(self, entry: Held) -> None:
         sender = self._sender
 
         def take() -> bool:
