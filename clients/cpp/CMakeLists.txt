@@ -12,19 +12,18 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 find_package(OpenSSL 1.1.1 REQUIRED)
 find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(evbuf_hiredis REQUIRED IMPORTED_TARGET hiredis>=0.14)
 
 set(warnings -Wall -Wextra -Wconversion -Wshadow)
 
 # What the library shares with its rescuer, a program that it carries: see src/rescue.hpp.
 add_library(evbuf_sending OBJECT src/buffer.cpp src/exit.cpp src/failures.cpp src/link.cpp
-            src/rescue.cpp src/resp.cpp src/sender.cpp src/socket.cpp src/values.cpp)
+            src/reply_reader.cpp src/rescue.cpp src/resp.cpp src/sender.cpp src/socket.cpp
+            src/values.cpp)
 set_target_properties(evbuf_sending PROPERTIES POSITION_INDEPENDENT_CODE ON)
 target_compile_features(evbuf_sending PUBLIC cxx_std_17)
 target_compile_options(evbuf_sending PUBLIC ${warnings})
 target_include_directories(evbuf_sending PUBLIC include)
-target_link_libraries(evbuf_sending PUBLIC PkgConfig::evbuf_hiredis OpenSSL::SSL Threads::Threads)
+target_link_libraries(evbuf_sending PUBLIC OpenSSL::SSL Threads::Threads)
 
 add_executable(evbuf_rescuer rescuer/main.cpp)
 target_link_libraries(evbuf_rescuer PRIVATE evbuf_sending)
@@ -43,7 +42,7 @@ target_compile_features(evbuf PUBLIC cxx_std_17)
 target_compile_options(evbuf PRIVATE ${warnings})
 target_include_directories(evbuf PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                         $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(evbuf PRIVATE PkgConfig::evbuf_hiredis OpenSSL::SSL Threads::Threads)
+target_link_libraries(evbuf PRIVATE OpenSSL::SSL Threads::Threads)
 set_target_properties(evbuf PROPERTIES VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 

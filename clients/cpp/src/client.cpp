@@ -10,15 +10,15 @@ namespace evbuf {
 namespace {
 
 // In a map, names and values alternate.
-const redisReply* find(const redisReply& map, std::string_view name) {
+const Item* find(const Item& map, std::string_view name) {
   for (std::size_t i = 0; i < map.elements; i += 2) {
     if (text_of(at(map, i)) == name) return &at(map, i + 1);
   }
   return nullptr;
 }
 
-const redisReply& field(const redisReply& map, std::string_view name) {
-  const redisReply* value = find(map, name);
+const Item& field(const Item& map, std::string_view name) {
+  const Item* value = find(map, name);
   if (!value) malformed();
   return *value;
 }
@@ -31,17 +31,15 @@ std::optional<Number> parse(std::string_view text) {
   return number;
 }
 
-Event event_of(const redisReply& reply) {
+Event event_of(const Item& reply) {
   std::optional<Event> event = parse<Event>(text_of(reply));
   if (!event) malformed();
   return *event;
 }
 
-Subdetector subdetector_of(const redisReply& reply) {
-  return static_cast<Subdetector>(reply.integer);
-}
+Subdetector subdetector_of(const Item& reply) { return static_cast<Subdetector>(reply.integer); }
 
-std::vector<Subdetector> subdetectors_of(const redisReply& array) {
+std::vector<Subdetector> subdetectors_of(const Item& array) {
   std::vector<Subdetector> subdetectors;
   for (std::size_t i = 0; i < array.elements; i++) {
     subdetectors.push_back(subdetector_of(at(array, i)));
@@ -49,7 +47,7 @@ std::vector<Subdetector> subdetectors_of(const redisReply& array) {
   return subdetectors;
 }
 
-Fragments fragments_of(const redisReply& map, Event event, const Reply& storage) {
+Fragments fragments_of(const Item& map, Event event, const Reply& storage) {
   std::vector<Fragment> fragments;
   for (std::size_t i = 0; i < map.elements; i += 2) {
     fragments.push_back({event, subdetector_of(at(map, i)), text_of(at(map, i + 1))});
@@ -57,8 +55,8 @@ Fragments fragments_of(const redisReply& map, Event event, const Reply& storage)
   return {std::move(fragments), storage};
 }
 
-std::string type_in(const redisReply& map) {
-  const redisReply* type = find(map, "type");
+std::string type_in(const Item& map) {
+  const Item* type = find(map, "type");
   return type ? std::string(text_of(*type)) : "";
 }
 
@@ -68,7 +66,7 @@ std::string with_commas(const std::vector<std::string>& names) {
   return list.substr(list.empty() ? 0 : 1);
 }
 
-Claim claim_of(const redisReply& map, const Reply& storage) {
+Claim claim_of(const Item& map, const Reply& storage) {
   Claim claim;
   claim.run = static_cast<Run>(field(map, "run").integer);
   claim.event = event_of(field(map, "event"));
@@ -80,24 +78,24 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   claim.quarantined = field(map, "quarantined").integer != 0;
   claim.stream = text_of(field(map, "stream"));
   claim.fragments = fragments_of(field(map, "fragments"), claim.event, storage);
-  const redisReply& failed = field(map, "failed-workers");
+  const Item& failed = field(map, "failed-workers");
   for (std::size_t i = 0; i < failed.elements; i++) {
     claim.failed_workers.push_back(id_of(at(failed, i)));
   }
-  if (const redisReply* freed = find(map, "freed")) claim.freed = subdetectors_of(*freed);
-  if (const redisReply* result = find(map, "result")) claim.result = text_of(*result);
+  if (const Item* freed = find(map, "freed")) claim.freed = subdetectors_of(*freed);
+  if (const Item* result = find(map, "result")) claim.result = text_of(*result);
   claim.type = type_in(map);
   return claim;
 }
 
-std::vector<HeldEvent> held_events_of(const redisReply& array) {
+std::vector<HeldEvent> held_events_of(const Item& array) {
   using std::chrono::milliseconds;
   std::vector<HeldEvent> events;
   for (std::size_t i = 0; i < array.elements; i++) {
-    const redisReply& map = at(array, i);
+    const Item& map = at(array, i);
     events.push_back({event_of(field(map, "event")), milliseconds(field(map, "age-ms").integer),
                       subdetectors_of(field(map, "missing")), std::nullopt});
-    if (const redisReply* worker = find(map, "worker")) {
+    if (const Item* worker = find(map, "worker")) {
       events.back().holder = Holder{id_of(*worker), field(map, "archiver").integer != 0,
                                     static_cast<unsigned>(field(map, "attempt").integer),
                                     static_cast<unsigned>(field(map, "renewals").integer),
@@ -220,7 +218,7 @@ double Client::fill() {
 
 std::optional<std::string> Client::get(Run run, Event event, Subdetector subdetector) {
   Reply reply = link_->call(Command("EV.GET", run, event, subdetector));
-  if (reply->type == REDIS_REPLY_NIL) return std::nullopt;
+  if (reply->kind == Item::Kind::nil) return std::nullopt;
   return std::string(text_of(*reply));
 }
 
@@ -230,10 +228,10 @@ void Client::scan(Run run, Event first, Event last,
   const std::string with = word_for(subdetectors);
   for (Subdetector from = 0;;) {
     Reply reply = link_->call(Command("EV.SCAN", run, first, last, "FROM", from, "WITH", with));
-    const redisReply& resume = at(*reply, 0);
-    const redisReply& page = at(*reply, 1);
+    const Item& resume = at(*reply, 0);
+    const Item& page = at(*reply, 1);
     for (std::size_t i = 0; i < page.elements; i++) {
-      const redisReply& row = at(page, i);
+      const Item& row = at(page, i);
       visit({event_of(at(row, 0)), subdetector_of(at(row, 1)), text_of(at(row, 2))});
     }
     if (resume.elements == 0) return;
@@ -264,7 +262,7 @@ std::vector<Sample> Client::sample(Run run, unsigned count, const Selection& sub
   Reply reply = link_->call(command);
   std::vector<Sample> samples;
   for (std::size_t i = 0; i < reply->elements; i++) {
-    const redisReply& map = at(*reply, i);
+    const Item& map = at(*reply, i);
     Event event = event_of(field(map, "event"));
     samples.push_back({event, fragments_of(field(map, "fragments"), event, reply),
                        field(map, "truncated").integer != 0, type_in(map)});
@@ -286,7 +284,7 @@ std::vector<std::string> words_for(const ClaimOptions& options, std::int64_t wor
   return words;
 }
 
-std::vector<Claim> claims_of(const redisReply& array, const Reply& storage) {
+std::vector<Claim> claims_of(const Item& array, const Reply& storage) {
   std::vector<Claim> claims;
   for (std::size_t i = 0; i < array.elements; i++) {
     claims.push_back(claim_of(at(array, i), storage));
@@ -392,11 +390,11 @@ BlockLedger Client::block_ledger(Run run, std::uint64_t block) {
   Reply reply = link_->call(Command("EV.BLOCK", run, block));
   auto count = [&](std::string_view name) { return field(*reply, name).integer; };
   auto events = [&](std::string_view name) {
-    const redisReply* listed = find(*reply, name);
+    const Item* listed = find(*reply, name);
     return listed ? std::optional(std::string(text_of(*listed))) : std::nullopt;
   };
   std::map<std::string, std::int64_t> streams;
-  const redisReply& pairs = field(*reply, "streams");
+  const Item& pairs = field(*reply, "streams");
   for (std::size_t i = 0; i < pairs.elements; i += 2) {
     streams.emplace(text_of(at(pairs, i)), at(pairs, i + 1).integer);
   }
@@ -434,12 +432,12 @@ RunSummary Client::summary(Run run) {
     return count(name) == 0 ? std::nullopt : std::optional(Time(span(name)));
   };
   std::vector<RunSummary::UnclosedWriter> writers;
-  const redisReply& listed = field(*reply, "unclosed-writers");
+  const Item& listed = field(*reply, "unclosed-writers");
   for (std::size_t i = 0; i < listed.elements; i++) {
-    const redisReply& event = field(at(listed, i), "after-event");
+    const Item& event = field(at(listed, i), "after-event");
     writers.push_back(
         {std::string(text_of(field(at(listed, i), "name"))),
-         event.type == REDIS_REPLY_NIL ? std::nullopt : std::optional(event_of(event))});
+         event.kind == Item::Kind::nil ? std::nullopt : std::optional(event_of(event))});
   }
   return {time("started-ms"),
           time("stopped-ms"),
@@ -459,7 +457,7 @@ RunSummary Client::summary(Run run) {
 Ledger Client::ledger(Run run, Event first, Event last) {
   Reply reply = link_->call(Command("EV.LEDGER", run, first, last));
   auto count = [&](std::string_view name) { return field(*reply, name).integer; };
-  const redisReply& through = field(*reply, "finished-through");
+  const Item& through = field(*reply, "finished-through");
   return {count("begun"),
           count("filling"),
           count("ready"),
@@ -468,13 +466,13 @@ Ledger Client::ledger(Run run, Event first, Event last) {
           count("quarantined"),
           count("finished"),
           count("uncertain"),
-          through.type == REDIS_REPLY_NIL ? std::nullopt : std::optional(event_of(through))};
+          through.kind == Item::Kind::nil ? std::nullopt : std::optional(event_of(through))};
 }
 
 std::map<std::string, TypeLedger> Client::type_ledgers(Run run) {
   Reply reply = link_->call(Command("EV.LEDGER", run));
   std::map<std::string, TypeLedger> ledgers;
-  const redisReply* pairs = find(*reply, "types");
+  const Item* pairs = find(*reply, "types");
   for (std::size_t i = 0; pairs && i < pairs->elements; i += 2) {
     auto count = [&](std::string_view name) { return field(at(*pairs, i + 1), name).integer; };
     ledgers.emplace(text_of(at(*pairs, i)),

@@ -30,7 +30,7 @@ Options with_absolute_files(Options options) {
 }
 
 Reply checked(Reply reply) {
-  if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
+  if (reply->kind == Item::Kind::error) throw Refused(outcome_of(*reply));
   return reply;
 }
 
@@ -266,7 +266,7 @@ void Link::await_greetings(Socket& socket, const Limit& limit) {
 
 // Its runs and tokens would mean something else in a cluster that was formed anew.
 void Link::stay_with_cluster(const Reply& reply) {
-  if (reply->type == REDIS_REPLY_STRING) {
+  if (reply->kind == Item::Kind::string) {
     learn_cluster(text_of(*reply));
   } else if (retryable(outcome_of(*reply).answer) ? !only_reports_ : !cluster_.empty()) {
     checked(reply);

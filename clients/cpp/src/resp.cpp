@@ -43,35 +43,34 @@ void append_word(std::string& out, std::string_view bytes) {
 
 }  // namespace
 
-void malformed() { throw ConnectionError("the reply is not an evbuf gateway's"); }
-
-const redisReply& at(const redisReply& array, std::size_t index) {
+const Item& at(const Item& array, std::size_t index) {
   if (index >= array.elements) malformed();
-  return *array.element[index];
+  return array.element[index];
 }
 
-std::int64_t id_of(const redisReply& reply) {
+std::int64_t id_of(const Item& reply) {
   std::int64_t id = reply.integer;
-  if (reply.type != REDIS_REPLY_INTEGER &&
-      std::from_chars(reply.str, reply.str + reply.len, id).ec != std::errc()) {
+  if (reply.kind != Item::Kind::integer &&
+      std::from_chars(reply.text.data(), reply.text.data() + reply.text.size(), id).ec !=
+          std::errc()) {
     malformed();
   }
   return id;
 }
 
-bool is_connection_error(const redisReply& reply) {
+bool is_connection_error(const Item& reply) {
   std::string_view text = text_of(reply);
-  return reply.type == REDIS_REPLY_ERROR && (text.rfind("ERR max number of clients", 0) == 0 ||
+  return reply.kind == Item::Kind::error && (text.rfind("ERR max number of clients", 0) == 0 ||
                                              text.rfind("ERR Protocol error", 0) == 0);
 }
 
-Outcome outcome_of(const redisReply& reply) {
+Outcome outcome_of(const Item& reply) {
   std::string_view text = text_of(reply);
-  if (reply.type == REDIS_REPLY_STATUS) {
+  if (reply.kind == Item::Kind::status) {
     if (text == name(Answer::saved)) return {Answer::saved, {}};
     if (text == name(Answer::ok)) return {Answer::ok, {}};
   }
-  if (reply.type != REDIS_REPLY_ERROR) malformed();
+  if (reply.kind != Item::Kind::error) malformed();
   std::string_view first = text.substr(0, text.find(' '));
   for (int code = 0; code <= static_cast<int>(Answer::wrong_type); code++) {
     if (first == name(Answer{code})) {
@@ -82,8 +81,8 @@ Outcome outcome_of(const redisReply& reply) {
   return {unproved ? Answer::denied : Answer::invalid, std::string(text)};
 }
 
-std::vector<Outcome> outcomes_of(const redisReply& reply, std::size_t size) {
-  if (reply.type == REDIS_REPLY_ERROR) return std::vector<Outcome>(size, outcome_of(reply));
+std::vector<Outcome> outcomes_of(const Item& reply, std::size_t size) {
+  if (reply.kind == Item::Kind::error) return std::vector<Outcome>(size, outcome_of(reply));
   if (reply.elements != size) malformed();
   std::vector<Outcome> outcomes;
   outcomes.reserve(size);

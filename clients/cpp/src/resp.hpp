@@ -1,32 +1,28 @@
 // The Redis protocol's commands and replies, and what the gateway's statuses and errors mean.
 #pragma once
 
-#include <hiredis.h>
-
 #include <deque>
 #include <evbuf/values.hpp>
 
+#include "reply_reader.hpp"
+
 namespace evbuf {
 
-using Reply = std::shared_ptr<const redisReply>;
+inline std::string_view text_of(const Item& reply) { return reply.text; }
 
-inline std::string_view text_of(const redisReply& reply) { return {reply.str, reply.len}; }
-
-[[noreturn]] void malformed();
-
-const redisReply& at(const redisReply& array, std::size_t index);
+const Item& at(const Item& array, std::size_t index);
 
 // A token or a worker's id. A large one comes as a decimal string.
-std::int64_t id_of(const redisReply& reply);
+std::int64_t id_of(const Item& reply);
 
 // Whether the gateway hangs up after this error, which says nothing about the command.
-bool is_connection_error(const redisReply& reply);
+bool is_connection_error(const Item& reply);
 
 // What a status or an error says.
-Outcome outcome_of(const redisReply& reply);
+Outcome outcome_of(const Item& reply);
 
 // The refusal of a whole batch is the outcome of each of its fragments.
-std::vector<Outcome> outcomes_of(const redisReply& reply, std::size_t size);
+std::vector<Outcome> outcomes_of(const Item& reply, std::size_t size);
 
 // A command's words. It encodes each as it is added, so none needs to outlive that call.
 class Command {

@@ -59,7 +59,13 @@ class Sender {
   bool may_wait();
 
   // In a forked child, whose copy of the connection would hide its parent's death from the gateway.
-  void leave_to_parent() { link_.leave_to_parent(); }
+  void leave_to_parent() {
+    left_to_parent_ = true;
+    link_.leave_to_parent();
+  }
+
+  // As `inherited` after a `fork`, but without a system call.
+  bool left_to_parent() const { return left_to_parent_; }
 
   // Why the latest fragment that has to wait does so.
   std::string trouble();
@@ -122,6 +128,7 @@ class Sender {
   Rescue rescue_;
 
   // Shared.
+  std::atomic<bool> left_to_parent_{false};
   std::atomic<Deadline> give_up_at_{Deadline::max()};
   std::atomic<std::uint64_t> flushes_asked_{0};
   std::atomic<std::uint64_t> flushes_done_{0};

@@ -20,7 +20,7 @@
 namespace evbuf {
 namespace {
 
-constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::size_t kMostReadBytes = 1 << 20;
 constexpr std::size_t kMostWriteBytes = 1 << 20;
 
 // A Unix socket's buffer doesn't grow as TCP's does.
@@ -131,9 +131,7 @@ void Socket::Descriptor::reset(int other) {
 }
 
 Socket::Socket(const Options& options, std::chrono::milliseconds silence, const Limit& limit)
-    : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes), silence_(silence) {
-  if (!reader_) throw std::bad_alloc();
-  reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
+    : silence_(silence) {
   if (is_path(options.host)) {
     silence_ = {};
     may_lack_tls_ = false;
@@ -187,10 +185,7 @@ void Socket::send(const std::vector<std::string_view>& pieces, const Limit& limi
 
 Reply Socket::read_reply(Limit limit) {
   for (;;) {
-    void* parsed = nullptr;
-    if (redisReaderGetReply(reader_.get(), &parsed) != REDIS_OK) malformed();
-    if (parsed) {
-      Reply reply(static_cast<redisReply*>(parsed), freeReplyObject);
+    if (Reply reply = reader_.next()) {
       if (is_connection_error(*reply)) throw ConnectionError(std::string(text_of(*reply)));
       return reply;
     }
@@ -302,10 +297,12 @@ void Socket::start_tls(const Options& options, const Limit& limit) {
 // Whether anything had arrived.
 bool Socket::take_in() {
   forget_errors();
-  std::size_t count =
-      transferred(tls_ ? SSL_read(tls_.get(), received_.data(), static_cast<int>(kReadBytes))
-                       : recv(descriptor_.number, received_.data(), kReadBytes, 0));
-  if (redisReaderFeed(reader_.get(), received_.data(), count) != REDIS_OK) throw std::bad_alloc();
+  const ReplyReader::Room room = reader_.room();
+  const std::size_t most = std::min(room.size, kMostReadBytes);
+  const std::size_t count =
+      transferred(tls_ ? SSL_read(tls_.get(), room.start, static_cast<int>(most))
+                       : recv(descriptor_.number, room.start, most, 0));
+  reader_.add(count);
   may_lack_tls_ &= count == 0;
   return count > 0;
 }

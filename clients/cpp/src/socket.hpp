@@ -56,9 +56,7 @@ class Limit {
 
 // A connection on which every wait ends at its limit, in a ConnectionError.
 //
-// hiredis only parses here: many distributions build it without TLS, its writes raise SIGPIPE, and
-// its timeouts start again at each byte or signal. Closing sends nothing, so a forked child can
-// close its copy without harm to its parent.
+// Closing sends nothing, so a forked child can close its copy without harm to its parent.
 class Socket {
  public:
   // It fails once the other machine has acknowledged nothing for `silence`, unless that is 0.
@@ -103,8 +101,7 @@ class Socket {
 
   Descriptor descriptor_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
-  std::unique_ptr<redisReader, decltype(&redisReaderFree)> reader_;
-  std::vector<char> received_;
+  ReplyReader reader_;
   std::string joined_;
   std::chrono::milliseconds silence_;
   std::optional<std::chrono::milliseconds> patience_;

@@ -169,7 +169,7 @@ class Worker::Loop {
       try {
         if (loop_ == 0) open();
         const Reply news = news_link_.call(Command("EV.NEXT"), kNextWait);
-        if (news->type == REDIS_REPLY_NIL) return;
+        if (news->kind == Item::Kind::nil) return;
         take(news);
       } catch (const Refused& refusal) {
         if (!retryable(refusal.answer())) throw;
@@ -216,7 +216,7 @@ class Worker::Loop {
     lock.unlock();
     const std::vector<Reply> replies = news_link_.call_many(commands, count);
     for (const Reply& reply : replies) {
-      if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
+      if (reply->kind == Item::Kind::error) throw Refused(outcome_of(*reply));
     }
     // Claims may be under way on it. From now on the other link finds out if the loop is gone.
     news_link_.outlast_silence();
@@ -229,7 +229,7 @@ class Worker::Loop {
 
   void take(const Reply& news) {
     note_trouble(std::string(text_of(at(*news, 0))));
-    const redisReply& outcomes = at(*news, 1);
+    const Item& outcomes = at(*news, 1);
     const bool recalled = text_of(at(*news, 2)) == "RECALL";
     std::vector<Claim> claims = claims_of(at(*news, recalled ? 3 : 2), news);
     const std::lock_guard lock(mutex_);

@@ -102,7 +102,7 @@ class Writer::State {
   }
 
   void check_caller() const {
-    if (sender_->inherited()) {
+    if (sender_->left_to_parent()) {
       throw std::logic_error("this writer was made before the fork: make a new one in the child");
     }
     if (sender_->is_this_thread()) throw std::logic_error("on_outcome can't call its own writer");

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <iostream>
+#include <random>
 
 #include "scripted_gateway.hpp"
 
@@ -14,12 +15,50 @@ using namespace std::chrono_literals;
 void an_error_of_the_connection_is_no_fragments_answer() {
   for (const char* reply :
        {"-ERR max number of clients reached\r\n", "-ERR Protocol error: bad length\r\n",
-        "HTTP/1.1 400 Bad Request\r\n", "*1\r\n+QUEUED\r\n", "*1\r\n:1\r\n", "*0\r\n"}) {
+        "HTTP/1.1 400 Bad Request\r\n", "*1\r\n+QUEUED\r\n", "*1\r\n:1\r\n", "*0\r\n", "*-2\r\n",
+        "*1\r\n+SAVED\n", "\n", "*1x\r\n", "$1\r\nabcd", "$99999999999999999999\r\n"}) {
     ScriptedGateway gateway({saying(reply), saying("*1\r\n+SAVED\r\n")});
     evbuf::Client client(gateway.options);
     client.send_batch(1, {{1, 0, ""}});
     thrown_by<evbuf::ConnectionError>([&] { (void)client.receive_outcomes(); });
     client.put(1, {1, 0, ""});
+  }
+}
+
+void an_endless_line_or_nesting_is_refused() {
+  std::string nested;
+  for (int i = 0; i < 100'000; i++) nested += "*1\r\n";
+  for (const std::string& reply : {nested + ":1\r\n", std::string(100'000, '+')}) {
+    ScriptedGateway gateway({saying(reply)});
+    const std::string why = thrown_by<evbuf::ConnectionError>([&] {
+                              evbuf::Client(gateway.options).get(1, 1, 0);
+                            }).what();
+    CHECK(why.find("not an evbuf gateway's") != std::string::npos);
+  }
+}
+
+void replies_of_any_size_come_in_any_pieces_and_outlive_later_ones() {
+  std::mt19937 random(1);
+  const auto any_size = [&](unsigned most_bits) { return random() % (1u << random() % most_bits); };
+  std::vector<std::string> values(400);
+  std::string replies;
+  for (std::string& value : values) {
+    value.resize(any_size(20));
+    for (char& byte : value) byte = "\r\n$*1x"[random() % 6];
+    replies += "*2\r\n:7\r\n$" + std::to_string(value.size()) + "\r\n" + value + "\r\n";
+  }
+  ScriptedGateway gateway({[&](int socket) {
+    for (std::size_t sent = 0, size = 0; sent < replies.size(); sent += size) {
+      size = 1 + any_size(18);
+      saying(replies.substr(sent, size))(socket);
+      std::this_thread::sleep_for(50us);
+    }
+  }});
+  evbuf::Client client(gateway.options);
+  std::vector<evbuf::Fragments> read;
+  while (read.size() < values.size()) read.push_back(client.read(evbuf::Claim{}));
+  for (std::size_t i = 0; i < values.size(); i++) {
+    CHECK(read[i].size() == 1 && read[i][0].bytes == values[i]);
   }
 }
 
@@ -157,6 +196,8 @@ void neither_a_trickle_nor_signals_put_off_the_deadline() {
 int main() try {
   an_error_of_the_connection_is_no_fragments_answer();
   a_watch_says_busy_within_the_signals_lead_if_its_gateway_freezes();
+  an_endless_line_or_nesting_is_refused();
+  replies_of_any_size_come_in_any_pieces_and_outlive_later_ones();
   overload_is_a_kind_of_full();
   replies_are_taken_in_while_a_batch_goes_out();
   a_writer_resends_in_time_if_its_gateways_machine_is_reset();

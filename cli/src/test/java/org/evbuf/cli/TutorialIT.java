@@ -80,10 +80,10 @@ class TutorialIT {
       // The system's Python is the one that has the system's h5py.
       shell.environment.put("PATH", "/usr/bin:" + System.getenv("PATH"));
       shell.environment.put("PYTHONDONTWRITEBYTECODE", "1");
-      String probe = "hash cmake c++ && pkg-config hiredis openssl && python3 -c 'import h5py'";
+      String probe = "hash cmake c++ && pkg-config openssl && python3 -c 'import h5py'";
       assumeTrue(
           "true".equals(System.getenv("CI")) || shell.run("bash", "-c", probe).code() == 0,
-          "this test needs CMake, a C++ compiler, pkg-config, hiredis, OpenSSL and h5py");
+          "this test needs CMake, a C++ compiler, pkg-config, OpenSSL and h5py");
       Shell.Job job = shell.start(List.of("bash", "-c", STRICTLY + onFreePorts), new byte[0]);
       try {
         assertThat(job.process().waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES))

@@ -50,7 +50,7 @@ final class Libraries {
   private static void requireCppTools() throws Exception {
     Program.require("cmake", "cmake", "--version");
     Program.require("a C++ compiler", "c++", "--version");
-    Program.require("pkg-config, hiredis and OpenSSL", "pkg-config", "hiredis", "openssl");
+    Program.require("pkg-config and OpenSSL", "pkg-config", "openssl");
   }
 
   /** As {@link #compile}, with the sanitizers in both the programs and the library. */
