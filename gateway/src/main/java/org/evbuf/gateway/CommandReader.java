@@ -2,7 +2,7 @@ package org.evbuf.gateway;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -265,14 +265,16 @@ final class CommandReader implements RespParser.Listener {
   }
 
   @Override
-  public void fill(ByteBuf in, int length) {
+  public void fill(ByteBuffer in, int length) {
     if (hasher != null) {
-      hasher.putBytes(ByteBufUtil.getBytes(in.readSlice(length)));
+      byte[] part = new byte[length];
+      in.get(part);
+      hasher.putBytes(part);
     } else if (refusal == null) {
-      in.readBytes(word, filled, length);
+      in.get(word, filled, length);
       unfilled -= length;
     } else {
-      in.skipBytes(length);
+      in.position(in.position() + length);
     }
     filled += length;
   }

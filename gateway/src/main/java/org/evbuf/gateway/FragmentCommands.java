@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
@@ -150,10 +149,15 @@ final class FragmentCommands {
   }
 
   private static Optional<Long> highestSaved(List<Item> fragments, PutResult[] results) {
-    return IntStream.range(0, results.length)
-        .filter(i -> results[i].saved())
-        .mapToObj(i -> fragments.get(i).event)
-        .max(Long::compareUnsigned);
+    Item highest = null;
+    for (int i = 0; i < results.length; i++) {
+      Item item = fragments.get(i);
+      if (results[i].saved()
+          && (highest == null || Long.compareUnsigned(item.event, highest.event) > 0)) {
+        highest = item;
+      }
+    }
+    return Optional.ofNullable(highest).map(Item::event);
   }
 
   private static Result reply(PutResult[] results, String ending) {

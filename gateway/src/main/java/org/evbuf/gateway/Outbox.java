@@ -5,8 +5,8 @@ import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 
 /**
- * One connection's unsent replies. The channel copies what it is given, so it gets a slice at a
- * time, and only while it has room. Only the connection's thread calls it.
+ * One connection's unsent replies. They are copied once, into the channel's own memory, a slice
+ * at a time and only while it has room. Only the connection's thread calls it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its future.
 final class Outbox {
@@ -15,8 +15,11 @@ final class Outbox {
   private final Channel channel;
   private final MemoryBudget memory;
   private final Runnable onSent;
-  private final ArrayDeque<ByteBuf> pieces = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> pieces = new ArrayDeque<>();
   private long bytes;
+
+  /** How much of the first piece the channel has. */
+  private int offset;
 
   Outbox(Channel channel, MemoryBudget memory, Runnable onSent) {
     this.channel = channel;
@@ -37,9 +40,8 @@ final class Outbox {
 
   void flush() {
     while (!pieces.isEmpty() && channel.isWritable()) {
-      ByteBuf piece = pieces.element();
-      ByteBuf slice = piece.readRetainedSlice(Math.min(SLICE_BYTES, piece.readableBytes()));
-      int freedBytes = piece.isReadable() ? 0 : pieces.remove().capacity();
+      ByteBuf slice = channel.alloc().ioBuffer(nextSliceBytes());
+      long freedBytes = fill(slice);
       channel
           .write(slice)
           .addListener(
@@ -56,11 +58,39 @@ final class Outbox {
   }
 
   void discard() {
-    pieces.forEach(piece -> free(piece.capacity()));
+    pieces.forEach(piece -> free(RespWriter.heapBytesOf(piece)));
     pieces.clear();
+    offset = 0;
   }
 
-  private void free(int freedBytes) {
+  private int nextSliceBytes() {
+    int size = -offset;
+    for (byte[] piece : pieces) {
+      size += piece.length;
+      if (size >= SLICE_BYTES) {
+        return SLICE_BYTES;
+      }
+    }
+    return size;
+  }
+
+  /** Returns what the pieces that it has finished held of the heap. */
+  private long fill(ByteBuf slice) {
+    long freedBytes = 0;
+    while (slice.isWritable() && !pieces.isEmpty()) {
+      byte[] piece = pieces.element();
+      int length = Math.min(piece.length - offset, slice.writableBytes());
+      slice.writeBytes(piece, offset, length);
+      offset += length;
+      if (offset == piece.length) {
+        freedBytes += RespWriter.heapBytesOf(pieces.remove());
+        offset = 0;
+      }
+    }
+    return freedBytes;
+  }
+
+  private void free(long freedBytes) {
     bytes -= freedBytes;
     memory.release(freedBytes);
   }

@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
 
 /**
  * Parses arrays of bulk strings, the only form that a command has, from bytes that come in any
@@ -15,7 +16,7 @@ final class RespParser {
     void beginWord(int length);
 
     /** Must read or skip so many bytes of the word. */
-    void fill(ByteBuf in, int length);
+    void fill(ByteBuffer in, int length);
 
     /** Returns whether parsing should go on. */
     boolean endWord();
@@ -51,26 +52,37 @@ final class RespParser {
    * @throws CorruptedFrameException after which no further command can be found
    */
   void parse(ByteBuf in) {
-    while (in.isReadable()) {
+    // Netty checks its count of references for each byte, and a view doesn't.
+    int start = in.readerIndex();
+    ByteBuffer view = in.nioBuffer().slice();
+    try {
+      parse(view);
+    } finally {
+      in.readerIndex(start + view.position());
+    }
+  }
+
+  private void parse(ByteBuffer in) {
+    while (in.hasRemaining()) {
       switch (expecting) {
-        case TYPE -> onType(in.readByte());
-        case LENGTH -> onLength(in.readByte());
+        case TYPE -> onType(in.get());
+        case LENGTH -> onLength(in.get());
         case LENGTH_LF -> {
-          checkLineEnd(in.readByte(), '\n');
+          checkLineEnd(in.get(), '\n');
           endLength();
         }
         case WORD -> {
-          int arrived = Math.min(length, in.readableBytes());
+          int arrived = Math.min(length, in.remaining());
           listener.fill(in, arrived);
           length -= arrived;
           expecting = length == 0 ? Expecting.WORD_CR : Expecting.WORD;
         }
         case WORD_CR -> {
-          checkLineEnd(in.readByte(), '\r');
+          checkLineEnd(in.get(), '\r');
           expecting = Expecting.WORD_LF;
         }
         case WORD_LF -> {
-          checkLineEnd(in.readByte(), '\n');
+          checkLineEnd(in.get(), '\n');
           expecting = Expecting.TYPE;
           wordsLeft--;
           if (!listener.endWord()) {

@@ -1,10 +1,8 @@
 package org.evbuf.gateway;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,17 +14,25 @@ final class RespWriter {
   /** JavaScript's clients round a greater integer, as they give it as a double. */
   static final long MAX_EXACT_INTEGER = (1L << 53) - 1;
 
-  private static final short CRLF = '\r' << 8 | '\n';
-  private static final int PIECE_BYTES = 64 << 10;
-  private static final int LARGE_VALUE_BYTES = 8 << 10;
+  /** Roughly what a piece costs on the heap beyond its bytes. */
+  private static final int PIECE_OVERHEAD_BYTES = 24;
+
+  private static final byte[] CRLF = {'\r', '\n'};
+  private static final byte[] EMPTY = {};
+  private static final int PIECE_BYTES = 8 << 10;
+  private static final int LARGE_VALUE_BYTES = 256;
   private static final int LONGEST_NUMBER_LINE = (":" + Long.MAX_VALUE + "\r\n").length();
 
   private final int version;
   private final boolean failsOnNestedError;
-  private final List<ByteBuf> pieces = new ArrayList<>();
+  private final List<byte[]> pieces = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
   private final byte[] numberLine = new byte[LONGEST_NUMBER_LINE];
-  private ByteBuf out = Unpooled.buffer(0);
+
+  /** Begins with what has been written since the last piece. */
+  private byte[] draft = EMPTY;
+
+  private int drafted;
   private long piecesBytes;
   private long inheritedBytes;
   private char errorType = '-';
@@ -49,13 +55,18 @@ final class RespWriter {
   }
 
   /** All that has been written. */
-  List<ByteBuf> pieces() {
-    endPiece(0);
+  List<byte[]> pieces() {
+    finish();
     return pieces;
   }
 
   long heapBytes() {
-    return piecesBytes + out.capacity();
+    finish();
+    return piecesBytes;
+  }
+
+  static int heapBytesOf(byte[] piece) {
+    return piece.length + PIECE_OVERHEAD_BYTES;
   }
 
   /** Takes over memory that was counted for what has been written, which is thus counted once. */
@@ -68,7 +79,7 @@ final class RespWriter {
   }
 
   void append(RespWriter other) {
-    endPiece(0);
+    endPiece();
     other.pieces().forEach(this::add);
     errors.addAll(other.errors);
   }
@@ -80,6 +91,12 @@ final class RespWriter {
 
   RespWriter status(String text) {
     return line('+', text);
+  }
+
+  /** A line that is the same in each version, with its type and its end. */
+  RespWriter encoded(byte[] line) {
+    write(line);
+    return this;
   }
 
   /** The message may quote a user's bytes, which must not end the line. */
@@ -109,12 +126,12 @@ final class RespWriter {
   RespWriter bytes(byte[] value) {
     line('$', value.length);
     if (value.length >= LARGE_VALUE_BYTES) {
-      endPiece(0);
-      add(Unpooled.wrappedBuffer(value));
+      endPiece();
+      add(value);
     } else {
-      out.writeBytes(value);
+      write(value);
     }
-    out.writeShort(CRLF);
+    write(CRLF);
     return this;
   }
 
@@ -139,27 +156,40 @@ final class RespWriter {
     return this;
   }
 
-  private void endPiece(int nextCapacity) {
-    if (out.isReadable()) {
-      add(out);
-      out = Unpooled.buffer(nextCapacity);
+  private void finish() {
+    endPiece();
+    draft = EMPTY;
+  }
+
+  private void endPiece() {
+    if (drafted > 0) {
+      add(Arrays.copyOf(draft, drafted));
+      drafted = 0;
     }
   }
 
-  private void add(ByteBuf piece) {
+  private void add(byte[] piece) {
     pieces.add(piece);
-    piecesBytes += piece.capacity();
+    piecesBytes += heapBytesOf(piece);
   }
 
-  private void endPieceIfFull() {
-    if (out.readableBytes() > PIECE_BYTES - LARGE_VALUE_BYTES - Long.SIZE) {
-      endPiece(PIECE_BYTES);
+  private void write(byte[] bytes) {
+    write(bytes, 0, bytes.length);
+  }
+
+  private void write(byte[] bytes, int start, int length) {
+    if (drafted + length > PIECE_BYTES) {
+      endPiece();
     }
+    if (drafted + length > draft.length) {
+      draft = Arrays.copyOf(draft, 2 * (drafted + length));
+    }
+    System.arraycopy(bytes, start, draft, drafted, length);
+    drafted += length;
   }
 
   /** For a number that isn't negative. A fragment has two, so each is one write, and no string. */
   private RespWriter line(char type, long number) {
-    endPieceIfFull();
     int start = numberLine.length;
     numberLine[--start] = '\n';
     numberLine[--start] = '\r';
@@ -169,15 +199,12 @@ final class RespWriter {
       rest /= 10;
     } while (rest > 0);
     numberLine[--start] = (byte) type;
-    out.writeBytes(numberLine, start, numberLine.length - start);
+    write(numberLine, start, numberLine.length - start);
     return this;
   }
 
   private RespWriter line(char type, String text) {
-    endPieceIfFull();
-    out.writeByte(type);
-    ByteBufUtil.writeUtf8(out, text);
-    out.writeShort(CRLF);
+    write((type + text + "\r\n").getBytes(StandardCharsets.UTF_8));
     return this;
   }
 }

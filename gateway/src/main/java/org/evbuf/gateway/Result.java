@@ -7,8 +7,8 @@ import org.evbuf.protocol.Answer;
 /** What a command ended in, waiting for its turn to be written. */
 @FunctionalInterface
 interface Result {
-  Result OK = out -> out.status(Answer.OK.name());
-  Result SAVED = out -> out.status(Answer.SAVED.name());
+  Result OK = status(Answer.OK);
+  Result SAVED = status(Answer.SAVED);
 
   /** Nothing was done, as the cluster that the command was sent to has been replaced. */
   record WrongCluster(String message) implements Result {
@@ -49,6 +49,11 @@ interface Result {
   static Result of(Throwable failure) {
     EvbufException refusal = EvbufException.of(failure);
     return of(refusal.answer(), refusal.detail());
+  }
+
+  private static Result status(Answer answer) {
+    byte[] line = new RespWriter(2).status(answer.name()).pieces().get(0);
+    return out -> out.encoded(line);
   }
 
   static Result error(String name, String message) {

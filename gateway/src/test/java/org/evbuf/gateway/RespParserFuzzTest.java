@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -135,8 +136,10 @@ class RespParserFuzzTest {
     }
 
     @Override
-    public void fill(ByteBuf in, int length) {
-      word.append(in.readCharSequence(length, ISO_8859_1));
+    public void fill(ByteBuffer in, int length) {
+      byte[] part = new byte[length];
+      in.get(part);
+      word.append(new String(part, ISO_8859_1));
     }
 
     @Override
