@@ -15,7 +15,7 @@ from evbuf import Answer, Client, Fragment, LostError, Outcome, RefusedError
 
 def offered(seen: list[list[bytes]]) -> list[tuple[bytes, int, bytes]]:
     return [
-        (event[:-2], int(subdetector), data[:-2])
+        (event[:-2].lstrip(b"0") or b"0", int(subdetector), data[:-2])
         for words in seen
         if b"OFFER" in words[0]
         for event, subdetector, data in zip(words[4::3], words[5::3], words[6::3], strict=True)
@@ -39,9 +39,9 @@ class BlocksTest(unittest.TestCase):
                 scripted_gateway(answering_each(lambda _: b"+SAVED", seen)) as port,
             ):
                 with Client(port=port).writer(1) as writer:
-                    writer.put_block(np.uint64(70), 2, array)
+                    writer.put_block(np.uint64(98), 2, array)
                 expected = [
-                    (b"%d" % (70 + row), 2, array[row : row + 1].tobytes())
+                    (b"%d" % (98 + row), 2, array[row : row + 1].tobytes())
                     for row in range(len(array))
                 ]
                 self.assertEqual(offered(seen), expected)

@@ -65,6 +65,17 @@ class ClientTest(unittest.TestCase):
                 saved = self.client.get(self.run_number, event, part)
                 self.assertEqual(saved, samples[event, part].tobytes())
 
+    def test_a_block_has_any_event_numbers_and_a_type(self) -> None:
+        run, events = self.run_number + 9000, [8, 10, LAST_EVENT]
+        self.client.open_run(run, 2, types=["physics=0-1", "calib=1"])
+        self.addCleanup(self.client.discard_run, run)
+        self.addCleanup(self.client.close_run, run)
+        with self.client.writer(run) as writer:
+            writer.put_block(events, 1, np.array([b"a", b"b", b"c"]), type="calib")
+            writer.put_block(events[:1], 0, np.array([b"d"]), type="50%d")
+            self.assertRaisesRegex(LostError, "event 8, subdetector 0", writer.flush)
+        self.assertEqual([self.client.get(run, event, 1) for event in events], [b"a", b"b", b"c"])
+
     def test_events_are_put_claimed_and_counted_by_trigger_type(self) -> None:
         run = self.run_number + 9000
         self.client.open_run(run, 3, types=["physics=0-2", "calib=1"])

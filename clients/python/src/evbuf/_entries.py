@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from typing import ClassVar
 
 from evbuf._failures import Account
 from evbuf._values import Fragment
@@ -17,12 +15,11 @@ OVERHEAD_BYTES = 256  # What a fragment costs besides its data, so that empty on
 
 @dataclass(slots=True, eq=False)
 class Entry:
-    count: ClassVar[int] = 1
-
     fragment: Fragment
     cost: int
     account: Account
     type_suffix: bytes
+    count: int = 1
     number: int = 0
     """Its place among all the writer's fragments, once the sender has taken it."""
     in_doubt: bool = False
@@ -60,13 +57,9 @@ class Block:
     def _batch_rows(self) -> int:
         return max(1, min(BATCH_FRAGMENTS, BATCH_BYTES // (self.row_bytes + OVERHEAD_BYTES)))
 
-    def rows(self) -> Iterator[tuple[int, int, memoryview]]:
-        ends = itertools.pairwise(itertools.count(0, self.row_bytes))
-        return zip(
-            self.events,
-            itertools.repeat(self.subdetector),
-            map(self.data.__getitem__, itertools.starmap(slice, ends)),
-        )
+    def rows(self) -> list[memoryview]:
+        data, size = self.data, self.row_bytes
+        return [data[row * size : (row + 1) * size] for row in range(self.count)]
 
     def parts(self) -> Sequence[Held]:
         """Blocks that fit a batch, or else its fragments. A rescuer gets the same objects."""
@@ -76,10 +69,10 @@ class Block:
         return self._parts
 
     def _as_entries(self) -> Sequence[Held]:
-        cost = self.row_bytes + OVERHEAD_BYTES
+        cost, suffix = self.row_bytes + OVERHEAD_BYTES, self.type_suffix
         return [
-            Entry(Fragment(event, subdetector, row.tobytes()), cost, self.account, self.type_suffix)
-            for event, subdetector, row in self.rows()
+            Entry(Fragment(event, self.subdetector, row.tobytes()), cost, self.account, suffix)
+            for event, row in zip(self.events, self.rows(), strict=True)
         ]
 
     def _as_batches(self) -> Sequence[Held]:

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from typing_extensions import Buffer
 
 Command = Sequence[object]
+Pieces = list[bytes | memoryview]
 
 _MOST_LINE_BYTES = 64 << 10
 _MOST_TYPE_BYTES = 32
@@ -49,36 +50,51 @@ def put_command(
     run: int, fragments: Iterable[tuple[int, int, Buffer]], type_name: str = ""
 ) -> tuple[bytes, int]:
     """Encoded, with the count of its fragments."""
+    pieces: Pieces = []
+    suffix, count = type_suffix(type_name), 0
     # Copied one by one, as a generator may fill the same buffer again.
-    checked = [(index(event), index(part), copy_of(data)) for event, part, data in fragments]
-    suffixes = [type_suffix(type_name)] * len(checked)
-    return encode_batch(("EV.MPUT", index(run)), checked, suffixes), len(checked)
+    for event, subdetector, data in fragments:
+        add_fragment(pieces, (index(event), index(subdetector), copy_of(data)), suffix)
+        count += 1
+    return encode_batch(("EV.MPUT", index(run)), count, pieces), count
 
 
-def encode_batch(
-    start: Command,
-    fragments: Sequence[tuple[int, int, bytes | memoryview]],
-    suffixes: Sequence[bytes],
-) -> bytes:
-    """A command that ends in fragments, each with its `type_suffix`."""
-    pieces: list[bytes | memoryview] = [b"*%d\r\n" % (len(start) + 3 * len(fragments))]
-    _add_words(pieces, start)
-    for (event, subdetector, data), suffix in zip(fragments, suffixes, strict=True):
-        first, second = b"%d%b" % (event, suffix), b"%d" % subdetector
-        key = (len(first), first, len(second), second, len(data))
-        pieces += (b"$%d\r\n%b\r\n$%d\r\n%b\r\n$%d\r\n" % key, data, b"\r\n")
-    return b"".join(pieces)
+def encode_batch(start: Command, count: int, pieces: Pieces) -> bytes:
+    """A command that ends in so many fragments."""
+    opening: Pieces = [b"*%d\r\n" % (len(start) + 3 * count)]
+    _add_words(opening, start)
+    return b"".join(opening + pieces)
+
+
+def add_fragment(pieces: Pieces, fragment: tuple[int, int, bytes], suffix: bytes) -> None:
+    event, subdetector, data = fragment
+    first, second = b"%d%b" % (event, suffix), b"%d" % subdetector
+    key = (len(first), first, len(second), second, len(data))
+    pieces += (b"$%d\r\n%b\r\n$%d\r\n%b\r\n$%d\r\n" % key, data, b"\r\n")
+
+
+def add_rows(
+    pieces: Pieces, events: Sequence[int], suffix: bytes, subdetector: int, rows: list[memoryview]
+) -> None:
+    """As `add_fragment` for rows of one size. Leading zeros let all keys share one template."""
+    digits, second = len(str(max(events))), b"%d" % subdetector
+    rest = b"%b\r\n$%d\r\n%b\r\n$%d\r\n" % (suffix, len(second), second, len(rows[0]))
+    template = b"$%d\r\n%%0%dd%b" % (digits + len(suffix), digits, rest.replace(b"%", b"%%"))
+    added: Pieces = [b"\r\n"] * (3 * len(rows))
+    added[0::3] = map(template.__mod__, events)
+    added[1::3] = rows
+    pieces += added
 
 
 def encode(commands: Iterable[Command]) -> bytes:
-    pieces: list[bytes | memoryview] = []
+    pieces: Pieces = []
     for command in commands:
         pieces.append(b"*%d\r\n" % len(command))
         _add_words(pieces, command)
     return b"".join(pieces)
 
 
-def _add_words(pieces: list[bytes | memoryview], words: Command) -> None:
+def _add_words(pieces: Pieces, words: Command) -> None:
     for word in words:
         data = word_of(word)
         pieces += (b"$%d\r\n" % len(data), data, b"\r\n")

@@ -11,15 +11,16 @@ import re
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
+from typing import cast
 
 from evbuf._entries import BATCH_BYTES, BATCH_FRAGMENTS, Block, Entry, Held, entries_of
 from evbuf._failures import Failures
 from evbuf._link import Link
 from evbuf._log import BackgroundLog
-from evbuf._resp import encode_batch
+from evbuf._resp import Pieces, add_fragment, add_rows, encode_batch
 from evbuf._values import Answer, Fragment, Loss, Outcome, RefusedError
 from evbuf._wakeup import Wakeup
 
@@ -200,16 +201,15 @@ class Sender:
 
     def _offer(self, batch: list[Held], latest: float) -> None:
         start = ("EV.OFFER", self._run, self._given_up, self._given_up_in_doubt)
-        fragments: list[tuple[int, int, bytes | memoryview]] = []
-        suffixes = []
+        pieces: Pieces = []
+        count = 0
         for each in batch:
-            if isinstance(each, Block):
-                fragments += each.rows()
-                suffixes += [each.type_suffix] * each.count
+            count += each.count
+            if isinstance(each, Entry):
+                add_fragment(pieces, each.fragment, each.type_suffix)
             else:
-                fragments.append(each.fragment)
-                suffixes.append(each.type_suffix)
-        self._link.send_batch(encode_batch(start, fragments, suffixes), len(fragments), latest)
+                add_rows(pieces, each.events, each.type_suffix, each.subdetector, each.rows())
+        self._link.send_batch(encode_batch(start, count, pieces), count, latest)
         self._given_up = self._given_up_in_doubt = 0
 
     def _next_batch(self) -> list[Held] | None:
@@ -330,8 +330,10 @@ class Sender:
 
     def _settle_blocks(
         self, batch: list[Held], outcomes: list[Outcome]
-    ) -> list[tuple[Entry, Outcome]]:
+    ) -> Iterable[tuple[Entry, Outcome]]:
         """Ends those of which nobody needs to hear, and gives all other fragments one by one."""
+        if Block not in map(type, batch):
+            return zip(cast(list[Entry], batch), outcomes, strict=True)
         rest: list[tuple[Entry, Outcome]] = []
         left = iter(outcomes)
         for each in batch:

@@ -5,8 +5,8 @@ import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 
 /**
- * One connection's unsent replies. They are copied once, into the channel's own memory, a slice
- * at a time and only while it has room. Only the connection's thread calls it.
+ * One connection's unsent replies. They are copied once, into the channel's own memory, a slice at
+ * a time and only while it has room. Only the connection's thread calls it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its future.
 final class Outbox {
