@@ -15,6 +15,7 @@ A filter could not ask for them either. One that gave other events back made 2,5
 - **Each type has a list** in each stage, so a claim compares at most 32 heads and walks past nothing. A node counts watchers for each choice of types, so a lone worker of a rare type watches every node.
 - **A grant** carries its type's bitmap. The gateway and the archiver count a claim's fragments by it, and need no copy of the run.
 - **A full buffer** judges an event that has yet to begin by the type of its latest offer.
+- **A busy node** counts as owed only the fragments of a taken event's type. At first it waited seconds for all the run's, and so would have held back needlessly.
 - **A readout** is compared with the others only in the types that it has sent. Those marks are in the readouts' own reports, since the ledgers are polled at other times, and a burst after a pause would look like a silence.
 
 ## The options

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -42,23 +43,33 @@ final class OwedBytes {
   private final double[] usualBytes;
   private final int[] namedOfExpected;
 
+  private final TriggerTypes types;
   private int expectedEvents;
   private long heldBytes;
 
   /** When a fragment of the run was last named. */
   long heardMs;
 
-  OwedBytes(int subdetectors) {
+  OwedBytes(int subdetectors, TriggerTypes types) {
+    this.types = types;
     usualBytes = new double[subdetectors];
     namedOfExpected = new int[subdetectors];
   }
 
-  /** Call {@link #count} next. */
-  void take(int group, long event, boolean begun) {
+  /** Call {@link #count} next. A subdetector outside its type counts as named, with no bytes. */
+  void take(int group, long event, int type, boolean begun) {
     if (events.size() == RefusedEvents.MAX_EVENTS) {
       end(events.removeFirst());
     }
-    events.put(event, new Taken(group, !begun, usualBytes.length));
+    Taken taken = new Taken(group, !begun, usualBytes.length);
+    for (int at = 0; types.exist() && at < usualBytes.length; at++) {
+      if (!types.admit(type, at)) {
+        taken.named.set(at);
+        taken.namedCount++;
+        namedOfExpected[at] += begun ? 0 : 1;
+      }
+    }
+    events.put(event, taken);
     expectedEvents += begun ? 0 : 1;
   }
 
@@ -146,11 +157,11 @@ final class OwedBytes {
     return bytes;
   }
 
-  /** What one more event would add. */
-  double ofOneEvent() {
+  /** What one more event of this type would add. */
+  double ofOneEvent(int type) {
     double bytes = 0;
-    for (double usual : usualBytes) {
-      bytes += usual;
+    for (int at = 0; at < usualBytes.length; at++) {
+      bytes += types.admit(type, at) ? usualBytes[at] : 0;
     }
     return bytes;
   }
@@ -163,7 +174,9 @@ final class OwedBytes {
     return events.size();
   }
 
-  int subdetectors() {
-    return usualBytes.length;
+  /** Whether the run has the row's subdetector and type, and they go together. */
+  boolean admits(FragmentTable rows, int row) {
+    return rows.subdetector(row) < usualBytes.length
+        && types.admit(rows.type(row), rows.subdetector(row));
   }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.support.CoverageMark;
@@ -90,18 +91,21 @@ final class Shedder {
     }
     long nowMs = clockMs.getAsLong();
     OwedBytes owed =
-        runs.computeIfAbsent(batch.run, run -> new OwedBytes(config.settings().subdetectors()));
+        runs.computeIfAbsent(
+            batch.run,
+            run -> new OwedBytes(config.settings().subdetectors(), config.settings().types()));
     owed.heardMs = nowMs;
     boolean limited = limitsEvents(queue, nowMs);
     double budgetBytes = limited ? budgetBytes(queue, batch, nowMs) : 0;
     double aheadBytes = limited ? aheadBytes(owed) : 0;
-    double eventBytes = limited ? owed.ofOneEvent() : 0;
+    int type = TriggerTypes.UNKNOWN;
+    double eventBytes = 0;
     // A batch is taken whole if need be, since its parts would each cost a put.
     boolean fits = aheadBytes <= budgetBytes && !(limited && rests.anyWaitOf(batch.run));
     FragmentTable rows = batch.rows;
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (rows.subdetector(row) >= owed.subdetectors() || queue.isShed(batch.run, event)) {
+      if (!owed.admits(rows, row) || queue.isShed(batch.run, event)) {
         continue;
       } else if (!owed.isTaken(event)) {
         boolean begun = queue.begun(batch.run, event);
@@ -109,9 +113,13 @@ final class Shedder {
           if (!takes(queue, batch, event, fits && aheadBytes <= OVERRUN * budgetBytes)) {
             continue;
           }
+          if (rows.type(row) != type) {
+            type = rows.type(row);
+            eventBytes = owed.ofOneEvent(type);
+          }
           aheadBytes += Math.max(eventBytes, rows.length(row));
         }
-        owed.take(queue.owner.replica.group, event, begun);
+        owed.take(queue.owner.replica.group, event, rows.type(row), begun);
       }
       owed.count(rows, row, batch.arrived, nowMs + (long) (MOST * batch.rememberedMs()));
     }
