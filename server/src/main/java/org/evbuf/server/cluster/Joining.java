@@ -65,7 +65,7 @@ final class Joining {
         peers.sendNow(
             0, seed, false, List.of(new PeerMessage.WantMap(0), new PeerMessage.WhoIs(seed)));
       }
-      peers.greetAll();
+      peers.pingAll();
     }
     decide();
   }
