@@ -34,16 +34,25 @@ final class Home extends Candidate {
     }
     noteStall(want, panel.standIn());
     if (want.takeSend(host.nowMs())) {
-      // One judge is enough, and the referee's HOME would leave the stand-in no choice.
       Prospect own = want.weigh(host.prospect());
-      if ((want.urgent() && own.condition() == Condition.FIT)
-          || contacts.isUnansweredFor(panel.standIn(), own.patienceMs())
-          || host.nowMs() - want.sinceMs >= own.patienceMs()) {
+      if (contacts.isUnansweredFor(panel.standIn(), own.patienceMs())
+          || host.nowMs() - want.sinceMs >= patienceMs(want, own)) {
         ask(Part.REFEREE, panel.referee(), want);
       }
       ask(Part.STAND_IN, panel.standIn(), want);
     }
     return false;
+  }
+
+  /**
+   * How long the stand-in alone is asked. One judge is enough, and the referee's HOME would leave
+   * the stand-in no choice.
+   */
+  private static int patienceMs(Want want, Prospect own) {
+    if (own.condition() != Condition.FIT) {
+      return own.patienceMs();
+    }
+    return want.urgent() ? 0 : Contacts.RESEND_MS;
   }
 
   /** Finds the judges' owners and opens links to them, so that no put waits for that. */

@@ -121,9 +121,7 @@ final class StandIn extends Candidate {
     if (takes && want.takeSend(host.nowMs())) {
       ask(Part.REFEREE, referee, want);
     }
-    // The referee answers only once its ruling has committed.
-    int patienceMs =
-        want.urgent() ? contacts.prospectOf(home).patienceMs() : Contacts.LONG_SILENT_MS;
+    int patienceMs = contacts.prospectOf(home).patienceMs();
     boolean awaitsReferee =
         takes
             && !contacts.isUnansweredFor(referee, patienceMs)
