@@ -1,6 +1,6 @@
 # One verdict on each node
 
-Loans, weights and rests [were deleted in 0.17.0](ownership-stays-put.md), and a starved node now hands over after about 2 s.
+Loans, weights and rests [were deleted in 0.17.0](ownership-stays-put.md), and a starved node now hands over after about 2 s. Nodes compare only their upper bounds now.
 
 **Problem.** Thirty two-core nodes were lossless at 1.85 times the brief's load. But at the plain load, while about three at a time lost 80% of their processor, 0.9.1 left 27,000 to 143,000 puts unsaved.
 It went by waits, which showed a starved node after 1 to 2 s. Once idle, that node looked healthy and took its groups back.

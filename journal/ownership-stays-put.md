@@ -61,10 +61,27 @@ Nine nodes, 200 readouts and bursts, on a shared machine, in one run each. All a
 In the last run no group left an unfit owner. The two nodes were silent for seconds, lost their groups by election and were replaced, and groups moved by the plan afterwards.
 Fourteen of its warnings were about those two, and the other four came in the second after the run had closed. **They are not explained.** The guess is that links which were dialled again after 2 s of silence waited to be accepted.
 
+## What separate machines showed
+
+On 340 machines a kill and a freeze came with 1,391 handovers, which nobody could trace. Nodes now recall their decisions, and the benchmark counts them by reason. The logs of `starved-15` had four false verdicts:
+
+| Verdict | Cause | Now |
+|---|---|---|
+| `STARVED`, on nodes with 45 to 58% of a core | A dip of 150 ms began it, and only 70% ended it | One limit: 0.4 of the neighbours' share |
+| Most clients are cut off, for ten minutes | The clients of a robbed node complained | No such verdict until 10 s after a shortage |
+| A slow disk, for a second after a theft | Starved threads had timed the syncs | Those don't count |
+| Incoming data is lost, while a cluster forms | A node that waits to join sent by address only, which confirms nothing | It pings those that it hears |
+
+In two later runs there, 30 of the 31 verdicts were on the robbed nodes, and the other on one with 28% of a core. The 340 machines were not run again.
+
+**A robbed node still keeps its groups for 1.8 s,** and with them the ranges that were ruled before. With 0.5 s, the model's longest put fell from 4.7 and 5.0 s to 2.1 and 2.0, and 15 machines saved 327,000 events whole in place of 282,000, in one noisy pair.
+It stays, so that no brief trouble moves a group. Letting it hand over to a busy member that waits half as long gained nothing in the model.
+
+Behind the single queue of `tools/tunnel-bench`, slow nodes still get verdicts of long round trips or a slow uplink in a burst, and their groups return after it. There the probes do wait behind data. Those logs of real machines had none.
+
 ## What is weaker
 
 - [A fit node that can't carry its share](bugs/small-cluster-waits-for-a-slow-node.md) is relieved only by stand-ins, so not under seven nodes. With them its puts take up to 0.56 s in the simulator, where loans left 32 ms.
 - A robbed node keeps its groups for 1.8 s, and not 0.3.
+- A node with between a third and half of a core is now fit, so under seven nodes nothing relieves it.
 - Without rests, a node that is robbed again and again gives and takes its groups each time.
-
-None of this has run on separate machines.

@@ -1,8 +1,6 @@
 # Background jobs on its neighbours hide a starved node
 
-Status: open
-
-Harm: stall
+Status: fixed
 
 **Found by** an independent tester, a model.
 
@@ -10,9 +8,7 @@ Harm: stall
 
 **Cause.** A node compares itself with its neighbours' [lower bound](../fitness.md#what-a-node-can-get), which is their idle time plus their loop's use. Such a job leaves no idle time, though it gives way at once. By the formula, a node with a fifth of a core then counts as starved only if its neighbours' loops are over half busy.
 
-**Why it stays.** That bound is what keeps nodes on shared processors from deposing each other.
-
-**An attempt.** Two better bounds were measured, with one thread beside busy loops on one core. *Won* is its run time, as a share of that and its wait for the core.
+**A first attempt.** That bound kept nodes on shared processors from deposing each other. Two better bounds were measured, with one thread beside busy loops on one core. *Won* is its run time, as a share of that and its wait for the core.
 
 | Beside it | Counted as `nice` | Won when nearly idle | Won when busy |
 |---|--:|--:|--:|
@@ -25,4 +21,6 @@ Harm: stall
 So adding `nice` time misses the very job that was reported, and overrates a node beside one at nice 1. What an idle loop wins foretold its share well, on Linux 7.3.
 It was not adopted. The scheduler before Linux 6.6 favours a thread that wakes, so there idle nodes on shared processors would probably seem well fed, and depose the busy ones. No such kernel was at hand.
 
-**Test.** `AssessorTest.soItIsBesideMachinesWhoseSpareTimeGoesToBackgroundJobs` is expected to fail.
+**Fix.** The lower bound is gone, and nodes compare their upper ones. The limit fell from 0.55 to 0.4 at the same time. So on such a kernel a busy node is deposed only if it gets under about a third of a core for 1.8 s, while most neighbours are idle. That is still untried there.
+
+**Tests.** `KernelProcessorsTest.aProgramThatGivesWayTakesNothing` and `AssessorTest.aFifthOfACoreIsStarvationBesideMachinesThatCanGetAWholeOne`.

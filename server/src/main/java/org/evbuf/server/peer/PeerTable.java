@@ -319,12 +319,12 @@ public final class PeerTable {
     nodes.forEach(node -> waiting.add(peerOf(node)));
   }
 
-  /**
-   * Pings all that it has heard. What it sends by address alone confirms none of their packets.
-   */
+  /** Pings all that it has heard. What it sends by address alone confirms none of their packets. */
   public void pingAll() {
     long nowMs = clockMs.getAsLong();
-peers.values().stream().filter(peer -> live(peer.id) && nowMs - peer.sentMs >= PING_MS).forEach(waiting::add);
+    peers.values().stream()
+        .filter(peer -> live(peer.id) && nowMs - peer.sentMs >= PING_MS)
+        .forEach(waiting::add);
   }
 
   /** Keeps in touch with the nodes that share a group with this one. */
