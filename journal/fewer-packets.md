@@ -3,7 +3,17 @@
 **Problem.** [On 340 small machines](where-the-time-goes.md), the tunnelled network and soft interrupts took 3 ms an event, beside evbuf's own 2.
 A saturated node there moves about 10,000 packets a second, whether it saves 14 MB/s or 40. The aims were 0.7 ms of nodes' CPU an event at the full size's density, and half of the clients' 1.3 to 1.9.
 
-**The first aim was missed.** Packets fell by two fifths, through wider ranges alone.
+**The first aim was missed, and the second is not shown side by side.** Packets fell by two fifths, through wider ranges alone.
+
+| `cb75a6a9`, two runs of 20 s on 32 EPYC cores, both `ok` | ms an event |
+|---|---|
+| Nodes' CPU | 1.79; 1.71 |
+| Of that, the deciding thread | 0.81; 0.87 |
+| Outside evbuf's threads: the compilers and the collector | 0.82; 0.63 |
+| Clients' CPU, with the benchmark's own work | 0.56; 0.56 |
+
+These had `density-16`'s cluster at 3,200 events/s, with each range due within 5 ms instead of at once. Puts took twice the writes for it, and an event 15 packets.
+0.16.0 was to run in turn, but its benchmark has no TLS on one host. Its 1.4 to 1.9 and 1.3 to 1.9 ms are of another load generator on other hosts.
 
 ## Counting
 
@@ -76,7 +86,7 @@ Asking earlier by the age of the last put was the other option. By reckoning it 
 
 ### Less for each message and tick
 
-By async-profiler, on four cores of a busy host. The first three are of 17 nearly idle nodes with the quick compiler, divided by 205 events/s.
+By async-profiler, on four cores of a busy host. One profile each. The first three are of 17 nearly idle nodes with the quick compiler, divided by 205 events/s.
 
 | µs an event | Before | After |
 |---|--:|--:|
@@ -91,7 +101,9 @@ The last two showed no gain above the noise. They stay because they only remove 
 ### The benchmark's compilers
 
 A quarter to two fifths of the nodes' CPU in the first table was outside their own threads. A node on two cores [stops optimising](late-compiles.md) after its warm-up, but these saw all 32.
-The benchmark now tells a node that has two cores' share so. That corrects the model, and is no gain of evbuf's.
+The benchmark now tells a node that has two cores' share so, and is in that a truer model.
+
+**But the guess was wrong:** that part was as large afterwards. On 340 machines it was about 0.2 ms over 80 s, so much of it may be the start of a short run. It has not been traced, and is the first thing to look at.
 
 ## What is left
 
@@ -101,7 +113,7 @@ The benchmark now tells a node that has two cores' share so. That corrects the m
 | Ticks | 110 | No part is over 15 |
 | Heartbeats: 213 packets a second each way | 100 | A fifth each in system calls, the codec and Netty |
 | Each turn's walks | 40 | `NodeHealth` is 4 of that |
-| Indexing, rounds, claims and reports | 250 | |
+| Indexing, rounds, claims and reports | 250 | What the others leave of the profiles |
 
 A client spends about 210 µs on bytes, and the benchmark about 150 on making and checking values and on its samples.
 
