@@ -53,7 +53,7 @@ In all three pairs, Python's typed puts were 2 to 11% slower, and typed events w
 A run without types takes one more byte in its settings, and one in each group's record. On `steady.json` for 15 s, in turns, the nodes took 1.477, 1.488 and 1.497 ms of CPU an event before the change, and 1.448, 1.530 and 1.486 after it.
 
 `workloads/types.json` has bursts, a farm that starts 8 s late, and a kill. A fifth of its events have 2 of 40 subdetectors, and one in a thousand has 20 that are fifty times as large, with a worker of its own.
-Its first run was `ok`: all 60,000 events were saved whole and finished, no put was refused, and the slowest took 381 ms.
+Both of its runs were `ok`: all 60,000 events were saved whole and finished, no put was refused, and the slowest took 381 and 501 ms.
 
 ## How it is checked
 
