@@ -31,7 +31,7 @@ The model of [a restart of all nodes](bugs/12-slow-after-restart-of-all.md) show
 | An owner was asked whether it still had a stuck group | It says so |
 | An inquiry went on until the range was ruled | It ends when the batch's own group answers again |
 | A batch was compared at 80% of its time | Not while it is unread |
-| A small batch waited 48 ms at most for more of its range | 120 ms, and also while its group lacks an owner |
+| A small batch waited for more of its range only on slow nodes | Also while its group lacks an owner, for 120 ms |
 | All clients noted refusals at one node, and reported them each second | At any node, and every 5 s while they go on |
 
 These are all clients' calls in a second, as the mean of the third to sixth after the start. Each is one run, and shedding changed in between.
@@ -41,11 +41,12 @@ These are all clients' calls in a second, as the mean of the third to sixth afte
 | `fcd81cc8` | 1,060 | 760 | 870 | 540 | Never: nothing was saved |
 | With the first six rows | 4 | 565 | 6 | 120 | Over 14 s |
 | `76f333c6`, with seven | 2 | 120 | 2 | 110 | Over 14 s |
-| With all | Under 5 | Under 50 | Under 5 | 70 | 8 to 9 s, at 680 to 720 µs |
+| With all, and 120 ms on slow nodes too | Under 5 | Under 50 | Under 5 | 70 | 8 to 9 s, at 680 to 720 µs |
 
 **What failed.**
 
 - No inquiries at all, as a bound on what they still cost, gave 13 s. So the cure was fewer put messages.
+- Waiting 120 ms on slow nodes too, in place of 48, made 10 of 60 failovers in `FailoverModel` miss their bounds, against 4. Without it the restart is normal after 8 s as well.
 - Not asking a replica whose greeting is on its way changed nothing.
 - Comparing no batch in flight left a repeat unanswered behind a stuck entry.
 - Asking less often about a node that no peer hears saved under a third of those questions. It also failed `SeedCheckTest.seedsThatWereSilentAreStillHeardOnceFormedAnew`, for a reason that is untraced, and was dropped.

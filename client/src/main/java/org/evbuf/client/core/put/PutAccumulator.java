@@ -38,7 +38,10 @@ public final class PutAccumulator implements Relay {
   private static final int MIN_LINGER_MS = 3;
   private static final int MAX_LINGER_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
-  private static final int MAX_HOLD_MS = 120;
+  private static final int MAX_HOLD_MS = 48;
+
+  /** While the group lacks an owner, holding delays nothing but the search for it. */
+  private static final int OWNERLESS_HOLD_MS = 120;
 
   private final ClientContext context;
   private final Router router;
@@ -394,7 +397,7 @@ public final class PutAccumulator implements Relay {
     PutBatch batch = newest != null && key == newestKey ? newest : open.get(key);
     if (batch != null
         && (!batch.fits(put)
-            || Math.abs(put.deadlineMs - batch.deadlineMs) > MAX_HOLD_MS + MAX_LINGER_MS)) {
+            || Math.abs(put.deadlineMs - batch.deadlineMs) > OWNERLESS_HOLD_MS + MAX_LINGER_MS)) {
       batch.submit();
       batch = null;
     }
@@ -418,13 +421,13 @@ public final class PutAccumulator implements Relay {
    * messages.
    */
   private boolean isHeldBack(PutBatch batch, boolean rangeGoesOn) {
-    long holdMs = Math.max(batch.groupBusyMs(), rangeGoesOn ? context.rtt.usualMs() / 3 : 0);
-    long mostMs = Math.min(MAX_HOLD_MS, context.timeoutMs() / 10);
+    long busyMs = Math.max(batch.groupBusyMs(), rangeGoesOn ? context.rtt.usualMs() / 3 : 0);
+    long holdMs =
+        batch.equals(newest) && !batch.isOffer() && batch.route.sender().outage.lacksOwner()
+            ? Math.min(OWNERLESS_HOLD_MS, context.timeoutMs() / 10)
+            : Math.min(MAX_HOLD_MS, busyMs);
     long waitedMs = context.deadlineMs() - batch.deadlineMs;
-    if (batch.equals(newest) && !batch.isOffer() && batch.route.sender().outage.lacksOwner()) {
-      holdMs = mostMs;
-    }
-    return batch.small() && waitedMs + MAX_LINGER_MS < Math.min(mostMs, holdMs);
+    return batch.small() && waitedMs + MAX_LINGER_MS < holdMs;
   }
 
   public void submitOpenBatches() {
