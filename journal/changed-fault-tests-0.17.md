@@ -19,7 +19,7 @@ It ran the old form where the reason for a change was in doubt. The tests that i
 
 | Test | What changed |
 |---|---|
-| `OverloadModelTest.everySeedFinishesWholeEventsAtNearlyTheCapacity` | It has its old seeds and limits, but is expected to fail: [a real step back](bugs/full-buffer-in-an-overload-splits-events.md) once the buffer is full. Its two loads are now one test, so a gain in only one won't show. The new test with room asks for more whole events, on three seeds of the six for twice the load. It doesn't ask that they finish, as workers now yield for as long as there is room |
+| `OverloadModelTest.everySeedFinishesWholeEventsAtNearlyTheCapacity` | It has its old seeds and limits, but is expected to fail: [a real step back](bugs/full-buffer-in-an-overload-finishes-less.md) once the buffer is full. Its two loads are now one test, so a gain in only one won't show. The new test with room asks for more whole events, on three seeds of the six for twice the load. It doesn't ask that they finish, as workers now yield for as long as there is room |
 | `StarvedNodeScenarioTest`, a fit node with a narrow link | Loans kept puts under 0.5 s on six nodes. That case is now [expected to fail](bugs/small-cluster-waits-for-a-slow-node.md), in one phase of its four. The passing one has nine nodes with stand-ins, and allows 1 s |
 
 ## Weaker, as the design demands
@@ -52,3 +52,7 @@ It ran the old form where the reason for a change was in doubt. The tests that i
 | `RecoveryIT.aRollingRestart...`, `LiveStagesTest.aHeldRun...`, `Shell` | They [no longer fail when the machine stalls](frozen-tests.md). These changes have had no second reader |
 | `Scenario.worker` | It is an operator, as it both filters and archives. Beside its rights, that changes only the priority of its handshakes. The seeds' clients have their real roles |
 | `DrainCommandTest`, `NodeCommandsTest` | A drain fails beside any silent disk, which includes the removed case of one after a salvage. A test that was expected to fail now passes |
+| `BurstTest.onePutBegins...`, `RetryWindowTest` | The rest of a put now [waits at the node](shedding.md). The first expects `FULL` where it had `AGAIN`, for the same events. The second ticks its own clock while it waits |
+| `FullBufferDrain` | It also stops waiting once the load is done, as a readout may end by skipping events |
+| `AdmissionTest` and `PutCreditTest`, on shedding | They are rewritten for what a node is owed. The two cases of the horizon went with it. A list's answer no longer stands for a comparison, so one assertion of that went |
+| `OverloadScenarioTest` | It is new. Its share of whole events was lowered from 97 to 88% when [the node began to hold back later](shedding.md#what-machines-showed) |

@@ -78,6 +78,8 @@ So `main` costs a tenth more. Which change does that is untraced. The machine's 
 
 ## Left to do
 
+[Shedding](shedding.md) has since replaced the horizon and the prediction by links, and dealt with 4 and 5.
+
 1. Put repairs and late copies below puts on the network too, or keep them out of the measure.
 2. Replace the roll call. Puts and lists now carry each readout's backlog, but a frozen gateway sends neither.
 3. A window for the log that follows the commit, and [the overload on slow disks](bugs/overload-on-slow-disks-ends-in-doubt.md).

@@ -1,10 +1,6 @@
 # Another client's backlog gets a light run's puts refused, though they would cost the nodes almost nothing
 
-Status: open
-
-Harm: stall
-
-Meanwhile: let the light run obey the busy signal or resend, or keep few of a bulk load's puts unanswered.
+Status: fixed
 
 **Found by** a tester, a model, on real processes.
 
@@ -13,6 +9,6 @@ Of its 85 puts, 38 got `FULL` with `OVERLOADED`. On 0.16.0 all 96 were saved, th
 
 **Cause.** `Intake` shares the node's rate by each link's backlog, so `msFor` expects the smallest backlog to take as long as all of them together. `Shedder` then sheds whoever has the shortest deadline, however little that frees.
 
-**What is left to try.** Sharing the rate among runs first, and by backlog only within a run, whose readouts must move together.
+**Fix.** A node [counts what it is owed by run](../shedding.md), and a run waits for no more of another's backlog than it has itself. Two clients of one run still share its fate.
 
-**Tests.** `AdmissionTest.aFewBytesAreNotShedForAnotherClientsBacklog`, which is expected to fail.
+**Tests.** `AdmissionTest.aFewBytesAreNotShedForAnotherRunsBacklog`. The tester's case was not run again.

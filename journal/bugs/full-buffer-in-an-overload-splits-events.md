@@ -1,10 +1,6 @@
 # An overload that has filled the buffer leaves a fifth of its fragments in half-built events
 
-Status: open
-
-Harm: stall
-
-Meanwhile: obey the busy signal, or let writers resend, as they do by default.
+Status: fixed
 
 **Found by** the author of [the ladder](../ladder.md), a model, in `OverloadModel`.
 
@@ -16,6 +12,6 @@ While there is room, they save 2,800 whole, and leave 1 to 3% in such events.
 **Cause,** from a trace of each second. Once the buffer is full, workers stop yielding, and the save rate halves. Light readouts have begun the next two seconds of events by then, so those can't be shed, and the heaviest readout misses their deadline.
 Payloads that find no room are also read before they are refused, which takes time from the rest.
 
-**What is left to try.** Shedding for room, as for time: the node could refuse held batches that won't fit, before they are sent.
+**Fix.** A busy node [takes no more events than it has room for](../shedding.md), and refuses fragments without room before they are sent. The buffer still [finishes fewer events](full-buffer-in-an-overload-finishes-less.md), and [an overload's onset splits some](onset-of-an-overload-splits-events.md), full or not.
 
-**Tests.** `OverloadModelTest.everySeedFinishesWholeEventsAtNearlyTheCapacity`, which is expected to fail. Its limits are unchanged.
+**Tests.** `OverloadScenarioTest.thatFillsTheBuffer` and `ofASlowFarm`.

@@ -102,7 +102,7 @@ public class OverloadScenarioTest {
 
   @Test
   public void ofWorkersRefusesNoPutWhileThereIsRoom() {
-    assertOnlyWorkersFallBehind(1.1);
+    assertOnlyWorkersFallBehind(1.15);
   }
 
   @Test
@@ -118,6 +118,7 @@ public class OverloadScenarioTest {
     Case load = Case.of(Shape.DENSE, factor, SLOWER, AMPLE_MB).withSmallClaims();
     Result result = run(load, model -> {});
 
+    assertThat(result.longestPassedMs()).as("the oldest event's turn").isLessThan(4_000);
     assertThat(result.unsavedPuts()).as("refused puts").isZero();
     assertThat(result.finishedPerS()).as("finished a second").isLessThan(load.eventsPerS());
   }

@@ -124,7 +124,7 @@ class PlantedBugTest {
         overload("ofWorkersRefusesNoPutWhileThereIsRoom", "refused puts"),
         new Patch("admission.WorkerQueue", "isOpen", "if ($1 != null) return true;")),
     STARVING_A_BACKLOG(
-        overload("withDenseNumbers", "the oldest event's turn"),
+        overload("ofWorkersRefusesNoPutWhileThereIsRoom", "the oldest event's turn"),
         new Patch("request.ClaimOrder", "next", "oldestWentMs = clockMs.getAsLong();")),
     IGNORING_A_HEAD_START(
         new Catcher(

@@ -1,0 +1,57 @@
+# Shedding by what a node is owed
+
+**Problem.** The first shedder predicted each batch's wait from its own link's backlog, by blocks of 64 numbers. By its code, each of 400 readouts had its first batch accepted, and light readouts began more events than heavy ones could finish.
+At about five times their capacity, three nodes on one core saved no whole event for 12 s.
+
+**Decision.** [A node counts the missing fragments of the events that it has taken](../docs/flow-control.md#stopping), and decides on each event once. That needs no dense numbers, and replaces the horizon. Near a full buffer, readouts name batches before they send them, and the rest of a put waits at the node.
+
+**The targets are not met.** The onset of an overload [still splits events and can end in doubt](bugs/onset-of-an-overload-splits-events.md).
+
+## In the model
+
+`OverloadModel` at twice the capacity for 15 s. Each figure is the percentage of saved fragments that are in whole events, from one seed. Most rows change several things, so no change's own gain is known.
+
+| Rules | Dense | Hashed | Three runs | Large | Full |
+|---|--:|--:|--:|--:|--:|
+| Owed bytes up to 80% of a deadline, falling to 50% | 87.0 | 93.5 | 87.6 | 94.4 | 91.4 |
+| 20% is taken, and the other events wait; no horizon | 100 | 100 | 99.0 | 99.4 | 97.7 |
+| The same with 30% | 97.5 | 99.6 | 98.1 | 99.3 | 96.2 |
+| `3d9a46bd`: 20%, a rate of its own, up to four lists a second | 100 | 99.7 | 99.6 | 100 | a resend |
+| **`cb75a6a9`: 65%, falling to 40%; a list a second** | 95.1 | 97.0 | in doubt | 99.3 | 93.5 |
+
+The last row came just before a wider margin for late sends, with which the three runs had no doubt. Far-apart numbers gave the same figures as dense ones.
+
+## What machines showed
+
+The early limit was best in the model, where a packet is cheap and there are eight readouts. On fifteen machines at about 1.08 times the capacity, it was harmful. Lists took a slow node's whole time, and slices of a range cut batches into small puts.
+
+| Two rounds each | Refused puts |
+|---|---|
+| The early limit, with events waiting up to 65% of their time | 313,000; 99,000 |
+| 40%, and a third of the lists | 8,000; 11,000 |
+| Never holding back | 19; 0 |
+
+So a node now holds back only what it can't save in time, and takes batches whole. `0bcd3a69` has the design that lost.
+
+## On one host
+
+`workloads/shed-*.json` put three nodes on one core. Each row is one run on a crowded host, whose speed varied over twofold, and the later builds have other changes too. So the rates say little.
+
+| Workload | Build | In whole events, % | In doubt | Received over saved | Last refusal after the overload, s |
+|---|---|--:|--:|--:|--:|
+| `shed-dense` | `6a3173a6` | 96.9 | 0 | 1.084 | 0 |
+| | The early limit | 100 | 0 | 1.044 | 0 |
+| `shed-full` | `6a3173a6` | 82.9 | 1,052 | 1.185 | 1.5 |
+| | `cb75a6a9` | 93.2 | 157 | 1.043 | 0 |
+| `shed-scattered` | `cb75a6a9` | 95.1 | 0 | 1.085 | 0.2 |
+
+With `cb75a6a9`, the loads of `shed-dense`, `shed-runs` and `shed-large` were no overload, and all was saved. Raise them with `--scale`. `shed-far`, `shed-lag` and `shed-slow` have no figures yet.
+
+## What failed
+
+- **The horizon** held batches while their node was idle.
+- **A client's margin of two round trips** dropped fragments of events that were taken. It is now four thirds.
+- **A limit of one second's work spiralled down,** as lists alone took that long, and the measured rate followed.
+- **Answering a slow group's batches with "later"** stopped a very slow node for good. Only refusals now wait for the owner's confirmation.
+- **Marking all of a list's batches before applying their answers** let one be trimmed in flight. The simulator found it.
+- **A node thirty times slower** than the model's still had 90 to 98% in whole events, and some doubt, with the early limit. It was not tried since.
