@@ -43,9 +43,10 @@ So a node now holds back only what it can't save in time, and takes batches whol
 | | The early limit | 100 | 0 | 1.044 | 0 |
 | `shed-full` | `6a3173a6` | 82.9 | 1,052 | 1.185 | 1.5 |
 | | `cb75a6a9` | 93.2 | 157 | 1.043 | 0 |
+| `shed-far` | `cb75a6a9` | 97.0 | 0 | 1.033 | 0 |
 | `shed-scattered` | `cb75a6a9` | 95.1 | 0 | 1.085 | 0.2 |
 
-With `cb75a6a9`, the loads of `shed-dense`, `shed-runs` and `shed-large` were no overload, and all was saved. Raise them with `--scale`. `shed-far`, `shed-lag` and `shed-slow` have no figures yet.
+With `cb75a6a9`, the loads of `shed-dense`, `shed-runs`, `shed-large` and `shed-lag` were no overload, and all was saved. Raise them with `--scale`. `shed-slow` has no figures yet.
 
 ## What failed
 

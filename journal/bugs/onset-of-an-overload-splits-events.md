@@ -12,8 +12,8 @@ Meanwhile: obey the busy signal, or let writers resend, as they do by default.
 
 **Cause.** A node takes every event until it is owed 65% of a deadline, by a rate that is still falling. The heaviest readout then has too little time left. It sends a batch while four thirds of its usual round trip remain, and a slower one ends in doubt.
 
-**Tried.** Holding back from a fifth of the deadline on gave 99 to 100%, but [refused puts near the limit](../shedding.md#what-machines-showed) that were saved otherwise.
+**Tried.** Holding back from a fifth of the deadline on gave 99 to 100%, but [refused puts near the limit](../shedding.md#what-machines-showed) that were saved otherwise. A margin of five thirds only moved the doubt to other shapes, and refused puts of a burst that had ended.
 
 **What is left to try.** Holding back early only while the backlog grows fast. A list that the node answers only once it has decided would make that cheap.
 
-**Tests.** `OverloadScenarioTest.splitsHardlyAnyEvent` and `withReadoutsThatLag`, which are expected to fail.
+**Tests.** `OverloadScenarioTest.splitsHardlyAnyEvent`, `withReadoutsThatLag` and `withHashedNumbers`, which are expected to fail. Which shapes end in doubt changes whenever the seeds are dealt anew.

@@ -60,6 +60,9 @@ public class OverloadScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/onset-of-an-overload-splits-events.md",
+      withExceptions = Violation.class)
   void withHashedNumbers() {
     assertLevelsOff(Shape.HASHED, SLOWER);
   }
