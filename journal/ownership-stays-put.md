@@ -74,6 +74,8 @@ On 340 machines a kill and a freeze came with 1,391 handovers, which nobody coul
 
 In two later runs there, 30 of the 31 verdicts were on the robbed nodes, and the other on one with 28% of a core. The 340 machines were not run again.
 
+On one host, nine nodes that shared two cores at 400 events/s made no verdict. `crawl.json` was `ok` in two runs of three; the other saved every put, the longest in 2.9 s. Its 1 to 8 unexplained handovers, where they were traced, followed the controller's new plan after the kill.
+
 **A robbed node still keeps its groups for 1.8 s,** and with them the ranges that were ruled before. With 0.5 s, the model's longest put fell from 4.7 and 5.0 s to 2.1 and 2.0, and 15 machines saved 327,000 events whole in place of 282,000, in one noisy pair.
 It stays, so that no brief trouble moves a group. Letting it hand over to a busy member that waits half as long gained nothing in the model.
 
