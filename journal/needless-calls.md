@@ -25,7 +25,7 @@ The model of [a restart of all nodes](bugs/12-slow-after-restart-of-all.md) show
 | Before | Now |
 |---|---|
 | Any late call but a put held its group up | Only one that the node has read, as a later answer on the link shows |
-| Any frame from a node allowed another ping, after as little as 80 ms | One at a time. A node that was slow when last heard may be quiet as long again, up to 1 s |
+| Any frame from a node allowed another ping, after as little as 80 ms | One at a time |
 | A client complained of a silent owner to each follower of each group, twice a second | The complaint goes with its question to one peer, and the owner counts distinct clients |
 | Replicas were asked about a late owner every 2 s | Only if it is unknown, or its link has failed |
 | An owner was asked whether it still had a stuck group | It says so |
@@ -47,6 +47,7 @@ These are all clients' calls in a second, as the mean of the third to sixth afte
 
 - No inquiries at all, as a bound on what they still cost, gave 13 s. So the cure was fewer put messages.
 - Waiting 120 ms on slow nodes too, in place of 48, made 10 of 60 failovers in `FailoverModel` miss their bounds, against 4. Without it the restart is normal after 8 s as well.
+- The builds in the table also let a node that was slow when last heard be quiet for longer. Without that, 3 of the 60 missed, which is within the noise, and it was dropped.
 - Not asking a replica whose greeting is on its way changed nothing.
 - Comparing no batch in flight left a repeat unanswered behind a stuck entry.
 - Asking less often about a node that no peer hears saved under a third of those questions. It also failed `SeedCheckTest.seedsThatWereSilentAreStillHeardOnceFormedAnew`, for a reason that is untraced, and was dropped.
