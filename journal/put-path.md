@@ -3,7 +3,7 @@
 **Problem.** At the full detector's density, with TLS, the nodes of 0.16.0 took 1.4 to 1.9 ms of CPU an event, against a floor of 0.2. The aim was 0.7, and 0.35 at high rates.
 [Fingerprints](fingerprints.md) had then added to both.
 
-**Three changes were kept, and together they save 2 to 5% of the deciding thread's time. That misses both aims.** The profile is flat: half of it moves or scrambles bytes, and no step of the rest takes more than a few percent.
+**Three changes together saved 2 to 5% of the deciding thread's time, and one of them was taken out again. That misses both aims.** The profile is flat: half of it moves or scrambles bytes, and no step of the rest takes more than a few percent.
 
 ## Method
 
@@ -36,7 +36,7 @@ Profiles are async-profiler's, with kernel frames, on a crowded Xeon. There the 
 
 The dense load took 1,240 µs before. With the first two changes, and [without the roll call](needless-calls.md), it took 720; forty minutes later, with all three, 880 to 1,010 on four nodes that shared four cores with the load. The fall is probably the roll call's, and the host's.
 
-## What was kept
+## The changes
 
 ### NH before Polymur
 
@@ -56,7 +56,10 @@ One value of 1 MB takes 139 to 162 µs, and took 407 to 512. The 32-bit form los
 The products' halves are summed apart, which allows one more amount. So NH's results are equal with a chance of 2^-62 at most. Polymur's own bound grows with its input, which is now 128 times shorter: the guard is stronger than before, most of all for large values.
 The 2 KiB of key come from the group's 63 secret bits through SHA-256. The price is 20 lines of arithmetic that no library has.
 
-### Joined puts
+### Joined puts, not kept
+
+**`25b7b703` has them.** With them, seven failovers of `FailoverScenarioTest.nearlyEveryFailoverInABurstIsQuick` were slow, where three may be: six had a put of 2.0 to 2.2 s, and one an election of 630 ms. Nothing was lost.
+The same build passed with joining off. Whether joining slows a failover, or only moves the seeds' timing, was not found out. Do that before they come back, and test an owner that is deposed while it holds some.
 
 A round's first put is appended at once. Further ones of up to 64 KiB are copied to a buffer, and share an entry of up to 256 KiB. It is appended when it is full, at the round, or at the next tick.
 A whole round in one entry would leave the cache, and ten puts an entry already save nine tenths of what there is to save.

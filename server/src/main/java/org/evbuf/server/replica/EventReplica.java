@@ -30,7 +30,6 @@ public final class EventReplica extends Replica {
   public static final long LATE_COPY_MS = 3000;
 
   private final ReplicaState<EventMachine> state;
-  final PutJoiner puts;
   private final Space space;
   private final MapMachine cachedMap;
   private final LongSupplier clockMs;
@@ -55,7 +54,6 @@ public final class EventReplica extends Replica {
     space = node.space();
     cachedMap = node.cachedMap();
     clockMs = node.clockMs();
-    puts = new PutJoiner(node, this);
     // The disk doesn't say whether a payload is merely late.
     payloads().repairAll();
   }
@@ -70,11 +68,6 @@ public final class EventReplica extends Replica {
 
   public Payloads payloads() {
     return events().payloads();
-  }
-
-  @Override
-  public void appendJoinedPuts() {
-    puts.append();
   }
 
   public CopyDemand copyDemand() {

@@ -97,7 +97,7 @@ public final class MembersHealth {
 
   private long uncommittedBytes() {
     RaftLog<StoredEntry> log = replica.log();
-    return log.bytesBetween(log.commit(), log.lastIndex()) + replica.puts.bytes();
+    return log.bytesBetween(log.commit(), log.lastIndex());
   }
 
   /** Whether every replica is sure to have room for this much more. */

@@ -8,7 +8,6 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongToDoubleFunction;
 import org.evbuf.protocol.BusySignal;
-import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
@@ -164,16 +163,6 @@ public final class OwnerState {
   /** As {@link #propose}, for a command that nobody waits for, and which so can share a round. */
   public void proposeGathered(Command command, Consumer<Reply> waiter) {
     replica.proposeGathered(Stamped.CODEC, stamp(command), counted(waiter));
-  }
-
-  /** {@code writers} is the condition of the replicas that must take its entry. */
-  public void proposePut(
-      long run,
-      Fragments fragments,
-      long[] fingerprints,
-      NodeHealth writers,
-      Consumer<Reply> waiter) {
-    replica.puts.propose(this, run, fragments, fingerprints, writers.shortage().isEmpty(), waiter);
   }
 
   /** The log entry for a command that is about to be proposed. */

@@ -236,7 +236,6 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   /** An owner whose disk is dead steps down first. */
   public void tick(long tick) {
-    appendJoinedPuts();
     if (leads() && policy.diskIsDead()) {
       raft.stepDown();
     }
@@ -272,21 +271,6 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     append(codec.encode(command), Unpooled.EMPTY_BUFFER, waiter);
     groupCommit.onGathered(clockMs.getAsLong());
   }
-
-  /** Whether it holds back an entry that a caller waits for, so that a round is coming. */
-  boolean awaitsRound() {
-    return holdsAwaited;
-  }
-
-  /** Appends a command that {@link GroupCommit} has already been told of. */
-  void appendForRound(byte[] command, ByteBuf values, Consumer<Reply> waiter) {
-    Invariant.check(holdsAwaited && !raft.log().applying(), "an entry would miss its round");
-    appendDeferred();
-    append(command, values, waiter);
-  }
-
-  /** Call it before a round, and before taking the log for all that has been admitted. */
-  public void appendJoinedPuts() {}
 
   /**
    * Appends what was proposed while entries were being applied. Call it in every turn while it

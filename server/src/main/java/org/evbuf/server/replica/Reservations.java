@@ -155,7 +155,6 @@ public final class Reservations {
 
   private PeerMessage.HoldRoom statement(long node, Room more, boolean granted) {
     untold.remove(node);
-    replica.appendJoinedPuts();
     Room kept =
         all.stream()
             .filter(reservation -> reservation.holders.contains(node))

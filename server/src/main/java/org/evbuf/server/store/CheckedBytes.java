@@ -2,8 +2,6 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.WrappedByteBuf;
-import java.util.OptionalInt;
-import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.EarlyFingerprints;
 
 /**
@@ -16,20 +14,13 @@ public final class CheckedBytes {
   /** A put's values, each of which matches the hash in its row. */
   public static final class Values extends WrappedByteBuf {
     public final EarlyFingerprints fingerprints;
-
-    /** Empty for a put that may share its entry, and so its CRC, with others. */
-    private final OptionalInt crc;
+    private final int crc;
 
     public Values(ByteBuf values, EarlyFingerprints fingerprints) {
-      this(
-          values,
-          fingerprints,
-          values.readableBytes() > ByteLimits.DEFAULT.joinedPut()
-              ? OptionalInt.of(crcOf(values))
-              : OptionalInt.empty());
+      this(values, fingerprints, crcOf(values));
     }
 
-    private Values(ByteBuf values, EarlyFingerprints fingerprints, OptionalInt crc) {
+    private Values(ByteBuf values, EarlyFingerprints fingerprints, int crc) {
       super(values);
       this.fingerprints = fingerprints;
       this.crc = crc;
@@ -52,8 +43,8 @@ public final class CheckedBytes {
   }
 
   static int crcOf(ByteBuf values) {
-    return values instanceof Values checked && checked.crc.isPresent()
-        ? checked.crc.getAsInt()
+    return values instanceof Values checked
+        ? checked.crc
         : Checksums.of(values, values.readerIndex(), values.readableBytes());
   }
 }

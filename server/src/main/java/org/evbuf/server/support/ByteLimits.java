@@ -83,16 +83,6 @@ public record ByteLimits(int unitBytes) {
     return 2 * unitBytes;
   }
 
-  /** Puts are joined into entries of up to this size, which stay in the processor's cache. */
-  public int joinedEntry() {
-    return unitBytes / 4;
-  }
-
-  /** A larger put has an entry of its own, which costs no more than copying it would. */
-  public int joinedPut() {
-    return joinedEntry() / 4;
-  }
-
   /** The entries that one follower may leave unacknowledged, unless more are uncommitted. */
   public int followerWindow() {
     return groupPutWindow();
