@@ -90,3 +90,5 @@ So `main` costs a tenth more. Which change does that is untraced. The machine's 
 ## Why it levels off so low
 
 **The question.** A trial on 0.16.0 saved 4,500 events a second whole on such machines, and this build 3,100. Is that the machines, the intake, the repairs, or something else that has changed since? One host can't say, as loopback hides what a packet costs.
+
+**The next question.** With wide ranges, later shedding and fewer questions: does `starved-15` now leave far fewer puts unsaved than 0.16.0 on the same machines, and are `starved-30` and `halden-30` lossless? Two sets of 15 nodes take turns with the builds, and together make the 30.
