@@ -7,6 +7,7 @@ import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.world.CpuCost;
@@ -47,6 +48,15 @@ class BusyNodeCopiesScenarioTest {
     scenario.pass(30_000);
 
     assertThat(holders()).contains(owner);
+  }
+
+  @Test
+  void aStarvedOwnerHandsOverToMembersThatAreBusyButInTime() {
+    SimNode owner = scenario.ownerOf(0);
+    owner.host().processor().starve(0.85);
+    scenario.pass(3_000);
+
+    assertThat(owner.replicas()).noneMatch(Replica::leads);
   }
 
   @Test
