@@ -47,7 +47,9 @@ Two disks can have a folder of one path, and NFS names no folder at all. So [300
 
 The option `x-evbuf.folder`, and the merging of what fstab and the lists said of it, are gone. The search for other paths to a folder stays, as it lets `evbuf mark-volume` refuse on a host what a container can't see.
 
-**Cost.** One command for each bind mount of a folder and each network mount, a home on NFS included. And one case is weaker. A host's list used to refuse a bound folder once a whole volume had taken its place. If that folder keeps its marker, it now passes.
+**Cost.** One command for each bind mount of a folder and each network mount, a home on NFS included.
+
+At first one case was weaker. A bound folder keeps its marker when a whole volume takes its place, and passed again whenever that volume was absent. So a list says where it has seen a whole volume, and no folder does there. Where only fstab names the mount point, as in a container, the old marker must still be removed by hand.
 
 ## Limits
 

@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A file that lists mount points in the layout of fstab(5). An absent one lists none. */
 record MountTable(Path file) {
+  private static final String WHOLE = "whole-volume";
   private static final Pattern ESCAPED = Pattern.compile("\\\\([0-7]{3})");
   private static final Pattern TO_ESCAPE = Pattern.compile("[\\s\\\\]");
 
@@ -25,11 +27,20 @@ record MountTable(Path file) {
    * onto themselves.
    */
   Set<String> points() throws IOException {
+    return points(source -> true);
+  }
+
+  /** Those where a whole local file system was {@linkplain #add noted}. */
+  Set<String> wholePoints() throws IOException {
+    return points(WHOLE::equals);
+  }
+
+  private Set<String> points(Predicate<String> ofSource) throws IOException {
     Set<String> points = new LinkedHashSet<>();
     String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
     for (String line : text.lines().toList()) {
       String[] fields = line.strip().split("\\s+", -1);
-      if (fields.length < 2 || fields[0].startsWith("#")) {
+      if (fields.length < 2 || fields[0].startsWith("#") || !ofSource.test(fields[0])) {
         continue;
       }
       String point = path(fields[1]);
@@ -43,11 +54,11 @@ record MountTable(Path file) {
   }
 
   /** Returns once the table would list the mount point after a power cut. */
-  void add(String point) throws IOException {
-    if (points().contains(point)) {
+  void add(String point, boolean whole) throws IOException {
+    if ((whole ? wholePoints() : points()).contains(point)) {
       return;
     }
-    String line = "volume %s\n".formatted(escape(point));
+    String line = "%s %s\n".formatted(whole ? WHOLE : "volume", escape(point));
     Path folder = file.toAbsolutePath().resolveSibling("");
     Path existing = Volumes.existingPart(folder);
     Files.createDirectories(Volumes.realPath(folder), Access.OWNER.ofFolder());

@@ -105,6 +105,9 @@ public final class Volumes {
   /** The mount points that a later start will find, in fstab or in a list that lasts. */
   private final Set<String> known = ConcurrentHashMap.newKeySet();
 
+  /** Those of them that are noted again if a whole volume takes their place. */
+  private final Set<String> notedAsPart = ConcurrentHashMap.newKeySet();
+
   /** Where the paths in fstab lead, as they may pass through links. */
   private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
 
@@ -156,6 +159,7 @@ public final class Volumes {
     MountInfo mounted = mounts().require(folder);
     Path real = realPath(folder);
     Mount holder = mounted.volumeOf(real.toString());
+    requireAsWholeAsBefore(holder);
     VolumeMarker.require(holder, real);
     Volume volume = noteVolumes(folder, mounted);
     if (!isKnown(holder)) {
@@ -164,6 +168,17 @@ public final class Volumes {
               .formatted(holder.point(), fstab.file()));
     }
     return volume;
+  }
+
+  /** A folder keeps its marker when a volume is mounted over it, and shows again without that. */
+  private void requireAsWholeAsBefore(Mount holder) throws IOException {
+    for (MountTable list : used) {
+      if (!holder.showsAWholeLocalFileSystem() && list.wholePoints().contains(holder.point())) {
+        throw new IOException(
+            "the volume at %s is not mounted: only %s is there. If it is gone for good, take its line out of %s, and start again"
+                .formatted(holder.point(), holder.shown(), expected.get(holder.point())));
+      }
+    }
   }
 
   /**
@@ -292,13 +307,17 @@ public final class Volumes {
   }
 
   private synchronized void note(Mount volume) {
-    if (isKnown(volume)) {
+    boolean whole = volume.showsAWholeLocalFileSystem();
+    if (isKnown(volume) && !(whole && notedAsPart.remove(volume.point()))) {
       return;
     }
     for (MountTable list : used) {
       try {
         if (outlasts(list, volume)) {
-          list.add(volume.point());
+          list.add(volume.point(), whole);
+          if (!whole) {
+            notedAsPart.add(volume.point());
+          }
           expected.put(volume.point(), list.file().toString());
           known.add(volume.point());
         }

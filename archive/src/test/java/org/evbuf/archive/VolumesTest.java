@@ -192,6 +192,26 @@ class VolumesTest {
     assertThat(storeIn(running)).isNotEmptyFile();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace(boolean restarted) throws IOException {
+    unmount();
+    mount(ROOT, "sda", "ext4", "/data", point);
+    volumes().mark(point);
+    ArchiveFolder first = start(kept);
+    mountAt(point);
+    ArchiveFolder running = restarted ? start(kept) : first;
+    assertThat(storeIn(running)).isNotEmptyFile();
+    unmount();
+    mount(ROOT, "sda", "ext4", "/data", point);
+    assertThatThrownBy(() -> start(kept))
+        .hasMessageContainingAll("is not mounted", lists.get(0).toString());
+    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
+
+    Files.delete(lists.get(0));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
   @Test
   void aMarkerCountsOnlyOnTheWayFromTheMountPoint() throws IOException {
     unmount();
@@ -206,6 +226,7 @@ class VolumesTest {
   @Test
   void filesThatWentBeneathAVolumeAreNoMarker() throws IOException {
     storeIn(start(kept));
+    Files.writeString(lists.get(0), "volume " + field(point) + "\n"); // As 0.16.0 noted it.
     unmount();
     mount(ROOT, "sda", "ext4", "/data", point);
     assertThatThrownBy(() -> start(kept)).hasMessageContaining("no marker");
