@@ -48,8 +48,8 @@ It ran the old form where the reason for a change was in doubt. The tests that i
 | `MembershipScenarioTest` | The controller grows at the fifth zone, not the seventh. The learner's case withholds a payload from the spare, as commits would otherwise not wait, and its puts must end in 0.5 s, not 2 |
 | `HostKeysTest` | A case about issuers was expected to fail. `AccessTest.redisCliTakesOnlyTheKeyOfTheHostWhoseFileItTrusts` tries the real program instead |
 | `test_ending.py` | A case that was expected to fail went, as [its bug](bugs/odd-endings-of-python-lose-the-buffer.md) became a limit. That lowers the aim, but no passing check went. `test_unclosed.py` demands that the same ending is reported |
-| `VolumesTest` | Its tables have the form of `mountinfo`. The old cases keep their assertions, and new ones that bind a folder [mark it](absent-volumes.md#a-marker-in-place-of-the-path). Four cases of the rule about paths went with it. One of those has no successor: `aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace` |
-| `RecoveryIT.aRollingRestart...`, `LiveStagesTest.aHeldRun...`, `Shell` | They [no longer fail when the machine stalls](frozen-tests.md). These changes have had no second reader |
+| `VolumesTest` | Its tables have the form of `mountinfo`. The old cases keep their assertions, and new ones that bind a folder [mark it](absent-volumes.md#a-marker-in-place-of-the-path). Four cases of the rule about paths went with it. `aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace` had no successor, and a second reader brought it back |
+| `RecoveryIT.aRollingRestart...`, `LiveStagesTest.aHeldRun...`, `Shell` | They [no longer fail when the machine stalls](frozen-tests.md). A second reader gave the first its bound of 5 s back. The others still catch any fault that repeats, but not a passing false report of overload, nor a command that holds itself up once |
 | `Scenario.worker` | It is an operator, as it both filters and archives. Beside its rights, that changes only the priority of its handshakes. The seeds' clients have their real roles |
 | `DrainCommandTest`, `NodeCommandsTest` | A drain fails beside any silent disk, which includes the removed case of one after a salvage. A test that was expected to fail now passes |
 | `BurstTest.onePutBegins...`, `RetryWindowTest` | The rest of a put now [waits at the node](shedding.md). The first expects `FULL` where it had `AGAIN`, for the same events. The second ticks its own clock while it waits |

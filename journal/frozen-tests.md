@@ -22,7 +22,7 @@ The product was at fault only in [blaming the nodes](bugs/frozen-client-blames-t
 `RecoveryIT` had about 30 puts unsaved, of 2,000 a second. That is what is under way at one moment, as when the test's own process freezes past the puts' deadline. Two such freezes of 6 s failed the old test in that way, and the new one passed them.
 With syncs of 360 to 620 ms throughout, the old test failed in another way: its worker made too little progress in a minute.
 
-Its puts now have no deadline that matters. Each must be saved while the killed node is still down, which the old test didn't ask. `FailoverScenarioTest` bounds the time of a failover. Other tests with `Load` still have the deadline of 5 s.
+Its puts now have no deadline that matters. Each must be saved while the killed node is still down, which the old test didn't ask. A second reader, a model, found that a failover of a minute would then have passed. So each put must again be answered within 5 s, not counting the time that the test's own process was frozen. Other tests with `Load` still have the deadline of 5 s.
 
 ## Advice to add nodes
 

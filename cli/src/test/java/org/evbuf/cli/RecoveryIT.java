@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ class RecoveryIT {
       load.awaitProgress();
       load.finishAndCheck();
       assertThat(load.notSaved()).isEmpty();
+      assertThat(load.slowestPut()).as("the default deadline").isLessThan(Duration.ofSeconds(5));
     }
   }
 
