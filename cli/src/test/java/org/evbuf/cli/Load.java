@@ -43,7 +43,6 @@ final class Load implements AutoCloseable {
   private static final int MOST_UNANSWERED = 2_000;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-
   /** A longer gap between two looks at the clock is a freeze of this process. */
   private static final long LONGEST_TICK_MS = 250;
 
@@ -186,10 +185,15 @@ final class Load implements AutoCloseable {
 
   private void put(Key key) {
     long sentMs = awakeMs.get();
-    client.put(RUN, key.event, key.subdetector, valueOf(key), result -> {
-      slowestPutMs.accumulateAndGet(awakeMs.get() - sentMs, Math::max);
-      record(key, result);
-    });
+    client.put(
+        RUN,
+        key.event,
+        key.subdetector,
+        valueOf(key),
+        result -> {
+          slowestPutMs.accumulateAndGet(awakeMs.get() - sentMs, Math::max);
+          record(key, result);
+        });
   }
 
   private void record(Key key, PutResult result) {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +60,14 @@ class TriggerTypesTest {
     assertThat(evbuf("run show 7 --json"))
         .contains("\"types\":[{\"name\":\"physics\",\"subdetectors\":\"0-2\"}")
         .doesNotContain("words");
+  }
+
+  @Test
+  void aChosenEventIsClaimedOnlyIfItHasAChosenType() {
+    ClaimOptions physics = ClaimOptions.of(Queue.READY).withTypes(List.of("physics"));
+    assertThat(client.claim(7, 2, physics).join()).isEmpty();
+    assertThat(client.claim(7, 1, physics).join()).isPresent();
+    assertThat(client.claim(7, 2, ClaimOptions.of(Queue.READY)).join()).isPresent();
   }
 
   @Test

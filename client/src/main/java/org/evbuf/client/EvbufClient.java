@@ -138,9 +138,9 @@ public interface EvbufClient extends AutoCloseable {
   CompletableFuture<List<Claim>> claim(ClaimOptions options);
 
   /**
-   * Claims one chosen event if it is waiting in the options' queue, even if it is backing off. It
-   * doesn't wait, and the options' count and runs don't apply. After {@code UNKNOWN} the event may
-   * be out of reach for one lease.
+   * Claims one chosen event if it is waiting in the options' queue and has one of their types, even
+   * if it is backing off. It doesn't wait, and the options' count and runs don't apply. After
+   * {@code UNKNOWN} the event may be out of reach for one lease.
    */
   CompletableFuture<Optional<Claim>> claim(long run, long event, ClaimOptions options);
 

@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,7 @@ final class Arguments {
 
   private final List<byte[]> words;
   private final Map<Integer, Command.Digest> digests;
+  private List<String> types = List.of();
   private String usage;
   private int next = 1;
 
@@ -101,9 +103,12 @@ final class Arguments {
         textOf(type, "a type's name", MAX_KEYWORD_BYTES));
   }
 
-  /** A list such as {@code calib,cosmic}. */
+  /** A list such as {@code calib,cosmic}, with the types that the command has named before. */
   List<String> types() {
-    return TriggerType.choice(Spelling.items(text("the types")));
+    List<String> named = new ArrayList<>(types);
+    named.addAll(Spelling.items(text("the types")));
+    types = TriggerType.choice(named);
+    return types;
   }
 
   int subdetector() {

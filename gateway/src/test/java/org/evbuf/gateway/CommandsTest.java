@@ -84,6 +84,16 @@ class CommandsTest {
   }
 
   @Test
+  void typesAreChosenAsTheyAreDeclaredWithAKeywordEach() throws IOException {
+    wire.call("EV.OPEN", 977, 1, "TYPE", "calib=0", "TYPE", "cosmic=0");
+    wire.call("EV.PUT", 977, "5:calib", 0, "a");
+    assertThat((List<?>) wire.call("EV.SAMPLE", 977, "TYPE", "calib", "TYPE", "cosmic")).hasSize(1);
+    assertThat(wire.call("EV.CLAIM", "RUN", 977, "EVENT", 5, "TYPE", "cosmic"))
+        .isEqualTo(List.of());
+    delete(claim("EV.CLAIM", "TYPE", "calib", "TYPE", "cosmic", "WAIT", 20_000));
+  }
+
+  @Test
   void pastTheRetryWindowTheWinningDeleteIsFinished() throws IOException {
     wire.call("EV.OPEN", 60, 1, "RETRY-WINDOW", 1);
     wire.call("EV.PUT", 60, 5, 0, "a");

@@ -47,7 +47,8 @@ public final class EventClaim extends RetryingCall {
             options.worker() == 0 ? defaultWorker : options.worker(),
             options.selection(),
             options.name().isEmpty() ? context.options.name() : options.name(),
-            options.runs().map(Runs::stage).orElse(""));
+            options.runs().map(Runs::stage).orElse(""),
+            options.runs().map(Runs::types).orElse(List.of()));
     this.longestHoldMs = PendingClaim.ms(options.longestHold());
   }
 

@@ -141,7 +141,7 @@ class SecuredClusterTest {
     return Stream.<Request>of(
             new Request.Watch(queue, 1, 1),
             new Request.Claim(queue, 1, 1_000, 1, Selection.ALL),
-            new Request.ClaimEvent(1, 1, 1, queue, 1_000, 1, Selection.ALL, "", ""),
+            new Request.ClaimEvent(1, 1, 1, queue, 1_000, 1, Selection.ALL, "", "", List.of()),
             new Request.Act(1, List.of(delete)))
         .collect(Collectors.toMap(Request::getClass, request -> request));
   }
