@@ -69,6 +69,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [A fence after a salvage](salvage-fence.md): lineages, and the nodes that they shut out.
 - [Telling histories apart](telling-histories-apart.md): digests and roll calls.
 - [Keeping the puts that a replica drops](dropped-puts.md): also the echo, and why a replica is not set aside where roll calls can't tell.
+- [Trigger types](trigger-types.md): where a put has its type, an event's cells, and a queue for each type.
 - [Telling a repeat from a conflict](fingerprints.md): keyed fingerprints, labels, and the layouts of a put's row and an event's record.
 - [Levels](levels.md): one number for wire, disk and rules, and what is left for rolling upgrades.
 - [A run's identity](run-identity.md): telling two runs of one number apart.
@@ -78,6 +79,12 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 ## Speed and scale
 
 - [The intake](intake.md): a node takes only what it can save.
+- [Shedding](shedding.md): by what a node is owed, and why it holds back late.
+- [Needless calls](needless-calls.md): the roll call of readouts, and questions to a slow node.
+- [Fewer packets](fewer-packets.md): what an event's packets are, wider ranges, and the pace from neighbours.
+- [What a put, a fragment and a byte cost a node](put-path.md): quicker fingerprints, joined puts, and the copies that were not worth removing.
+- [A Unix socket without TLS, and reads that don't take turns](local-gateway-links.md): what a local gateway's links cost.
+- [Work follows speed](work-follows-speed.md): how stand-ins share ranges out, and the designs that lost.
 - [The ladder](ladder.md): who yields to whom on a busy node.
 - [Ownership stays where it was planned](ownership-stays-put.md): the end of loans, weights and rests.
 - [A group with a dead member and a starved one](crawling-member.md): going on at the starved one's pace.
@@ -146,6 +153,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 
 ## Checking
 
+- [Four tests that failed once](frozen-tests.md): a frozen client, not slow disks.
 - [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
 - [What a seed costs](cost-of-a-seed.md): a flat profile, and why sweeps need one JVM.
 - [The independent audit](audit.md): real processes under faults, and the soaks.
