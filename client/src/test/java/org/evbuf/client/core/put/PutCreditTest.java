@@ -72,6 +72,40 @@ class PutCreditTest extends PutFixture {
         .containsExactly(1, 1, 1);
   }
 
+  @Test
+  void aFormerOwnersLateAnswerToAListRefusesNoPutThatWasSplitOffAndSent() {
+    loop.await(put());
+    cluster.nodes.forEach(node -> node.announce(new Reply.Holds(List.of(), true)));
+    loop.pass(20);
+    owner.script =
+        request -> {
+          if (!(request instanceof Request.Held)) {
+            return null;
+          }
+          owner.freeze();
+          cluster.elect(GROUP, follower);
+          byte full = Answer.FULL.code();
+          return new Reply.Shed(List.of(new Reply.Answers(new byte[] {full, full}, 100, "")));
+        };
+    follower.script = request -> request instanceof Request.Held held ? takingOnlyOne(held) : null;
+    CompletableFuture<PutResult> splitOff = client.put(RUN, event + 2, 0, new byte[1]);
+    assertThat(loop.await(client.put(RUN, event + 1, 0, new byte[1]))).matches(PutResult::saved);
+
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    follower.commitMs = 100;
+    follower.script =
+        request -> {
+          if (request instanceof Request.Put) {
+            sent.complete(null);
+          }
+          return null;
+        };
+    loop.await(sent);
+    owner.thaw();
+
+    assertThat(loop.await(splitOff).answer()).isEqualTo(Answer.SAVED);
+  }
+
   private Reply takingOnlyOne(Request.Held held) {
     List<Reply.Answers> answers = new ArrayList<>();
     for (Request.HeldBatch batch : held.batches()) {
