@@ -207,7 +207,7 @@ public final class LinkMonitor {
         continue;
       }
       int pacedMs = toldMs / Pace.of(peer.health);
-      if (peer.control.tick(pacedMs)) {
+      if (peer.control.tick(pacedMs, peer.spokeMs)) {
         routes.reset(peer.address, false);
         peers.greet(List.of(peer.id));
       }
@@ -216,7 +216,7 @@ public final class LinkMonitor {
         // It counts as that for a while, since dialling again empties it.
         peer.congestedUntilMs = nowMs + RESET_MS;
       }
-      if (peer.data.tick(pacedMs)) {
+      if (peer.data.tick(pacedMs, peer.spokeMs)) {
         routes.reset(peer.address, true);
         probe(peer);
       }

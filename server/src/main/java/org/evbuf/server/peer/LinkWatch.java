@@ -13,18 +13,20 @@ final class LinkWatch {
 
   private static final int FORGIVE_MS = 60_000;
 
+  private static final long NOT_AWAITED = Long.MAX_VALUE;
+
   /** Rises with each packet on the peer's link of the same kind, and while any wait to be read. */
   int received;
 
   private int delivered;
-  private boolean awaited;
+  private long awaitedSinceMs = NOT_AWAITED;
   private int stalledMs;
   private int redialAtStalledMs = STALLED_MS;
   private int patienceMs = STALLED_MS;
   private int sinceRedialMs;
 
-  void onSent() {
-    awaited = true;
+  void onSent(long nowMs) {
+    awaitedSinceMs = Math.min(awaitedSinceMs, nowMs);
   }
 
   void onReceipt(int count) {
@@ -35,14 +37,17 @@ final class LinkWatch {
   }
 
   void restart() {
-    awaited = false;
+    awaitedSinceMs = NOT_AWAITED;
     stalledMs = 0;
     redialAtStalledMs = patienceMs;
   }
 
-  /** Counts time of which the peer has told, and says whether to dial again now. */
-  boolean tick(int stepMs) {
-    stalledMs += awaited ? stepMs : 0;
+  /**
+   * Counts time of which the peer has told, and says whether to dial again now. Word that is read
+   * late may be from well before the packet was sent, and then says nothing of it.
+   */
+  boolean tick(int stepMs, long spokeMs) {
+    stalledMs += spokeMs + PeerTable.PING_MS >= awaitedSinceMs ? stepMs : 0;
     sinceRedialMs = Math.min(sinceRedialMs + stepMs, FORGIVE_MS);
     patienceMs = sinceRedialMs == FORGIVE_MS ? STALLED_MS : patienceMs;
     if (stalledMs < redialAtStalledMs) {

@@ -16,6 +16,9 @@ final class Peer {
   NodeHealth health = NodeHealth.UNKNOWN;
   long heardMs = Long.MIN_VALUE / 2;
 
+  /** When it sent its newest word, by this node's clock. */
+  long spokeMs = heardMs;
+
   /** By its clock, how far its links have been watched. */
   private long watchedMs;
 
@@ -84,6 +87,7 @@ final class Peer {
     if (!packet.work().onDataLink() || timing.sentMs() >= work.timing().sentMs()) {
       health = packet.health();
       work = packet.work();
+      spokeMs = heardMs - transitMs;
       missesUs = forThisNode ? work.dataLinkStalled() : missesUs;
     }
   }

@@ -269,7 +269,7 @@ public final class PeerTable {
   public void sendNow(long to, String address, boolean bulk, List<PeerMessage> messages) {
     if (!address.isEmpty()) {
       Peer peer = peerOf(to);
-      peer.link(bulk).onSent();
+      peer.link(bulk).onSent(clockMs.getAsLong());
       peer.dataSentMs = bulk ? clockMs.getAsLong() : peer.dataSentMs;
       Packet packet = packetFor(peer, bulk, messages);
       long via = bulk && !isDataDetoured(to) ? 0 : detours.via(to);
