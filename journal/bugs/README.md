@@ -64,6 +64,7 @@ No program can prevent these. Each file says why.
 | 7 | [7. A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
 | 8 | [8. A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
 | 10 | [10. A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 12 | [12. Puts were slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) |
 | 13 | [13. A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
 | 14 | [14. A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
 | 15 | [15. An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
@@ -145,12 +146,14 @@ No program can prevent these. Each file says why.
 | | [An archiver in a container of 1G runs out of heap on a backlog](archiver-in-a-container.md) |
 | | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
 | | [An archiver whose disk hangs keeps its events from healthy archivers](archivers-disk-hangs.md) |
+| | [Background jobs on its neighbours hide a starved node](background-jobs-hide-a-starved-node.md) |
 | | [Balancing destroys an only copy that is unreadable for a minute](balancing-leaves-unreadable-copies.md) |
 | | [A stock Redis client's late change of a setting undoes one that was made since it connected](bare-order-arrives-late.md) |
 | | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
 | | [The ledgers of blocks take uncounted room, until a node stops](block-ledgers-take-uncounted-room.md) |
 | | [After its clients were cut off for a second, a node lent a group](brief-cut-lends-a-group.md) |
 | | [A broken filter can send one of the last events to quarantine](broken-worker-quarantines-a-last-event.md) |
+| | [Another client's backlog gets a light run's puts refused, though they would cost the nodes almost nothing](bulk-backlog-sheds-a-light-run.md) |
 | | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
 | | [An intact fragment is called `DAMAGED` while its holders' disks are busy](busy-holder-taken-for-damage.md) |
 | | [A busy node misses an overwrite of its file in place](busy-node-misses-an-overwrite.md) |
@@ -159,6 +162,7 @@ No program can prevent these. Each file says why.
 | | [A rebooted node waits for a dead founder of a group that is younger than the reboot](census-after-the-layout.md) |
 | | [A checkpoint that points to the wrong entry stops the node, or goes unnoticed](checkpoint-points-to-the-wrong-entry.md) |
 | | [A child that sent itself SIGTERM could hang, and lose its writer's fragments](child-that-terminates-itself.md) |
+| | [A claim of a chosen event ignores its trigger types](chosen-event-ignores-types.md) |
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) |
 | | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
 | | [A writer that closes while its gateway is frozen is listed as unclosed](close-in-a-freeze-counts-as-unclosed.md) |
@@ -192,11 +196,14 @@ No program can prevent these. Each file says why.
 | | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
 | | [A child survives `terminate` if threads make its first writers at once](first-writers-on-several-threads.md) |
 | | [A flood of small fragments gets `NO_MAJORITY` on a healthy cluster](flood-gets-no-majority.md) |
+| | [In a container, the folder beneath an absent bind mount passes for it if both have one path](folder-of-the-same-path-passes.md) |
 | | [A forgotten block's ledger comes back, and says that all its events are missing](forgotten-block-comes-back-empty.md) |
 | | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
 | | [A freeze times out events whose fragments came in time](freeze-times-events-out.md) |
+| | [A client that froze before its first map blames the nodes](frozen-client-blames-the-nodes.md) |
 | | [A page that is frozen in a stall stretches the stall over the freeze](frozen-page-invents-an-outage.md) |
+| | [An overload that has filled the buffer leaves a fifth of its fragments in half-built events](full-buffer-in-an-overload-splits-events.md) |
 | | [A buffer that fills up never makes its last late copies](full-buffer-lacks-late-copies.md) |
 | | [The test of keeps that wait for room lost its full buffer](full-node-regains-room-in-a-test.md) |
 | | [Workers lose their claims, and writers give up, if the gateway's machine drops packets during a restart](gateway-machine-drops-packets.md) |
@@ -398,6 +405,7 @@ No program can prevent these. Each file says why.
 | | [`cluster start` and `cluster stop` miss running nodes](start-and-stop-miss-nodes.md) |
 | | [A start deletes the markers of nodes in other containers](start-deletes-other-containers-markers.md) |
 | | [A starved benchmark calls finished events unfinished](starved-benchmark-calls-events-unfinished.md) |
+| | [On starved nodes, a put into a full buffer may end in doubt](starved-full-buffer-answers-unknown.md) |
 | | [The status doesn't name the node that a stopped group awaits](status-hides-an-awaited-node.md) |
 | | [A stopped C++ or Python worker waits out its whole timeout](stopped-worker-waits-out-its-timeout.md) |
 | | [Events with wild numbers kept a clogged run from being given up](strays-stop-the-last-resort.md) |
