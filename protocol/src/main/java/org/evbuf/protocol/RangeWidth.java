@@ -11,13 +11,10 @@ public final class RangeWidth {
   /** A larger range queues at its node, and fills the nodes unevenly. */
   public static final long MAX_RANGE_BYTES = 32 << 20;
 
-  /** What a wide range may have, since packets cost a large cluster more than queues do. */
-  private static final long MAX_WIDE_RANGE_BYTES = 2 * MAX_RANGE_BYTES;
-
   /**
-   * Wide ranges would fill a smaller node unevenly. This has room for one in each usual replica.
+   * Wide ranges would fill a smaller node unevenly. This has room for two in each usual replica.
    */
-  private static final long ROOMY_NODE_BYTES = 24 * MAX_WIDE_RANGE_BYTES;
+  private static final long ROOMY_NODE_BYTES = 48 * MAX_RANGE_BYTES;
 
   /** A much smaller one costs more for its messages than for its bytes. */
   private static final long MIN_RANGE_BYTES = 4 << 20;
@@ -68,9 +65,8 @@ public final class RangeWidth {
     long nodes = map.nodes().stream().filter(ClusterMap.Node::inService).count();
     boolean large = nodes >= LARGE_CLUSTER_NODES;
     boolean wide = large && leastNodeBytes >= ROOMY_NODE_BYTES;
-    int events = wide ? 512 : large ? 128 : 64;
-    long mostBytes = wide ? MAX_WIDE_RANGE_BYTES : MAX_RANGE_BYTES;
-    long most = Math.max(1, Long.highestOneBit(mostBytes / size.least));
+    int events = wide ? 256 : large ? 128 : 64;
+    long most = Math.max(1, Long.highestOneBit(MAX_RANGE_BYTES / size.least));
     long least =
         Math.min((long) MAX_WIDENING * events, Long.highestOneBit(MIN_RANGE_BYTES / size.most));
     int bySize = (int) Math.max(least, Math.min(events, most));

@@ -43,7 +43,7 @@ class AdminCommandsTest {
 
   @Test
   void onlyManyNodesThatAreAllRoomyGetWideRanges() {
-    assertThat(widthOn(formed(12, node -> 2L << 30), 1, RunSettings.of(40))).isEqualTo(512);
+    assertThat(widthOn(formed(12, node -> 2L << 30), 1, RunSettings.of(40))).isEqualTo(256);
     assertThat(widthOn(formed(11, node -> 2L << 30), 1, RunSettings.of(40))).isEqualTo(64);
     assertThat(widthOn(formed(12, node -> node == 5 ? 1L << 30 : 2L << 30), 1, RunSettings.of(40)))
         .isEqualTo(128);
@@ -57,8 +57,8 @@ class AdminCommandsTest {
             RangeWidth.choose(
                 map, RunSettings.of(40), RangeWidth.EventBytes.between(bytes, bytes), 2L << 30);
 
-    assertThat(width.applyAsLong(82_000)).isEqualTo(512);
-    assertThat(width.applyAsLong(1 << 20)).isEqualTo(64);
+    assertThat(width.applyAsLong(82_000)).isEqualTo(256);
+    assertThat(width.applyAsLong(1 << 20)).isEqualTo(32);
   }
 
   private static ModelCluster formed(int nodes, LongUnaryOperator capacityBytes) {
