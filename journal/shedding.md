@@ -48,6 +48,18 @@ So a node now holds back only what it can't save in time, and takes batches whol
 
 With `cb75a6a9`, the loads of `shed-dense`, `shed-runs`, `shed-large` and `shed-lag` were no overload, and all was saved. Raise them with `--scale`. `shed-slow` has no figures yet.
 
+## The margin of a late send
+
+A client sends no batch that has less than four thirds of a round trip left. Without congestion, that margin is a tenth of the deadline at most. A node that only held back counted as congested, even after the trigger had paused. So a burst that had ended lost 192 puts, some with 650 ms left and a round trip of 490 ms. Now it counts only while the readout still makes batches. That seed then lost 10 puts, none before 4.47 s, and seven more seeds lost none.
+
+No margin removed the doubt at an onset. These are runs of the dense, large and lagging shapes.
+
+| Margin | Runs with doubt | Least in whole events, % |
+|---|--:|--:|
+| **Four thirds of the usual round trip** | 9 of 15 | 82.5 |
+| Two round trips | 2 of 9 | 81.7 |
+| Four thirds of what the link's unanswered bytes should take, if that is longer | 7 of 15 | 83.5 |
+
 ## What failed
 
 - **The horizon** held batches while their node was idle.

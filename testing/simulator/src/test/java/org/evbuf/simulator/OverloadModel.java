@@ -22,6 +22,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
@@ -138,6 +139,7 @@ final class OverloadModel {
    * @param wholePerS events saved whole, for each second until the last of the overload's was
    * @param finishedPerS events that workers deleted, for each second of the overload
    * @param inWholePercent of the saved fragments, those in whole events
+   * @param inDoubtPercent the puts that ended {@code UNKNOWN}, against all that the overload made
    * @param quickestRefusalMs the least time that an unsaved put took, by its readout's clock. That
    *     runs ahead of the timeline while the readout works off a long turn
    * @param normalAfterMs from the overload's end until the last put that was unsaved or slow
@@ -149,6 +151,7 @@ final class OverloadModel {
       long finishedPerS,
       double inWholePercent,
       long unsavedPuts,
+      double inDoubtPercent,
       long longestPutMs,
       long quickestRefusalMs,
       long normalAfterMs,
@@ -196,6 +199,7 @@ final class OverloadModel {
   private double eventsDue;
   private long finished;
   private long unsavedPuts;
+  private long putsInDoubt;
   private long longestPutMs;
   private long quickestRefusalMs = Long.MAX_VALUE;
   private long lastAbnormalMs;
@@ -266,6 +270,7 @@ final class OverloadModel {
         finishedPerS,
         Math.round(1000.0 * inWhole / saved) / 10.0,
         unsavedPuts,
+        100.0 * putsInDoubt / offered.stream().mapToLong(event -> event.fragments).sum(),
         longestPutMs,
         quickestRefusalMs,
         Math.max(0, lastAbnormalMs - endMs),
@@ -362,13 +367,7 @@ final class OverloadModel {
             key.event(),
             subdetector,
             fragments.get(subdetector),
-            result -> {
-              if (rules != null) {
-                // A callback's exception would only be logged.
-                timeline.afterMs(0, () -> rules.onResult(key, result.answer()));
-              }
-              onResult(event, result, readout.clockMs() - madeMs);
-            });
+            result -> onResult(event, result, readout.clockMs() - madeMs));
   }
 
   private CompletableFuture<Verdict> filter(Claim claim) {
@@ -390,6 +389,7 @@ final class OverloadModel {
     longestPutMs = Math.max(longestPutMs, nowMs - event.madeMs);
     if (!result.saved()) {
       unsavedPuts++;
+      putsInDoubt += result.answer() == Answer.UNKNOWN ? 1 : 0;
       quickestRefusalMs = Math.min(quickestRefusalMs, tookMs);
     } else if (++event.saved == READOUTS) {
       whole.add(event);

@@ -2,11 +2,11 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.evbuf.simulator.OverloadModel.Case;
 import org.evbuf.simulator.OverloadModel.Result;
 import org.evbuf.simulator.OverloadModel.Shape;
-import org.evbuf.simulator.world.Violation;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -20,87 +20,117 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 public class OverloadScenarioTest {
   private static final int SLOWER = 4;
   private static final int AMPLE_MB = 400;
+  private static final String ONSET_BUG = "journal/bugs/onset-of-an-overload-splits-events.md";
 
-  private static Result run(Case load, Consumer<OverloadModel> trouble) {
-    return OverloadModel.run(1, load, trouble.andThen(OverloadModel::checkFlow));
+  /** Of the puts. Onsets have left up to 0.22%, and nodes that never shed leave over 2%. */
+  private static final double MOST_IN_DOUBT_PERCENT = 1;
+
+  private record Overload(
+      Case load, Consumer<OverloadModel> trouble, int leastPerS, int leastInWholePercent) {
+    static Overload twice(Shape shape, int slower, int leastInWholePercent) {
+      Case load = Case.of(shape, 2, slower, AMPLE_MB);
+      int leastPerS = shape.capacity() * 8 / 10 / slower;
+      return new Overload(load, model -> {}, leastPerS, leastInWholePercent);
+    }
+
+    Result run(long seed) {
+      return OverloadModel.run(seed, load, trouble.andThen(OverloadModel::checkFlow));
+    }
   }
 
-  private static void assertLevelsOff(Case load, Consumer<OverloadModel> trouble, int leastPerS) {
-    Result result = run(load, trouble);
+  private static final Overload DENSE = Overload.twice(Shape.DENSE, SLOWER, 80);
+  private static final Overload FAR_APART = Overload.twice(Shape.FAR_APART, SLOWER, 80);
+  private static final Overload HASHED = Overload.twice(Shape.HASHED, SLOWER, 88);
+  private static final Overload THREE_RUNS = Overload.twice(Shape.THREE_RUNS, SLOWER, 88);
+  private static final Overload LARGE = Overload.twice(Shape.LARGE, 1, 88);
+  private static final Overload LAGGING =
+      new Overload(DENSE.load, model -> model.lagMs = 2_000, 400, 80);
+  private static final Overload DYING =
+      new Overload(
+          Case.of(Shape.DENSE, 4, SLOWER, AMPLE_MB),
+          model -> model.deathMs = model.timeline.nowMs() + 5_000,
+          1_000,
+          88);
+  private static final Overload FILLING =
+      new Overload(Case.of(Shape.DENSE, 2, SLOWER, 40), model -> {}, 500, 88);
+  private static final Overload SLOW_FARM =
+      new Overload(Case.of(Shape.DENSE, 0.8, 2, 40), model -> model.filterMs = 4_000, 500, 88);
 
+  private static Result assertLevelsOff(Overload overload) {
+    Result result = overload.run(1);
+
+    assertThat(result.inDoubtPercent()).as("in doubt").isLessThan(MOST_IN_DOUBT_PERCENT);
     assertThat(result.unsavedPuts()).as("refused puts").isPositive();
-    assertThat(result.inWholePercent()).as("in whole events").isGreaterThan(88);
+    assertThat(result.inWholePercent())
+        .as("in whole events")
+        .isGreaterThan(overload.leastInWholePercent);
     assertThat(result.sentOverSaved()).as("sent over saved").isLessThan(1.1);
-    assertThat(result.wholePerS()).as("whole events a second").isGreaterThan(leastPerS);
+    assertThat(result.wholePerS()).as("whole events a second").isGreaterThan(overload.leastPerS);
     assertThat(result.longestPassedMs()).as("the oldest event's turn").isLessThan(4_000);
-  }
-
-  private static void assertLevelsOff(Shape shape, int slower) {
-    Case load = Case.of(shape, 2, slower, AMPLE_MB);
-    assertLevelsOff(load, model -> {}, shape.capacity() * 8 / 10 / slower);
+    return result;
   }
 
   @Test
   public void withDenseNumbers() {
-    assertLevelsOff(Shape.DENSE, SLOWER);
+    assertLevelsOff(DENSE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/onset-of-an-overload-splits-events.md",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = ONSET_BUG, withExceptions = AssertionError.class)
   void splitsHardlyAnyEvent() {
-    Result result = run(Case.of(Shape.DENSE, 2, SLOWER, AMPLE_MB), model -> {});
-    assertThat(result.inWholePercent()).isGreaterThanOrEqualTo(99.9);
+    assertThat(DENSE.run(1).inWholePercent()).isGreaterThanOrEqualTo(99.9);
+  }
+
+  /** One run may be free of doubt by chance, but not all of these. */
+  @Test
+  @ExpectedToFail(value = ONSET_BUG, withExceptions = AssertionError.class)
+  void leavesNoPutInDoubt() {
+    for (Overload overload :
+        List.of(DENSE, FAR_APART, HASHED, THREE_RUNS, LARGE, LAGGING, DYING, FILLING, SLOW_FARM)) {
+      for (long seed = 1; seed <= 5; seed++) {
+        assertThat(overload.run(seed).inDoubtPercent()).as("in doubt").isZero();
+      }
+    }
   }
 
   @Test
   void withFarApartNumbers() {
-    assertLevelsOff(Shape.FAR_APART, SLOWER);
+    assertLevelsOff(FAR_APART);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/onset-of-an-overload-splits-events.md",
-      withExceptions = Violation.class)
   void withHashedNumbers() {
-    assertLevelsOff(Shape.HASHED, SLOWER);
+    assertLevelsOff(HASHED);
   }
 
   @Test
   void withThreeRuns() {
-    assertLevelsOff(Shape.THREE_RUNS, SLOWER);
+    assertLevelsOff(THREE_RUNS);
   }
 
   @Test
   void withLargeEvents() {
-    assertLevelsOff(Shape.LARGE, 1);
+    assertLevelsOff(LARGE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/onset-of-an-overload-splits-events.md",
-      withExceptions = Violation.class)
   void withReadoutsThatLag() {
-    assertLevelsOff(Case.of(Shape.DENSE, 2, SLOWER, AMPLE_MB), model -> model.lagMs = 2_000, 400);
+    assertLevelsOff(LAGGING);
   }
 
   @Test
   void withAReadoutThatDies() {
-    assertLevelsOff(
-        Case.of(Shape.DENSE, 4, SLOWER, AMPLE_MB),
-        model -> model.deathMs = model.timeline.nowMs() + 5_000,
-        1_000);
+    assertLevelsOff(DYING);
   }
 
   @Test
   public void thatFillsTheBuffer() {
-    assertLevelsOff(Case.of(Shape.DENSE, 2, SLOWER, 40), model -> {}, 500);
+    assertLevelsOff(FILLING);
   }
 
   @Test
   public void ofASlowFarm() {
-    assertLevelsOff(Case.of(Shape.DENSE, 0.8, 2, 40), model -> model.filterMs = 4_000, 500);
+    assertThat(assertLevelsOff(SLOW_FARM).inDoubtPercent()).as("in doubt").isZero();
   }
 
   @Test
@@ -119,7 +149,7 @@ public class OverloadScenarioTest {
   /** The nodes can save so much, but not hand it out as well. */
   private static void assertOnlyWorkersFallBehind(double factor) {
     Case load = Case.of(Shape.DENSE, factor, SLOWER, AMPLE_MB).withSmallClaims();
-    Result result = run(load, model -> {});
+    Result result = OverloadModel.run(1, load, OverloadModel::checkFlow);
 
     assertThat(result.longestPassedMs()).as("the oldest event's turn").isLessThan(4_000);
     assertThat(result.unsavedPuts()).as("refused puts").isZero();

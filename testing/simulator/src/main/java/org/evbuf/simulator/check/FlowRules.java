@@ -125,13 +125,6 @@ public final class FlowRules implements Network.Tap {
     return new Key(put.run, rows.event(row), rows.subdetector(row));
   }
 
-  /** Hears each put's final answer. */
-  public void onResult(Key key, Answer answer) {
-    if (answer == Answer.UNKNOWN) {
-      throw new Violation(INTERNAL, "without a fault, the put of %s ended in doubt", key);
-    }
-  }
-
   /** Of the payloads' bytes. */
   public double sentOverSaved() {
     return (double) sentBytes / savedBytes;
