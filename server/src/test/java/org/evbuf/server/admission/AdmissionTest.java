@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
@@ -197,6 +198,14 @@ class AdmissionTest {
     assertThat(held(0, 0, 0)).as("another readout").containsExactly(FULL);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(FULL);
 
+    Request.Put first = node.put(1, 1, 1);
+    byte[] table = new byte[FragmentTable.ROW_BYTES];
+    FragmentTable.setRow(table, 0, 1, 1, 1, first.fragments().rows().hash(0));
+    Fragments second = new Fragments(table, first.fragments().values());
+    assertThat(codes(new Request.Put(first.group(), first.run(), second)))
+        .as("the rest of a begun event")
+        .containsExactly(SAVED);
+
     pass(5100);
     assertThat(codes(node.put(0, 1, 1))).containsExactly(SAVED);
   }
@@ -264,12 +273,22 @@ class AdmissionTest {
   }
 
   @Test
+  void norDoesItOnASaturatedNodeUntilItLasts() {
+    saturate();
+    overload(500);
+    assertThat(held(0, 3500, manyEvents(1))).doesNotContain(FULL);
+    overload(1000);
+    assertThat(held(0, 3500, manyEvents(400))).endsWith(FULL);
+  }
+
+  @Test
   void aLoneLateReadoutShedsNothing() {
     for (int i = 0; i < 1000; i++) {
       assertThat(codes(aged(node.put(1000 + i, 1, 1), i % 10 == 0 ? 4000 : 0)))
           .containsExactly(SAVED);
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
+    saturate();
     assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
   }
 

@@ -169,9 +169,9 @@ class RetryWindowTest {
       while (reply.get() == null) {
         tick();
       }
-      if (reply.get() instanceof Reply.Answers answers
-          && answers.codes()[0] != Reply.Answers.AGAIN) {
-        return Answer.of(answers.codes()[0]);
+      byte code = ((Reply.Answers) reply.get()).codes()[0];
+      if (code != Reply.Answers.AGAIN) {
+        return Answer.of(code);
       }
       tick();
     }
