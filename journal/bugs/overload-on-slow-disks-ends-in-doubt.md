@@ -21,7 +21,16 @@ Each row is one run of 20 s, on two cores of a crowded host.
 With syncs of 100 ms and 90 events a second, only 46 puts ended in doubt, but 10,248 were saved, and 12,725 on 0.16.0.
 Eight Python writers, on disks that were slower still, lost nothing. They saved 13.5 MB/s, and 18.6 MB/s on 0.16.0.
 
-**Cause,** in part. `Admission` lets a waiting put into the log until 90% of its time is spent, however long a commit takes. The last row tried another limit, which ends under a third of the doubt, so it was not kept.
-The puts in doubt that were traced had been sent 2 to 4.7 s before their deadline. Why they stayed unanswered so long, and why fewer are saved than on 0.16.0, is not known.
+**It can stop saving.** A later tester had eight readouts offer fragments of 2 to 40 KB, without resending. Syncs took 150 to 300 ms, and each write 60 ms. Each row is one run of about 20 s, and the last two shared four cores. No answer was wrong.
 
-**Tests.** `AdmissionTest.aWaitingPutIsRefusedOnceACommitWouldOutlastItsDeadline`, which is expected to fail. It shows only the known part.
+| | Events/s | Saved in 2 s, at best | And at worst | `UNKNOWN` |
+|---|--:|--:|--:|--:|
+| 0.17.0, with its wider windows | 1,500 | 6,616 | Under 200 for 12 s | 28% |
+| 0.17.0 | 600 | 8,891 | None | 33% |
+| 0.16.0 | 1,500 | 6,146 | Under 400 for 6 s | 18% |
+
+**Cause,** in part. `Admission` let a waiting put into the log until 90% of its time was spent, however long a commit took. It now allows for the commit, but that ends only some of the doubt.
+The puts in doubt that were traced had been sent 2 to 4.7 s before their deadline. Why they stayed unanswered so long, and why fewer are saved than on 0.16.0, is not known.
+One guess is untested: the windows widen for a disk whose writes are the limit, as they do for slow syncs, so the log takes seconds of work.
+
+**Tests.** `OverloadScenarioTest.onSlowDisksLeavesNoPutInDoubt`, which is expected to fail. `AdmissionTest.aWaitingPutIsRefusedOnceACommitWouldOutlastItsDeadline` has the part that is mended.

@@ -119,6 +119,24 @@ public class OverloadScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/overload-on-slow-disks-ends-in-doubt.md",
+      withExceptions = AssertionError.class)
+  void onSlowDisksLeavesNoPutInDoubt() {
+    Result result =
+        OverloadModel.run(
+            1,
+            Case.of(Shape.DENSE, 2, SLOWER, AMPLE_MB),
+            model ->
+                model
+                    .simulation
+                    .cluster()
+                    .nodes()
+                    .forEach(node -> node.disk().setSlowestUs(600_000)));
+    assertThat(result.inDoubtPercent()).isZero();
+  }
+
+  @Test
   void withAReadoutThatDies() {
     assertLevelsOff(DYING);
   }
