@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
@@ -302,19 +301,17 @@ final class RunCommand {
                     opened.settings().eventSpacing(),
                     Values.count(subdetectors, "subdetector")));
       }
-      List<Long> usualWidths = RangeWidth.usual(map, opened.settings());
+      long usualWidth = RangeWidth.choose(map, opened.settings(), RangeWidth.EventBytes.UNKNOWN);
       if (!repeated
           && rangeWidth == RunSettings.AUTOMATIC_WIDTH
-          && !usualWidths.contains(opened.settings().rangeWidth())) {
+          && opened.settings().rangeWidth() != usualWidth) {
         Output.note(
-            "run %d takes the range width %d from the size of earlier events with %s. Give --range-width if its events differ: the usual one is %s"
+            "run %d takes the range width %d from the size of earlier events with %s. Give --range-width if its events differ: the usual one is %d"
                 .formatted(
                     key.run,
                     opened.settings().rangeWidth(),
                     Values.count(subdetectors, "subdetector"),
-                    usualWidths.stream()
-                        .map(Object::toString)
-                        .collect(Collectors.joining(" or "))));
+                    usualWidth));
       }
       return opened;
     }

@@ -1,8 +1,5 @@
 package org.evbuf.protocol;
 
-import java.util.List;
-import java.util.stream.Stream;
-
 /** How wide a run's ranges should be. */
 public final class RangeWidth {
   private static final int LARGE_CLUSTER_NODES = 12;
@@ -10,11 +7,6 @@ public final class RangeWidth {
 
   /** A larger range queues at its node, and fills the nodes unevenly. */
   public static final long MAX_RANGE_BYTES = 32 << 20;
-
-  /**
-   * Wide ranges would fill a smaller node unevenly. This has room for two in each usual replica.
-   */
-  private static final long ROOMY_NODE_BYTES = 48 * MAX_RANGE_BYTES;
 
   /** A much smaller one costs more for its messages than for its bytes. */
   private static final long MIN_RANGE_BYTES = 4 << 20;
@@ -58,14 +50,11 @@ public final class RangeWidth {
   /**
    * How many events a range should hold. More take fewer messages and rounds for each event, but
    * all fall on one group at once, so puts wait longer. A large cluster has many readouts and
-   * groups, and so gains most. See journal/fewer-packets.md.
+   * groups, and so gains most.
    */
-  private static int bestEvents(
-      ClusterMap map, int subdetectors, EventBytes size, long leastNodeBytes) {
+  private static int bestEvents(ClusterMap map, int subdetectors, EventBytes size) {
     long nodes = map.nodes().stream().filter(ClusterMap.Node::inService).count();
-    boolean large = nodes >= LARGE_CLUSTER_NODES;
-    boolean wide = large && leastNodeBytes >= ROOMY_NODE_BYTES;
-    int events = wide ? 256 : large ? 128 : 64;
+    int events = nodes >= LARGE_CLUSTER_NODES ? 128 : 64;
     long most = Math.max(1, Long.highestOneBit(MAX_RANGE_BYTES / size.least));
     long least =
         Math.min((long) MAX_WIDENING * events, Long.highestOneBit(MIN_RANGE_BYTES / size.most));
@@ -73,25 +62,10 @@ public final class RangeWidth {
     return Math.min(bySize, Integer.highestOneBit(MAX_RANGE_FRAGMENTS / subdetectors));
   }
 
-  /**
-   * For a run that is opened without a width.
-   *
-   * @param leastNodeBytes the capacity of the smallest node, or 0 if that is unknown
-   */
-  public static long choose(
-      ClusterMap map, RunSettings settings, EventBytes size, long leastNodeBytes) {
-    long events = bestEvents(map, settings.subdetectors(), size, leastNodeBytes);
+  /** For a run that is opened without a width. */
+  public static long choose(ClusterMap map, RunSettings settings, EventBytes size) {
+    long events = bestEvents(map, settings.subdetectors(), size);
     return Math.min(Limits.MAX_RANGE_WIDTH, events * Math.max(1, settings.eventSpacing()));
-  }
-
-  /**
-   * What it chooses for events of an unknown size: on small nodes, and on others if that differs.
-   */
-  public static List<Long> usual(ClusterMap map, RunSettings settings) {
-    return Stream.of(0L, ROOMY_NODE_BYTES)
-        .map(nodeBytes -> choose(map, settings, EventBytes.UNKNOWN, nodeBytes))
-        .distinct()
-        .toList();
   }
 
   /** Narrow ranges of consecutive numbers are never a surprise: somebody asked for that width. */
@@ -100,8 +74,8 @@ public final class RangeWidth {
       return Fit.GOOD;
     }
     RunSettings spaced = settings.withEventSpacing(seen.roundedSpacing());
-    long usual = choose(map, spaced, EventBytes.UNKNOWN, 0);
-    long bySize = choose(map, spaced, EventBytes.between(seen.eventBytes(), seen.eventBytes()), 0);
+    long usual = choose(map, spaced, EventBytes.UNKNOWN);
+    long bySize = choose(map, spaced, EventBytes.between(seen.eventBytes(), seen.eventBytes()));
     if (settings.rangeWidth() / TOLERANCE >= Math.max(usual, bySize)) {
       return Fit.TOO_WIDE;
     }

@@ -269,13 +269,8 @@ public final class AdminCommands {
     }
     RunSettings spaced =
         asked.withDefaultSpacing(summaries.usualSpacing(map, asked.subdetectors()));
-    RangeWidth.EventBytes size = summaries.usualEventBytes(map, asked.subdetectors());
-    long leastNodeBytes =
-        liveness.freshReports().stream()
-            .mapToLong(report -> report.gauges().capacityBytes())
-            .min()
-            .orElse(0);
-    return spaced.withRangeWidth(RangeWidth.choose(map, spaced, size, leastNodeBytes));
+    return spaced.withRangeWidth(
+        RangeWidth.choose(map, spaced, summaries.usualEventBytes(map, asked.subdetectors())));
   }
 
   private boolean forming() {

@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
@@ -19,7 +18,6 @@ import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Provenance;
-import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunChange;
@@ -39,33 +37,6 @@ class AdminCommandsTest {
     ModelCluster large = ModelCluster.formed(12);
     assertThat(widthOn(large, 1, RunSettings.of(40))).isEqualTo(128);
     assertThat(widthOn(large, 2, RunSettings.of(4096))).isEqualTo(8);
-  }
-
-  @Test
-  void onlyManyNodesThatAreAllRoomyGetWideRanges() {
-    assertThat(widthOn(formed(12, node -> 2L << 30), 1, RunSettings.of(40))).isEqualTo(256);
-    assertThat(widthOn(formed(11, node -> 2L << 30), 1, RunSettings.of(40))).isEqualTo(64);
-    assertThat(widthOn(formed(12, node -> node == 5 ? 1L << 30 : 2L << 30), 1, RunSettings.of(40)))
-        .isEqualTo(128);
-  }
-
-  @Test
-  void wideRangesKeepTheirWidthOnceTheSizeIsKnownUnlessEventsAreLarger() {
-    ClusterMap map = ModelCluster.formed(12).map;
-    LongUnaryOperator width =
-        bytes ->
-            RangeWidth.choose(
-                map, RunSettings.of(40), RangeWidth.EventBytes.between(bytes, bytes), 2L << 30);
-
-    assertThat(width.applyAsLong(82_000)).isEqualTo(256);
-    assertThat(width.applyAsLong(1 << 20)).isEqualTo(32);
-  }
-
-  private static ModelCluster formed(int nodes, LongUnaryOperator capacityBytes) {
-    ModelCluster formed = ModelCluster.formed(nodes);
-    formed.usableBytes = capacityBytes;
-    formed.settle();
-    return formed;
   }
 
   @Test

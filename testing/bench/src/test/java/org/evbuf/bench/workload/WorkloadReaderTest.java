@@ -49,7 +49,7 @@ class WorkloadReaderTest {
   void aRunIsOpenedWithItsRangeWidth() {
     Workload density = WorkloadReader.read(Path.of("../../workloads/density-3.json"));
 
-    assertThat(new Plan(density).runs().get(0).settings().rangeWidth()).isEqualTo(256);
+    assertThat(new Plan(density).runs().get(0).settings().rangeWidth()).isEqualTo(128);
   }
 
   @Test
