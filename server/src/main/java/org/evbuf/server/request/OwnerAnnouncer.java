@@ -80,10 +80,8 @@ public final class OwnerAnnouncer {
   }
 
   /** Without this, every readout would first send its part of the range to the wrong group. */
-  public void announceHolder(Reply.Forecast news, int withinMs) {
-    listeners.stream()
-        .filter(session -> session.hasPut)
-        .forEach(each -> each.announceWithin(withinMs, news));
+  public void announceHolder(Reply.Forecast news) {
+    listeners.stream().filter(session -> session.hasPut).forEach(each -> each.announce(news));
   }
 
   /** Tells every readout what must wait in it, if that has changed. */

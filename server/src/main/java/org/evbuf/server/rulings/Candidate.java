@@ -15,7 +15,7 @@ abstract class Candidate extends Party {
   /** When puts were last held up by a silent or slow group other than this one. */
   long lastStallMs = Long.MIN_VALUE / 2;
 
-  final RulingLead lead;
+  private final RulingLead lead;
   private final SlotSeries series = new SlotSeries();
   private final ScatteredRounds scattered = new ScatteredRounds();
   private long lastSavedRound = -1;

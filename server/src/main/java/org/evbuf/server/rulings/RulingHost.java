@@ -57,7 +57,7 @@ public interface RulingHost {
   void send(long node, int group, RulingMessage message);
 
   /** Tells this node's readouts. */
-  void announce(Reply.Forecast news, int withinMs);
+  void announce(Reply.Forecast news);
 
   /** The node has long left this owner unanswered, so the link to it may be dead. */
   void onUnanswered(long node);

@@ -30,11 +30,6 @@ final class RulingLead {
     return Math.max(MIN_MS, RULINGS_AHEAD * Math.max(longestMs, earlierLongestMs));
   }
 
-  /** What is left of the lead even if the rate doubles. Nothing, while rulings are quick. */
-  int spareMs(long nowMs) {
-    return (ms(nowMs) - MIN_MS) / RULINGS_AHEAD;
-  }
-
   private void roll(long nowMs) {
     long present = Math.floorDiv(nowMs, PERIOD_MS);
     if (present != period) {

@@ -105,8 +105,7 @@ final class StandIn extends Candidate {
                 || wantOf(first - 1).filter(earlier -> earlier.agreed).isPresent();
     if (away != presumedAway) {
       long range = placement.rangeOfSlot(slot.slot(), first);
-      Reply.Forecast news = new Reply.Forecast(away ? own : home, slot.run(), slot.slot(), range);
-      host.announce(news, want.urgent() ? 0 : lead.spareMs(host.nowMs()));
+      host.announce(new Reply.Forecast(away ? own : home, slot.run(), slot.slot(), range));
     }
   }
 

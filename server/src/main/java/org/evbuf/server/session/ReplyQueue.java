@@ -2,7 +2,6 @@ package org.evbuf.server.session;
 
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -35,25 +34,11 @@ public final class ReplyQueue {
   /** When each link that has much unread was last sent a payload. */
   private final Map<Link, Long> backloggedMs = new HashMap<>();
 
-  /** By when each link must be written that has only replies which can wait. */
-  private final Map<Link, Long> unhurriedMs = new LinkedHashMap<>();
-
-  private long firstDueMs = Long.MAX_VALUE;
   private long unreadBytes;
 
   public ReplyQueue(ByteLimits limits, LongSupplier clockMs) {
     this.limits = limits;
     this.clockMs = clockMs;
-  }
-
-  /**
-   * Leaves the reply for the link's next packet, but for at most {@code withinMs}. To a node that
-   * is short of time, a packet costs as much as a small put.
-   */
-  void sendWithin(int withinMs, Link link, long callId, Reply reply) {
-    OlderClients.send(link, callId, reply);
-    unhurriedMs.merge(link, clockMs.getAsLong() + withinMs, Math::min);
-    firstDueMs = Math.min(firstDueMs, clockMs.getAsLong() + withinMs);
   }
 
   void send(Link link, long callId, Reply reply) {
@@ -86,29 +71,13 @@ public final class ReplyQueue {
     return !unflushed.isEmpty();
   }
 
-  private void takeDue(long nowMs) {
-    if (nowMs >= firstDueMs) {
-      firstDueMs = Long.MAX_VALUE;
-      unhurriedMs.forEach(
-          (link, dueMs) -> {
-            if (dueMs <= nowMs) {
-              unflushed.add(link);
-            } else {
-              firstDueMs = Math.min(firstDueMs, dueMs);
-            }
-          });
-    }
-  }
-
   /** Writes for one slice of time, since one commit may answer 400 links. */
   public void flush() {
-    takeDue(clockMs.getAsLong());
     long untilMs = clockMs.getAsLong() + Scheduler.SLICE_MS;
     for (Iterator<Link> links = unflushed.iterator();
         links.hasNext() && clockMs.getAsLong() < untilMs; ) {
       Link link = links.next();
       links.remove();
-      unhurriedMs.remove(link);
       link.flush();
     }
     unreadBytes = 0;
