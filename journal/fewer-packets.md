@@ -3,7 +3,7 @@
 **Problem.** [On 340 small machines](where-the-time-goes.md), the tunnelled network and soft interrupts took 3 ms an event, beside evbuf's own 2.
 A saturated node there moves about 10,000 packets a second, whether it saves 14 MB/s or 40. The aims were 0.7 ms of nodes' CPU an event at the full size's density, and half of the clients' 1.3 to 1.9.
 
-**The first aim was missed, and the second is not shown side by side.** Packets fell by two fifths, through wider ranges alone.
+**The first aim was missed, and the second is not shown side by side.** Wider ranges alone took two fifths fewer packets, but [were not kept](packets-are-the-limit.md#the-width-of-a-range). The figures here that have them are not the default's.
 
 | `cb75a6a9`, two runs of 20 s on 32 EPYC cores, both `ok` | ms an event |
 |---|---|
@@ -58,7 +58,7 @@ Fifteen small machines took bursts of 50,000 events in 5 s, in two rounds on one
 | 256 | 7,200; 6,800 | 44.9; 47.1 |
 | 512 | 8,950; 6,890 | 50.0; 46.9 |
 
-So 512 is the default from 12 nodes on, and such a range may have 64 MiB. A node of 256M would hold only four of 42 MB, so each node must have 1.5G, which is one for each of its replicas.
+So 512 became the default from 12 nodes on, [until runs with faults spoke against it](packets-are-the-limit.md#the-width-of-a-range). Such a range could have 64 MiB. A node of 256M would hold only four of 42 MB, so each node must have 1.5G, which is one for each of its replicas.
 That bound is reckoned, not measured. A run keeps the width with which it was opened.
 
 Three servers of four nodes get that width too, though they have few readouts. They ran `steady` at 22,000 events/s for 14 s (`a558fab3`, 32 cores), in this order:

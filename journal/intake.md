@@ -57,7 +57,7 @@ The load had 12 four-core machines. All runs were on one set, in this order, **o
 - In the last half minute, 0.16.0 saved at most 130 events/s whole, and this about 2,300. The same nodes had saved 7,100 while they worked off the first burst, before any claim, repair or late copy.
 - The aim was a hundredth as many unsaved puts. It is 0.65 times as many, and three times as many at 0.65 of the load. These machines can't carry the whole load beside a repair, so the first figure may say little.
 - 0.16.0 saved its first burst, with a longest put of 3.8 s. All builds without loans but one had puts reach their deadline there.
-- The roll call was answered up to 2,000 times a second on a node that got 1,000 to 3,000 puts. Taking it out gave 14% in one pair. It is still there.
+- The roll call was answered up to 2,000 times a second on a node that got 1,000 to 3,000 puts. Taking it out gave 14% in one pair.
 
 **Where the rest goes,** from one node's figures of each second. After the kill its rate fell to 4 to 10 MB/s for some 15 s, while it was partly idle, and then it saved 55 to 60. The guess is that repairs' bytes queue in the tunnel, ahead of puts. The intake takes that for its own queue and backs off, while repairs don't.
 With the window at its floor, many batches must then be asked for. Readouts also asked its groups' owners up to 700 times a second, about starved neighbours.
@@ -76,19 +76,9 @@ With the window at its floor, many batches must then be asked for. Readouts also
 
 So `main` costs a tenth more. Which change does that is untraced. The machine's cores also waited three times as long for their host in the newer runs.
 
-## Left to do
+## What followed
 
-[Shedding](shedding.md) has since replaced the horizon and the prediction by links, and dealt with 4 and 5.
+[Shedding](shedding.md) has since replaced the horizon and the prediction by links, and [the roll call](needless-calls.md) asks far less. The guess about repairs was wrong: [packets were the limit](packets-are-the-limit.md).
 
-1. Put repairs and late copies below puts on the network too, or keep them out of the measure.
-2. Replace the roll call. Puts and lists now carry each readout's backlog, but a frozen gateway sends neither.
-3. A window for the log that follows the commit, and [the overload on slow disks](bugs/overload-on-slow-disks-ends-in-doubt.md).
-4. [A light run beside a bulk backlog](bugs/bulk-backlog-sheds-a-light-run.md), [a full buffer](bugs/full-buffer-in-an-overload-splits-events.md), and a node so slow that one range outlasts the deadline.
-5. Puts that get `AGAIN` near a full buffer are still sent twice.
-6. The targets on one host, with `evbuf bench --curve`, and each change taken out of the whole.
-
-## Why it levels off so low
-
-**The question.** A trial on 0.16.0 saved 4,500 events a second whole on such machines, and this build 3,100. Is that the machines, the intake, the repairs, or something else that has changed since? One host can't say, as loopback hides what a packet costs.
-
-**The next question.** With wide ranges, later shedding and fewer questions: does `starved-15` now leave far fewer puts unsaved than 0.16.0 on the same machines, and are `starved-30` and `halden-30` lossless? Two sets of 15 nodes take turns with the builds, and together make the 30.
+Windows now widen by the bytes that only wait for a sync (`7ac1c059`). With syncs of up to 300 ms, the model's three nodes then saved 1,270 events a second in place of 600, and every put if they had room.
+Real ones with syncs of 300 ms saved 8,340 large fragments, beside 3,594 on 0.16.0, in one pair on a crowded host. [Where writes are the limit, it does harm](bugs/overload-on-slow-disks-ends-in-doubt.md).

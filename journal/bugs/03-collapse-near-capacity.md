@@ -13,7 +13,9 @@ Meanwhile: Obey the busy signal.
 **Cause.** With quick disks: lending among saturated nodes, and claims that commit behind a full window. [Both are mended in the model](../overload-levels-off.md).
 With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a node save 400 events a second, narrowed or not.
 
-**What is left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and 37 to 59% over 20 s.
+**Since 0.17.0** [the windows widen with slow syncs](../intake.md#what-followed). On roomy nodes the model then saves every put (`StallScenarioTest.windowsWidenForSlowSyncs`). The test below still fails, since its small buffer fills. The rest of this file is of 0.16.0.
+
+**What was left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and 37 to 59% over 20 s.
 Slow nodes with many readouts collapse outright. [Less credit](../standing-credit.md) eased that, but did worse in bursts.
 
 **An attempt.** With the node's and the group's window both four times as wide, the model saved 1,653 whole events a second in place of 677, and left 18 puts unsaved in place of 68,495. So the window is the cause there.

@@ -251,6 +251,7 @@ No program can prevent these. Each file says why.
 | | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
 | | [After a holder's death, a payload keeps one copy for up to 45 s](last-copy-waits-for-room.md) |
 | | [A late denial counts as the answer of a peer that has the payload](late-denial-taken-for-anothers.md) |
+| | [A former owner's late answer gives `FULL` for a fragment that is saved](late-list-refuses-a-sent-put.md) |
 | | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
 | | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
 | | [A full buffer gave up events while their late readout was at work on distant nodes](late-readout-on-distant-nodes.md) |
