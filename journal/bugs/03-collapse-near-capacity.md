@@ -13,7 +13,11 @@ Meanwhile: Obey the busy signal.
 **Cause.** With quick disks: lending among saturated nodes, and claims that commit behind a full window. [Both are mended in the model](../overload-levels-off.md).
 With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a node save 400 events a second, narrowed or not.
 
-**Since 0.17.0** [the windows widen with slow syncs](../intake.md#what-followed). On roomy nodes the model then saves every put (`StallScenarioTest.windowsWidenForSlowSyncs`). The test below still fails, since its small buffer fills. The rest of this file is of 0.16.0.
+**Since 0.17.0** [the windows widen with slow syncs](../intake.md#what-followed). On roomy nodes the model then saves every put (`StallScenarioTest.windowsWidenForSlowSyncs`). The test below still fails, since its small buffer fills.
+
+[On one host](../one-host-targets.md), nine nodes on two cores save 35 to 68% of their capacity whole in an overload. Two runs at twice the capacity collapsed, with their load short of processors too. And `small` leaves 231,000 puts unsaved after its kill. None of these has a known cause or a test.
+
+The rest of this file is of 0.16.0.
 
 **What was left.** A window that grows with the time of a commit, and the memory for it. Real nodes still finish half their capacity in an overload's first seconds, and 37 to 59% over 20 s.
 Slow nodes with many readouts collapse outright. [Less credit](../standing-credit.md) eased that, but did worse in bursts.
