@@ -1,8 +1,11 @@
+import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Source;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
@@ -18,12 +21,12 @@ final class Rates {
   public static void main(String[] none) throws InterruptedException {
     try (EvbufClient client = EvbufClient.connect(System.getenv("EVBUF_CONNECT"))) {
       for (Scanner in = new Scanner(System.in); in.hasNext(); ) {
-        boolean puts = in.next().equals("put");
+        String command = in.next();
         int run = in.nextInt();
         System.out.println(
-            puts
+            command.equals("put")
                 ? put(client, run, in.nextInt(), in.nextInt(), in.nextInt())
-                : work(client, in.nextInt(), in.nextInt(), in.nextInt()));
+                : work(client, command.equals("source"), in.nextInt(), in.nextInt(), in.nextInt()));
       }
     }
   }
@@ -60,7 +63,8 @@ final class Rates {
         });
   }
 
-  private static double work(EvbufClient client, int events, int fragments, int handlerMs)
+  private static double work(
+      EvbufClient client, boolean asks, int events, int fragments, int handlerMs)
       throws InterruptedException {
     CountDownLatch left = new CountDownLatch(events);
     LongAdder busyNanos = new LongAdder();
@@ -75,9 +79,35 @@ final class Rates {
           left.countDown();
           return Verdict.DELETE;
         };
-    try (WorkerLoop loop = client.work(WorkOptions.of(Queue.READY, 32), handler)) {
-      left.await();
+    WorkOptions options = WorkOptions.of(Queue.READY, 32);
+    if (asks) {
+      try (Source source = client.source(options)) {
+        List<Thread> takers =
+            Stream.generate(() -> new Thread(() -> take(source, handler)))
+                .limit(handlerMs > 0 ? options.slots() : 1)
+                .toList();
+        takers.forEach(Thread::start);
+        left.await();
+        source.stop();
+        for (Thread taker : takers) {
+          taker.join();
+        }
+      }
+    } else {
+      try (WorkerLoop loop = client.work(options, handler)) {
+        left.await();
+      }
     }
     return busyNanos.sum() / 1e9;
+  }
+
+  private static void take(Source source, WorkerLoop.Handler handler) {
+    try {
+      for (var claim = source.next(); claim.isPresent(); claim = source.next()) {
+        source.done(claim.get(), handler.handle(claim.get()));
+      }
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -3,6 +3,8 @@
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import evbuf
 
@@ -29,7 +31,7 @@ def put_blocks(client, run, events, fragments, size):
     return 0
 
 
-def work(client, run, events, fragments, handler_ms):
+def work(client, run, events, fragments, handler_ms, asks=False):
     busy_s, all_handled = [], threading.Event()
 
     def handle(claim):
@@ -42,12 +44,25 @@ def work(client, run, events, fragments, handler_ms):
             all_handled.set()
         return evbuf.Action.delete(claim)
 
-    with client.work(handle, 32):
-        all_handled.wait()
+    def take(source):
+        for claim in source:
+            source.done(handle(claim))
+
+    if asks:
+        with client.source(32) as source, ThreadPoolExecutor(32) as pool:
+            for _ in range(32 if handler_ms else 1):
+                pool.submit(take, source)
+            all_handled.wait()
+            source.stop()
+    else:
+        with client.work(handle, 32):
+            all_handled.wait()
     return sum(busy_s)
+
+
+CALLS = {"put": put, "blocks": put_blocks, "work": work, "source": partial(work, asks=True)}
 
 
 with evbuf.Client.from_environment() as connected:
     for command, *numbers in map(str.split, sys.stdin):
-        call = {"put": put, "blocks": put_blocks, "work": work}[command]
-        print(call(connected, *map(int, numbers)), flush=True)
+        print(CALLS[command](connected, *map(int, numbers)), flush=True)

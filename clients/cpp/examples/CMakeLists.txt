@@ -12,6 +12,9 @@ target_link_libraries(readout PRIVATE evbuf::evbuf)
 add_executable(filter filter.cpp)
 target_link_libraries(filter PRIVATE evbuf::evbuf)
 
+add_executable(source source.cpp)
+target_link_libraries(source PRIVATE evbuf::evbuf)
+
 add_executable(triggered_readout triggered_readout.cpp)
 target_link_libraries(triggered_readout PRIVATE evbuf::evbuf)
 

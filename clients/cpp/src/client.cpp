@@ -241,7 +241,12 @@ void Client::scan(Run run, Event first, Event last,
 }
 
 Worker Client::work(Handler handler, WorkerOptions options) const {
+  if (!handler) throw std::invalid_argument("a worker needs a handler");
   return Worker(link_->options(), worker(), std::move(handler), std::move(options));
+}
+
+Source Client::source(WorkerOptions options) const {
+  return Source(Worker(link_->options(), worker(), nullptr, std::move(options)));
 }
 
 std::vector<Claim> Client::claim(const ClaimOptions& options) { return claim_on(*link_, options); }

@@ -34,6 +34,7 @@ struct Hold {
   Run run;
   Event event;
   std::optional<Action> verdict = std::nullopt;
+  bool begun = false;
   bool answered = false;
   bool surplus = false;                    // It found no slot, so the program hears nothing of it.
   Clock::time_point since = Clock::now();  // Its arrival, and then its handler's end.
@@ -96,6 +97,7 @@ void print_error(const Claim& claim, std::exception_ptr error) {
 
 }  // namespace
 
+// Without a handler it is a source's, whose program takes the events and gives the verdicts.
 class Worker::Loop {
  public:
   Loop(const Options& connection, std::int64_t name, Handler handler, WorkerOptions options)
@@ -108,7 +110,7 @@ class Worker::Loop {
     if (!options_.on_outcome) options_.on_outcome = print_refusal;
     if (!options_.on_error) options_.on_error = print_error;
     try {
-      for (unsigned i = 0; i < options_.slots; i++) repeat(&Loop::handle_next);
+      for (unsigned i = 0; handler_ && i < options_.slots; i++) repeat(&Loop::handle_next);
       repeat(&Loop::report_next);
       repeat(&Loop::tell_next);
       threads_.emplace_back([this] {
@@ -130,10 +132,52 @@ class Worker::Loop {
     more_to_tell_.notify_all();
   }
 
+  bool stopping() const { return stopping_; }
+
   void wait() {
-    const std::lock_guard lock(joining_);
+    const std::lock_guard joining(joining_);
     for (std::thread& thread : std::exchange(threads_, {})) thread.join();
-    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+    const std::lock_guard lock(mutex_);
+    throw_failure();
+  }
+
+  std::optional<Claim> next(Deadline deadline) {
+    std::unique_lock lock(mutex_);
+    const bool came = event_came_.wait_until(lock, deadline, [&] {
+      give_back_untaken();
+      return !unstarted_.empty() || stopping_ || ended_;
+    });
+    if (came && !unstarted_.empty()) return begin();
+    throw_failure();
+    return std::nullopt;
+  }
+
+  void done(Action verdict) {
+    if (verdict.kind == Action::Kind::renew) throw std::invalid_argument("a renewal is no verdict");
+    const std::lock_guard lock(mutex_);
+    const auto found = holds_.find(verdict.token);
+    if (found == holds_.end() || !found->second.begun || found->second.verdict ||
+        found->second.event != verdict.event) {
+      throw std::invalid_argument("event " + std::to_string(verdict.event) +
+                                  " has had its verdict, or isn't from this source");
+    }
+    finish(found->first, std::move(verdict));
+  }
+
+  // A source's events that lack a verdict are released, as after a handler's failure.
+  void close() {
+    stop();
+    std::unique_lock lock(mutex_);
+    for (const auto& [token, hold] : holds_) {
+      if (handler_ || !hold.begun || hold.verdict) continue;
+      Claim claim{};
+      claim.run = hold.run;
+      claim.event = hold.event;
+      claim.token = token;
+      finish(token, Action(Action::Kind::release, claim));
+    }
+    lock.unlock();
+    wait();
   }
 
  private:
@@ -150,9 +194,9 @@ class Worker::Loop {
     try {
       step();
     } catch (...) {
-      stop();
       const std::lock_guard lock(mutex_);
       if (!failure_) failure_ = std::current_exception();
+      stop();
     }
   }
 
@@ -242,11 +286,13 @@ class Worker::Loop {
       event_came_.notify_one();
     }
     if (recalled) give_back_surplus();
+    give_back_untaken();
   }
 
   void end() {
     const std::lock_guard lock(mutex_);
     ended_ = true;
+    give_back_untaken();
     for (auto each = holds_.begin(); each != holds_.end();) give_up((each++)->first);
     event_came_.notify_all();
     outcome_came_.notify_one();
@@ -257,22 +303,11 @@ class Worker::Loop {
     std::unique_lock lock(mutex_);
     event_came_.wait(lock, [&] { return !unstarted_.empty() || ended_; });
     if (unstarted_.empty()) return false;
-    const Claim claim = std::move(unstarted_.front());
-    unstarted_.pop_front();
-    running_++;
+    const Claim claim = begin();
     lock.unlock();
     std::optional<Action> verdict = decide(claim);
     lock.lock();
-    running_--;
-    if (verdict) {
-      tell(*verdict);
-      holds_.at(claim.token).verdict = std::move(verdict);
-      holds_.at(claim.token).since = Clock::now();
-      give_up_at_ = deadline_in(news_link_.options().timeout);
-      if (ended_) give_up(claim.token);
-    } else {
-      forget(claim.token);
-    }
+    finish(claim.token, std::move(verdict));
     lock.unlock();  // Before the claim's reply is freed.
     return true;
   }
@@ -310,7 +345,9 @@ class Worker::Loop {
       if (stopping_ && !std::exchange(stop_told_, true)) {
         give_up_at_ = deadline_in(news_link_.options().timeout);
         tell("STOP");
+        event_came_.notify_all();
       }
+      give_back_untaken();
       return ended_ || (loop_ != 0 && !untold_.empty());
     });
     std::unique_lock lock(mutex_);
@@ -362,13 +399,50 @@ class Worker::Loop {
     return outcomes;
   }
 
-  // These six need the mutex held.
+  // The rest need the mutex held.
+
+  void throw_failure() {
+    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  }
+
+  Claim begin() {
+    Claim claim = std::move(unstarted_.front());
+    unstarted_.pop_front();
+    holds_.at(claim.token).begun = true;
+    running_++;
+    return claim;
+  }
+
+  void finish(Token token, std::optional<Action> verdict) {
+    running_--;
+    if (!verdict) return forget(token);
+    tell(*verdict);
+    holds_.at(token).verdict = std::move(verdict);
+    holds_.at(token).since = Clock::now();
+    give_up_at_ = deadline_in(news_link_.options().timeout);
+    if (ended_) give_up(token);
+  }
+
+  void give_back(const Claim& claim) {
+    Hold& hold = holds_.at(claim.token);
+    hold.surplus = true;
+    tell(hold.verdict.emplace(Action::Kind::give_back, claim));
+  }
 
   void give_back_surplus() {
     for (; running_ + unstarted_.size() > options_.slots; unstarted_.pop_back()) {
-      Hold& hold = holds_.at(unstarted_.back().token);
-      hold.surplus = true;
-      tell(hold.verdict.emplace(Action::Kind::give_back, unstarted_.back()));
+      give_back(unstarted_.back());
+    }
+  }
+
+  // Another worker may have time for a source's events, and their longest hold must not end here.
+  void give_back_untaken() {
+    if (handler_) return;
+    const auto longest_wait = std::min(options_.lease, options_.longest_hold / 2);
+    for (; !unstarted_.empty(); unstarted_.pop_front()) {
+      const auto waited = Clock::now() - holds_.at(unstarted_.front().token).since;
+      if (!stopping_ && !ended_ && waited <= longest_wait) return;
+      give_back(unstarted_.front());
     }
   }
 
@@ -449,8 +523,7 @@ Worker::~Worker() {
   if (loop_ && loop_->inherited()) static_cast<void>(loop_.release());
   if (!loop_) return;
   try {
-    stop();
-    wait();
+    loop_->close();
   } catch (...) {
     print("a worker failed", std::current_exception());
   }
@@ -460,11 +533,25 @@ void Worker::stop() {
   if (!loop_->inherited()) loop_->stop();
 }
 
-void Worker::wait() {
+void Worker::wait() { own_loop().wait(); }
+
+Worker::Loop& Worker::own_loop() const {
   if (loop_->inherited()) {
     throw std::logic_error("this worker was started before the fork: start one in the child");
   }
-  loop_->wait();
+  return *loop_;
 }
+
+std::optional<Claim> Source::next() { return worker_.own_loop().next(Deadline::max()); }
+
+std::optional<Claim> Source::next(std::chrono::milliseconds wait) {
+  return worker_.own_loop().next(deadline_in(wait));
+}
+
+void Source::done(Action verdict) { worker_.own_loop().done(std::move(verdict)); }
+
+bool Source::stopping() const { return worker_.own_loop().stopping(); }
+
+void Source::close() { worker_.own_loop().close(); }
 
 }  // namespace evbuf

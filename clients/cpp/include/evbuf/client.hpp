@@ -91,6 +91,9 @@ class Client {
   // Starts a worker loop, with a thread for each slot and two connections of its own.
   [[nodiscard]] Worker work(Handler handler, WorkerOptions options = {}) const;
 
+  // Starts a worker loop that has no handler, and so no use for on_error.
+  [[nodiscard]] Source source(WorkerOptions options = {}) const;
+
   // Returns as soon as there are any events, or with none after the wait.
   [[nodiscard]] std::vector<Claim> claim(const ClaimOptions& options = {});
 

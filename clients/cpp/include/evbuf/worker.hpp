@@ -52,11 +52,45 @@ class Worker {
 
  private:
   friend class Client;
+  friend class Source;
   class Loop;
 
   Worker(const Options& connection, std::int64_t name, Handler handler, WorkerOptions options);
 
+  Loop& own_loop() const;
+
   std::unique_ptr<Loop> loop_;
+};
+
+// A worker loop for a program that asks for its next event. An event has one of the loop's slots
+// while it waits for `next`, and from then until `done`. Any thread may call it.
+class Source {
+ public:
+  // Waits for an event, and gives none once the source is stopped, or after the wait. It throws
+  // what stopped the source, as Worker::wait does.
+  [[nodiscard]] std::optional<Claim> next();
+  [[nodiscard]] std::optional<Claim> next(std::chrono::milliseconds wait);
+
+  // Gives the verdict on an event from `next`. Its outcome goes to on_outcome.
+  void done(Action verdict);
+
+  // Claims no more, and gives back what `next` hasn't given out. Verdicts may follow. A signal
+  // handler may call it.
+  void stop() { worker_.stop(); }
+
+  // Whether `next` will give no more.
+  bool stopping() const;
+
+  // Stops, releases the events that lack a verdict, and waits as Worker::wait does. The destructor
+  // does the same, but can only print a failure.
+  void close();
+
+ private:
+  friend class Client;
+
+  explicit Source(Worker worker) : worker_(std::move(worker)) {}
+
+  Worker worker_;
 };
 
 }  // namespace evbuf

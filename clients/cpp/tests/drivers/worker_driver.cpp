@@ -39,6 +39,36 @@ std::optional<Action> perform(const std::string& steps, const evbuf::Claim& clai
   return Action(Action::Kind::remove, claim);
 }
 
+std::optional<Action> handle(const evbuf::Claim& claim) {
+  say("begin", claim.event);
+  return perform(std::string(claim.fragments[0].bytes), claim);
+}
+
+void take(evbuf::Source& source) try {
+  while (const std::optional<evbuf::Claim> claim = source.next()) {
+    if (const std::optional<Action> verdict = handle(*claim)) source.done(*verdict);
+  }
+} catch (const evbuf::Refused& refusal) {
+  say("refused", name(refusal.answer()));
+}
+
+// A forked child returns at once.
+void obey(const std::function<void()>& stop) {
+  for (auto words = next_command(); !words.empty(); words = next_command()) {
+    if (words[0] == "stop") {
+      stop();
+      say("stopping");
+    } else if (words[0] == "fork") {
+      if (fork() == 0) return;
+      int status = 0;
+      wait(&status);
+      say("child", status);
+    } else {
+      go.set_value();
+    }
+  }
+}
+
 }  // namespace
 
 int main(int, char** argv) {
@@ -54,22 +84,17 @@ int main(int, char** argv) {
   options.on_error = [](const evbuf::Claim& claim, std::exception_ptr) {
     say("error", claim.event);
   };
-  const auto handle = [](const evbuf::Claim& claim) {
-    say("begin", claim.event);
-    return perform(std::string(claim.fragments[0].bytes), claim);
-  };
-  evbuf::Worker worker = evbuf::Client(evbuf::Options::from_environment()).work(handle, options);
-  for (auto words = next_command(); !words.empty(); words = next_command()) {
-    if (words[0] == "stop") {
-      worker.stop();
-      say("stopping");
-    } else if (words[0] == "fork") {
-      if (fork() == 0) return 0;
-      int status = 0;
-      wait(&status);
-      say("child", status);
-    } else {
-      go.set_value();
-    }
+  const evbuf::Client client(evbuf::Options::from_environment());
+  const char* const threads = std::getenv("SOURCE_THREADS");
+  if (!threads) {
+    evbuf::Worker worker = client.work(handle, options);
+    obey([&] { worker.stop(); });
+    return 0;
   }
+  evbuf::Source source = client.source(options);
+  std::vector<std::thread> takers(std::stoul(threads));
+  for (std::thread& taker : takers) taker = std::thread(take, std::ref(source));
+  obey([&] { source.stop(); });
+  source.stop();
+  for (std::thread& taker : takers) taker.join();
 }

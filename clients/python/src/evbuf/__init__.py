@@ -22,7 +22,7 @@ from evbuf._values import (
     TypeLedger,
     UnclosedWriter,
 )
-from evbuf._worker import Worker
+from evbuf._worker import Source, Worker
 from evbuf._writer import Writer
 
 __all__ = [
@@ -43,6 +43,7 @@ __all__ = [
     "RefusedError",
     "RunSummary",
     "Sample",
+    "Source",
     "StaleTokenError",
     "TypeLedger",
     "UnclosedWriter",

@@ -31,6 +31,7 @@ from evbuf._worker import (
     Handler,
     OnError,
     OnVerdict,
+    Source,
     Worker,
     log_error,
     log_refusal,
@@ -205,9 +206,38 @@ class Client:
         verdict's final outcome, on a thread of its own. Leases are renewed for up to
         `longest_hold_ms`.
         """
-        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
-        options += ["STAGE", stage] if stage else []
-        options += _type_option(types)
+        if not callable(handler):
+            raise TypeError(f"a worker needs a handler, not {handler!r}")
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run, stage, types)
+        return self._loop(handler, slots, options, lease_ms, longest_hold_ms, on_outcome, on_error)
+
+    def source(
+        self,
+        slots: int = 1,
+        *,
+        lease_ms: int = 30_000,
+        longest_hold_ms: int = 600_000,
+        subdetectors: Iterable[int] | None = None,
+        kept: bool = False,
+        stage: str = "",
+        run: int | range | None = None,
+        types: str | Iterable[str] = (),
+        on_outcome: OnVerdict = log_refusal,
+    ) -> Source:
+        """Starts a worker loop that has no handler. The options are those of `work`."""
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run, stage, types)
+        return Source(self._loop(None, slots, options, lease_ms, longest_hold_ms, on_outcome))
+
+    def _loop(
+        self,
+        handler: Handler | None,
+        slots: int,
+        options: list[object],
+        lease_ms: int,
+        longest_hold_ms: int,
+        on_outcome: OnVerdict,
+        on_error: OnError = log_error,
+    ) -> Worker:
         # A gateway that returns after four fifths of a lease must be reached within a tenth of one.
         silence_s = lease_ms / 1000 / 20
         return Worker(
@@ -216,6 +246,7 @@ class Client:
             _claim,
             handler,
             slots=index(slots),
+            longest_wait_s=min(lease_ms, longest_hold_ms / 2) / 1000,
             on_outcome=on_outcome,
             on_error=on_error,
         )
@@ -238,9 +269,8 @@ class Client:
         the events of that run, or of that range of runs. `stage` names a later filter stage.
         With `types` it takes only events of those trigger types.
         """
-        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
-        options += ["STAGE", stage] if stage else []
-        return _claim_on(self._link, count, wait_ms, options + _type_option(types))
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run, stage, types)
+        return _claim_on(self._link, count, wait_ms, options)
 
     def claim_event(
         self,
@@ -253,8 +283,7 @@ class Client:
         stage: str = "",
     ) -> Claim | None:
         """Claims one chosen event, if it is waiting now."""
-        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
-        options += ["STAGE", stage] if stage else []
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run, stage)
         return next(iter(_claim_on(self._link, 1, 0, [*options, "EVENT", index(event)])), None)
 
     def sample(
@@ -445,6 +474,8 @@ def _claim_options(
     subdetectors: Iterable[int] | None,
     kept: bool,
     run: int | range | None,
+    stage: str,
+    types: str | Iterable[str] = (),
 ) -> list[object]:
     options: list[object] = ["LEASE", index(lease_ms), "WITH", _selection(subdetectors)]
     if isinstance(run, range):
@@ -453,7 +484,8 @@ def _claim_options(
         options += ["RUN", f"{run[0]}-{run[-1]}"]
     elif run is not None:
         options += ["RUN", index(run)]
-    return [*options, "WORKER", worker, *(["KEPT"] if kept else [])]
+    options += ["WORKER", worker, *(["KEPT"] if kept else [])]
+    return [*options, *(["STAGE", stage] if stage else []), *_type_option(types)]
 
 
 def _claim_on(link: Link, count: int, wait_ms: int, options: list[object]) -> list[Claim]:

@@ -8,8 +8,9 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from evbuf._link import Link, checked
@@ -38,6 +39,7 @@ class _Hold:
     run: int
     event: int
     token: int
+    begun: bool = False
     verdict: Action | None = None
     answered: bool = False
     surplus: bool = False
@@ -45,9 +47,13 @@ class _Hold:
     since: float = field(default_factory=time.monotonic)
     """Its arrival, and then its handler's end."""
 
+    @property
+    def key(self) -> tuple[int, int, int]:
+        return self.run, self.event, self.token
+
     def command(self) -> Command:
         age = ("DECIDED" if self.verdict else "HELD", int((time.monotonic() - self.since) * 1000))
-        return ("EV.HOLDS", self.run, self.event, self.token, *age)
+        return ("EV.HOLDS", *self.key, *age)
 
 
 def log_refusal(verdict: Action, outcome: Outcome) -> None:
@@ -70,12 +76,14 @@ class Worker:
         links: tuple[Link, Link],
         options: Command,
         claim_of: Callable[[Any], Claim],
-        handler: Handler,
+        handler: Handler | None,
         *,
         slots: int,
+        longest_wait_s: float,
         on_outcome: OnVerdict,
         on_error: OnError,
     ) -> None:
+        """Without a handler it is a `Source`'s, whose events wait `longest_wait_s` at most."""
         if slots < 1:
             raise ValueError(f"a worker needs a slot or more, not {slots}")
         self._news_link, self._tell_link = links
@@ -83,9 +91,10 @@ class Worker:
         # The rest of the timeout is for the gateway's last try.
         patience_ms = int(self._timeout_s * 1000 / 2)
         self._open_command = ("EV.WORK", slots, "AHEAD", *options, "PATIENCE", patience_ms)
-        self._claim_of, self._handler = claim_of, handler
+        self._claim_of, self._is_source = claim_of, handler is None
         self._on_outcome, self._on_error = on_outcome, on_error
         self._slots = slots
+        self._longest_wait_s = longest_wait_s
         self._process = os.getpid()
 
         self._lock = threading.RLock()
@@ -111,10 +120,11 @@ class Worker:
         self._log = BackgroundLog()
         self._failure: BaseException | None = None
 
+        tasks: list[Callable[[], None]]
         tasks = [self._keep_receiving, self._keep_telling, self._keep_reporting]
-        self._threads = [
-            start_daemon("worker", task) for task in [self._keep_handling] * slots + tasks
-        ]
+        if handler is not None:
+            tasks[:0] = [partial(self._keep_handling, handler)] * slots
+        self._threads = [start_daemon("worker", task) for task in tasks]
 
     def __enter__(self) -> Worker:
         return self
@@ -133,20 +143,65 @@ class Worker:
                 self._stopping = True
                 self._give_up_at = time.monotonic() + self._timeout_s
                 self._tell(("STOP",))
+                self._event_came.notify_all()
 
     def wait(self) -> None:
         """Returns once it has stopped and every verdict is answered.
 
         It raises what stopped it, if that was a claim's final refusal or a callback's exception.
         """
-        if self._process != os.getpid():
-            raise RuntimeError("this worker was started before the fork: start one in the child")
+        self._refuse_child()
         for thread in [] if sys.is_finalizing() else self._threads:  # They have stopped for good.
             while thread.is_alive():
                 thread.join(longest_sleep_s())
+        self._raise_failure()
+
+    def _refuse_child(self) -> None:
+        if self._process != os.getpid():
+            raise RuntimeError("this worker was started before the fork: start one in the child")
+
+    def _raise_failure(self) -> None:
         failure, self._failure = self._failure, None
         if failure is not None:
             raise failure
+
+    def _next(self, deadline: float) -> Claim | None:
+        self._refuse_child()
+        with self._lock:
+            while True:
+                self._await_heartbeat()
+                self._give_back_untaken()
+                if self._unstarted:
+                    return self._begin()
+                self._raise_failure()
+                left_s = deadline - time.monotonic()
+                if self._stopping or self._ended or left_s <= 0:
+                    return None
+                self._await_event(min(left_s, longest_sleep_s()))
+
+    def _give_verdict(self, verdict: Action) -> None:
+        self._refuse_child()
+        if not isinstance(verdict, Action):
+            raise TypeError(f"a verdict is an Action, not {type(verdict).__name__}")
+        verb, run, event, token, *_ = verdict.words
+        if verb == "EV.RENEW":
+            raise ValueError("a renewal is no verdict")
+        with self._lock:
+            hold = self._holds.get(int(token))
+            if not hold or not hold.begun or hold.verdict or (hold.run, hold.event) != (run, event):
+                raise ValueError(f"event {event!r} has had its verdict, or isn't from this source")
+            self._finish(hold.token, verdict)
+
+    def _close(self) -> None:
+        """A source's events that lack a verdict are released, as after a handler's failure."""
+        if self._process != os.getpid() or sys.is_finalizing():
+            return
+        with self._lock:
+            self.stop()
+            for hold in self._holds.values():
+                if hold.begun and not hold.verdict:
+                    self._finish(hold.token, Action(("EV.RELEASE", *hold.key)))
+        self.wait()
 
     def _guard(self, step: Callable[..., object], *arguments: object) -> None:
         """Stops the worker with whatever the step raises."""
@@ -168,6 +223,7 @@ class Worker:
         self._news_link.close()
         with self._lock:
             self._ended = True
+            self._give_back_untaken()
             for token in list(self._holds):
                 self._give_up(token)
             self._event_came.notify_all()
@@ -243,15 +299,26 @@ class Worker:
             self._undecided += len(claims)
             if recall:
                 self._give_back_surplus()
+            self._give_back_untaken()
             self._wake_handler()
 
     def _give_back_surplus(self) -> None:
         while self._undecided > self._slots:
-            claim = self._unstarted.pop()
-            self._undecided -= 1
-            hold = self._holds[claim.token]
-            hold.verdict, hold.surplus = Action.give_back(claim), True
-            self._tell(hold.verdict.words)
+            self._give_back(self._unstarted.pop())
+
+    def _give_back_untaken(self) -> None:
+        """Another worker may have time for a source's events, whose hold must not end here."""
+        while self._is_source and self._unstarted:
+            waited_s = time.monotonic() - self._holds[self._unstarted[0].token].since
+            if not self._stopping and not self._ended and waited_s <= self._longest_wait_s:
+                return
+            self._give_back(self._unstarted.popleft())
+
+    def _give_back(self, claim: Claim) -> None:
+        self._undecided -= 1
+        hold = self._holds[claim.token]
+        hold.verdict, hold.surplus = Action.give_back(claim), True
+        self._tell(hold.verdict.words)
 
     def _wake_handler(self) -> None:
         """One at a time, as a quick handler takes all the events before the others could run."""
@@ -284,34 +351,45 @@ class Worker:
         if self._ended:
             self._outcome_came.notify()
 
-    def _keep_handling(self) -> None:
-        while self._handle_next():
+    def _keep_handling(self, handler: Handler) -> None:
+        while self._handle_next(handler):
             pass
 
-    def _handle_next(self) -> bool:
+    def _handle_next(self, handler: Handler) -> bool:
         with self._lock:
             while not self._unstarted:
                 if self._ended:
                     return False
-                self._waking = False  # The last wake-up may have found every handler busy.
-                self._event_came.wait()
-                self._waking = False
-            claim = self._unstarted.popleft()
-            self._wake_handler()
+                self._await_event(None)
+            claim = self._begin()
             self._await_heartbeat()
-        verdict = Action.give_back(claim) if self._stopping else self._decide(claim)
+        verdict = Action.give_back(claim) if self._stopping else self._decide(handler, claim)
         with self._lock:
-            self._undecided -= 1
-            if verdict is None:
-                self._forget(claim.token)
-                return True
-            hold = self._holds[claim.token]
-            hold.verdict, hold.since = verdict, time.monotonic()
-            self._give_up_at = time.monotonic() + self._timeout_s
-            self._tell(verdict.words)
-            if self._ended:
-                self._give_up(claim.token)
+            self._finish(claim.token, verdict)
         return True
+
+    def _await_event(self, timeout_s: float | None) -> None:
+        self._waking = False  # The last wake-up may have found every handler busy.
+        self._event_came.wait(timeout_s)
+        self._waking = False
+
+    def _begin(self) -> Claim:
+        claim = self._unstarted.popleft()
+        self._holds[claim.token].begun = True
+        self._wake_handler()
+        return claim
+
+    def _finish(self, token: int, verdict: Action | None) -> None:
+        self._undecided -= 1
+        if verdict is None:
+            self._forget(token)
+            return
+        hold = self._holds[token]
+        hold.verdict, hold.since = verdict, time.monotonic()
+        self._give_up_at = time.monotonic() + self._timeout_s
+        self._tell(verdict.words)
+        if self._ended:
+            self._give_up(token)
 
     def _await_heartbeat(self) -> None:
         """A late one competes with every handler for the interpreter's lock, so no more begin."""
@@ -320,9 +398,9 @@ class Worker:
                 return
             self._told.wait(period_s)
 
-    def _decide(self, claim: Claim) -> Action | None:
+    def _decide(self, handler: Handler, claim: Claim) -> Action | None:
         try:
-            verdict: object = self._handler(claim)
+            verdict: object = handler(claim)
             if verdict is None:
                 return None
             if not isinstance(verdict, Action):
@@ -358,6 +436,7 @@ class Worker:
                 if self._ended:
                     break
                 self._note_stall()
+                self._give_back_untaken()
                 if (loop := self._loop) is None:
                     continue
                 if self._done:
@@ -399,3 +478,47 @@ class Worker:
                     # What the gateway refuses is no sign of life, and renewals need one.
                     if ("ALIVE",) not in self._untold:
                         self._untold.append(("ALIVE",))
+
+
+class Source:
+    """A worker loop for a program that asks for its next event. Leaving its scope closes it.
+
+    An event has one of the loop's slots while it waits for `next`, and from then until `done`. Any
+    thread may call it. A `for` loop over it takes events until it is stopped.
+    """
+
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+
+    def __enter__(self) -> Source:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[Claim]:
+        return iter(self.next, None)
+
+    def next(self, wait_ms: float = math.inf) -> Claim | None:
+        """Waits for an event, and gives None once the source is stopped, or after the wait.
+
+        It raises what stopped the source, as `Worker.wait` does.
+        """
+        return self._worker._next(time.monotonic() + wait_ms / 1000)
+
+    def done(self, verdict: Action) -> None:
+        """Gives the verdict on an event from `next`. Its outcome goes to `on_outcome`."""
+        self._worker._give_verdict(verdict)
+
+    def stop(self) -> None:
+        """Claims no more, and gives back what `next` hasn't given out. Verdicts may follow."""
+        self._worker.stop()
+
+    @property
+    def stopping(self) -> bool:
+        """Whether `next` will give no more."""
+        return self._worker._stopping
+
+    def close(self) -> None:
+        """Stops, releases the events that lack a verdict, and waits as `Worker.wait` does."""
+        self._worker._close()

@@ -5,10 +5,12 @@ import os
 import sys
 import threading
 import time
+from collections.abc import Callable
+from typing import Any
 
 from driver import commands, say
 
-from evbuf import Action, Claim, Client, Outcome
+from evbuf import Action, Claim, Client, Outcome, RefusedError, Source
 
 GO = threading.Event()
 
@@ -46,27 +48,47 @@ def on_outcome(verdict: Action, outcome: Outcome) -> None:
     perform(sys.argv[5])
 
 
+def take(source: Source) -> None:
+    try:
+        for claim in source:
+            if verdict := handle(claim):
+                source.done(verdict)
+    except RefusedError as refusal:
+        say("refused", refusal.answer.name)
+
+
+def obey(stop: Callable[[], None]) -> None:
+    """A forked child returns at once."""
+    for words in commands():
+        match words[0]:
+            case "stop":
+                stop()
+                say("stopping")
+            case "fork":
+                if os.fork() == 0:
+                    return
+                say("child", os.wait()[1])
+            case _:
+                GO.set()
+
+
 def main(run: int, slots: int, lease_ms: int, longest_hold_ms: int) -> None:
-    with Client.from_environment().work(
-        handle,
-        slots,
-        run=run,
-        lease_ms=lease_ms,
-        longest_hold_ms=longest_hold_ms,
-        on_outcome=on_outcome,
-        on_error=lambda claim, _: say("error", claim.event),
-    ) as worker:
-        for words in commands():
-            match words[0]:
-                case "stop":
-                    worker.stop()
-                    say("stopping")
-                case "fork":
-                    if os.fork() == 0:
-                        return
-                    say("child", os.wait()[1])
-                case _:
-                    GO.set()
+    client = Client.from_environment()
+    options: dict[str, Any] = {"run": run, "lease_ms": lease_ms, "on_outcome": on_outcome}
+    options["longest_hold_ms"] = longest_hold_ms
+    if threads := os.environ.get("SOURCE_THREADS"):
+        with client.source(slots, **options) as source:
+            takers = [threading.Thread(target=take, args=[source]) for _ in range(int(threads))]
+            for taker in takers:
+                taker.start()
+            obey(source.stop)
+            source.stop()
+            for taker in takers:
+                taker.join()
+    else:
+        options["on_error"] = lambda claim, _: say("error", claim.event)
+        with client.work(handle, slots, **options) as worker:
+            obey(worker.stop)
 
 
 main(*map(int, sys.argv[1:5]))

@@ -165,6 +165,11 @@ public interface EvbufClient extends AutoCloseable {
     return HandlerThreads.start(this, options, handler);
   }
 
+  /** Starts a worker whose program asks for each event. Its listener has a thread of its own. */
+  default Source source(WorkOptions options) {
+    return new Source(this, options);
+  }
+
   /**
    * Starts a worker whose handler returns at once, and gives its verdict later. Its listener runs
    * on the client's thread, and must not block either.

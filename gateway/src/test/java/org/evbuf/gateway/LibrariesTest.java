@@ -116,6 +116,21 @@ class LibrariesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"source", "source.py"})
+  void aSourceFiltersARunToItsEnd(String example) throws Exception {
+    int events = 300;
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      try (Program source = new Program(environment(site, Role.WORKER), command(example, 1))) {
+        Program.run(environment(site, Role.READOUT), example("readout"), 1, SUBDETECTORS, events);
+        site.operator.admin().closeRun(1).join();
+        assertThat(source.finish("")).startsWith("finished " + events + " events");
+      }
+      assertEveryHundredthIsKept(site, events, 0);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"'', false", "'', true", ".py, false", ".py, true"})
   void aReadoutAndAFilterWorkOverAUnixSocketThroughARestart(String language, boolean secured)
       throws Exception {

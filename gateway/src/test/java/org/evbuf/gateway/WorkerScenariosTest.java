@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * <p>An event's fragment lists its handler's steps: {@code sleep=MS}, {@code wait} for the command
  * {@code go}, {@code stall=MS} the whole process, {@code die} or {@code throw}. The verdict is to
  * delete, unless they end in {@code keep=RESULT_BYTES} or {@code none}. The outcome's callback has
- * steps too. A driver also takes {@code stop} and {@code fork}, and stops as its input ends.
+ * steps too. A driver also takes {@code stop} and {@code fork}, and stops as its input ends. With
+ * {@code SOURCE_THREADS} in its environment, so many threads of its own ask a source instead.
  */
 @Timeout(300)
 @Tag("slow")
@@ -49,6 +50,7 @@ class WorkerScenariosTest {
   private Site site = healthy;
   private Map<String, String> environment = healthyEnvironment;
   private int events;
+  private int sourceThreads;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
@@ -320,8 +322,87 @@ class WorkerScenariosTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSourceRenewsAndFinishesWhatItGaveOutAfterAStop(Language language) throws Exception {
+    sourceThreads = 3;
+    slowHandlersKeepTheirClaimsAndAreFinishedAfterAStop(language);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSourceRenewsOnlyForTheLongestHold(Language language) throws Exception {
+    sourceThreads = 1;
+    aHungHandlerLosesItsClaimAfterTheLongestHold(language);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSourceTakesNoOtherEventToQuarantine(Language language) throws Exception {
+    sourceThreads = 1;
+    aDeadlyEventGoesToQuarantineAlone(language);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
+  void aSourceOutlivesTheGateway(Language language) throws Exception {
+    sourceThreads = 4;
+    claimsAndVerdictsOutliveTheGateway(language);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThreadTakesEachEventOfASourceOnce(Language language) throws Exception {
+    sourceThreads = 1;
+    put(200, "delete");
+    try (Driver source = worker(language, 16, 30_000, HOLD_MS)) {
+      assertEachFinishedAtItsFirstTry(source);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eventsThatASourceIsNotAskedForOutlastTheLongestHoldUnharmed(Language language)
+      throws Exception {
+    sourceThreads = 1;
+    put(4, "wait");
+    try (Driver source = worker(language, 8, LEASE_MS, 2 * LEASE_MS)) {
+      long begun = Long.parseLong(source.await("begin"));
+      Thread.sleep(4 * LEASE_MS);
+      source.send("stop");
+      assertThat(claim(Queue.READY, 4))
+          .allMatch(claim -> claim.grant().failedWorkers().isEmpty() == (claim.event() != begun));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSourcesCloseReleasesTheEventsThatLackAVerdict(Language language) throws Exception {
+    sourceThreads = 1;
+    put(2, "none");
+    try (Driver source = worker(language, 4, 60_000, HOLD_MS)) {
+      source.await("begin", 2);
+      assertThat(source.finish()).isZero();
+      assertThat(source.lines("outcome")).containsExactlyInAnyOrder("0 OK", "1 OK");
+    }
+    assertThat(claim(Queue.READY, 2)).allMatch(claim -> claim.grant().failedWorkers().size() == 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSourceRaisesTheRefusalThatStoppedIt(Language language) throws Exception {
+    sourceThreads = 1;
+    try (Driver source = worker(language, 1, 1, HOLD_MS)) {
+      assertThat(source.await("refused")).isEqualTo("INVALID");
+    }
+  }
+
   private Driver worker(Language language, int slots, int leaseMs, int holdMs) throws Exception {
-    return Driver.start(language, "worker", environment, run, slots, leaseMs, holdMs, "nothing");
+    Map<String, String> variables = new HashMap<>(environment);
+    if (sourceThreads > 0) {
+      variables.put("SOURCE_THREADS", String.valueOf(sourceThreads));
+    }
+    return Driver.start(language, "worker", variables, run, slots, leaseMs, holdMs, "nothing");
   }
 
   private void assertEachFinishedAtItsFirstTry(Driver worker) throws InterruptedException {

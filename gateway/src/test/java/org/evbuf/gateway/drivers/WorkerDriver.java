@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
+import org.evbuf.client.Source;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
@@ -24,7 +28,7 @@ public final class WorkerDriver implements WorkerLoop.Listener {
     this.callbackSteps = callbackSteps;
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     WorkerDriver driver = new WorkerDriver(arguments[4]);
     WorkOptions options =
         WorkOptions.of(Queue.READY, Integer.parseInt(arguments[1]))
@@ -32,17 +36,53 @@ public final class WorkerDriver implements WorkerLoop.Listener {
             .withLease(Duration.ofMillis(Long.parseLong(arguments[2])))
             .withLongestHold(Duration.ofMillis(Long.parseLong(arguments[3])))
             .withListener(driver);
-    try (EvbufClient client = EvbufClient.connect(Drivers.options());
-        WorkerLoop loop = client.work(options, driver::handle)) {
-      Drivers.forEachCommand(
-          words -> {
-            if (words[0].equals("stop")) {
-              loop.stop().getNow(null);
-              System.out.println("stopping");
-            } else {
-              driver.go.complete(null);
-            }
-          });
+    String threads = System.getenv("SOURCE_THREADS");
+    try (EvbufClient client = EvbufClient.connect(Drivers.options())) {
+      if (threads == null) {
+        try (WorkerLoop loop = client.work(options, driver::handle)) {
+          driver.obey(() -> loop.stop().getNow(null));
+        }
+        return;
+      }
+      try (Source source = client.source(options)) {
+        List<Thread> takers =
+            Stream.generate(() -> new Thread(() -> driver.take(source)))
+                .limit(Integer.parseInt(threads))
+                .toList();
+        takers.forEach(Thread::start);
+        driver.obey(source::stop);
+        source.stop();
+        for (Thread taker : takers) {
+          taker.join();
+        }
+      }
+    }
+  }
+
+  private void obey(Runnable stop) throws IOException {
+    Drivers.forEachCommand(
+        words -> {
+          if (words[0].equals("stop")) {
+            stop.run();
+            System.out.println("stopping");
+          } else {
+            go.complete(null);
+          }
+        });
+  }
+
+  private void take(Source source) {
+    try {
+      for (Optional<Claim> claim = source.next(); claim.isPresent(); claim = source.next()) {
+        Verdict verdict = handle(claim.get());
+        if (verdict.kind() != null) {
+          source.done(claim.get(), verdict);
+        }
+      }
+    } catch (EvbufException refusal) {
+      System.out.println("refused " + refusal.answer());
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
     }
   }
 
