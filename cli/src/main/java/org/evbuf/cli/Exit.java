@@ -16,5 +16,8 @@ final class Exit {
   /** The call may or may not have taken effect. */
   static final int IN_DOUBT = 4;
 
+  /** A node or server is to be started again, by the same path. This is {@code EX_TEMPFAIL}. */
+  static final int RESTART = 75;
+
   private Exit() {}
 }

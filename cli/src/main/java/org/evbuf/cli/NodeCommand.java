@@ -55,8 +55,8 @@ final class NodeCommand implements Callable<Integer> {
         Output.note("metrics are at " + endpoint.url());
       }
       node.await();
+      return node.restarting() ? Exit.RESTART : Exit.OK;
     }
-    return Exit.OK;
   }
 
   private NodeEndpoint serveHttp(Node node, NodeOptions options) throws IOException {

@@ -74,9 +74,8 @@ final class ServerCommand implements Callable<Integer> {
                   Values.size(layout.nodeBytes()),
                   Values.count(layout.drives().size(), "drive"),
                   first.zone()));
-      supervise(layout, first);
+      return supervise(layout, first);
     }
-    return Exit.OK;
   }
 
   /** Whoever can read the file can lock it, and so keep the server from starting. */
@@ -164,7 +163,7 @@ final class ServerCommand implements Callable<Integer> {
     NodeProcesses.stop(running.stream().filter(NodeProcesses::isManaged).toList());
   }
 
-  private void supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
+  private int supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
     List<Path> folders = layout.folders();
     stopOrphans(folders);
     Supervisor supervisor =
@@ -179,6 +178,6 @@ final class ServerCommand implements Callable<Integer> {
           folders.get(node),
           network.argumentsOf(node, layout.nodes(), first));
     }
-    supervisor.awaitStop();
+    return supervisor.awaitStop();
   }
 }

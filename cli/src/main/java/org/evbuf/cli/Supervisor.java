@@ -36,6 +36,7 @@ final class Supervisor {
   private final Map<Path, Integer> failedStarts = new HashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
   private volatile boolean gaveUp;
+  private volatile boolean restarting;
 
   /** How a node's run ended. A signal says nothing of whether it can start. */
   private record End(String words, boolean signalled) {}
@@ -59,12 +60,16 @@ final class Supervisor {
     keeper.start();
   }
 
-  /** Throws if no node can be started, so that whatever started the server does so afresh. */
-  void awaitStop() throws InterruptedException {
+  /**
+   * Returns the exit code. Throws if no node can be started, so that whatever started the server
+   * does so afresh.
+   */
+  int awaitStop() throws InterruptedException {
     stopping.await();
     if (gaveUp) {
       throw new Failure("this server can start none of its nodes, and exits. Its log says why");
     }
+    return restarting ? Exit.RESTART : Exit.OK;
   }
 
   private void runAgainAndAgain(String address, Path folder, List<String> options) {
@@ -115,6 +120,11 @@ final class Supervisor {
       LOG.warn("The log of {} can't be read", address, e);
     }
     int code = process.waitFor();
+    if (code == Exit.RESTART && !restarting) {
+      LOG.info("This server exits for an upgrade. Whatever started it must start it again");
+      restarting = true;
+      stopping.countDown();
+    }
     return new End("has exited with code " + code, SIGNALLED.contains(code));
   }
 

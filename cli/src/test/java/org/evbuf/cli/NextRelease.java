@@ -37,13 +37,9 @@ final class NextRelease {
     this.folder = folder;
   }
 
-  /** Returns its launcher. */
+  /** Returns its top folder. */
   static Path build(Path folder) throws IOException, InterruptedException {
     NextRelease next = new NextRelease(folder);
-    next.replace(
-        "protocol/wire/Release",
-        "new Release\\(ownName\\(\\)[^)]*\\)",
-        "new Release(\"%s\", %d, %d)".formatted(NAME, LEVEL - 1, LEVEL));
     next.replace(
         "server/events/Counters",
         "claims\\+\\+;",
@@ -57,6 +53,13 @@ final class NextRelease {
     next.addComponent("server/replica/LogRecord", "Entry");
     next.addComponent("server/replica/LogRecord", "BareEntry");
     next.addComponent("server/replica/Manifest", "Manifest");
+    return next.install();
+  }
+
+  /** One whose author forgot a gate, so that its replicas differ from this release's. */
+  static Path buildUngated(Path folder) throws IOException, InterruptedException {
+    NextRelease next = new NextRelease(folder);
+    next.replace("server/events/Counters", "claims\\+\\+;", "claims++; leastMapVersion = 1;");
     return next.install();
   }
 
@@ -115,6 +118,10 @@ final class NextRelease {
       }
     }
     Path classes = compile();
+    Files.writeString(
+        Files.createDirectories(classes.resolve("org/evbuf/protocol/wire"))
+            .resolve("release.properties"),
+        "name=%s%nlowestLevel=%d%nhighestLevel=%d%n".formatted(NAME, LEVEL - 1, LEVEL));
     for (String module : List.of("protocol", "server")) {
       String prefix = "evbuf-" + module;
       Path jar =

@@ -16,11 +16,13 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.ReadoutReport;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.protocol.wire.Release;
 
 /** Runs and the cluster. A call that can't be done fails with an {@link EvbufException}. */
 public interface Admin {
@@ -252,6 +254,19 @@ public interface Admin {
 
   /** Ends a zone's time out. Any of its nodes that is still down is then repaired. */
   CompletableFuture<ClusterMap> bringBack(String zone);
+
+  /**
+   * The release that the node at {@code host:port} runs, and the one that a restart would bring.
+   */
+  CompletableFuture<Reply.Installed> installed(String address);
+
+  /**
+   * Has that node exit, unless it runs this release, so that its supervisor starts it anew. It
+   * fails with {@code INVALID} unless the release is {@link #installed}, and has the cluster's
+   * level. The node doesn't ask whether its groups can do without it, and may be gone before it has
+   * answered.
+   */
+  CompletableFuture<Void> restart(String address, Release onto);
 
   /**
    * Orders the cluster to go over to a level, after which no older release can run a node. It fails

@@ -46,6 +46,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.SpanLedger;
+import org.evbuf.protocol.wire.Release;
 
 /** The calls that go to the controller, to every group of a run, or to one named node. */
 final class AdminCalls implements Admin {
@@ -390,6 +391,19 @@ final class AdminCalls implements Admin {
         address,
         new Request.ReadClock(),
         reply -> RetryingCall.expect(Reply.Count.class, reply).count());
+  }
+
+  @Override
+  public CompletableFuture<Reply.Installed> installed(String address) {
+    return askNode(
+        address,
+        new Request.FindInstalled(),
+        reply -> RetryingCall.expect(Reply.Installed.class, reply));
+  }
+
+  @Override
+  public CompletableFuture<Void> restart(String address, Release onto) {
+    return context.call(() -> changeNode(address, new Request.Restart(onto), context.deadlineMs()));
   }
 
   private <T> CompletableFuture<T> askNode(

@@ -16,8 +16,8 @@ public record Release(String name, int lowestLevel, int highestLevel)
   /** What units count as that were stored before there were levels. They are only read. */
   public static final int NO_LEVEL = FIRST_LEVEL - 1;
 
-  /** This program's. A release speaks the level that it brings, and the one before. */
-  public static final Release OWN = new Release(ownName(), FIRST_LEVEL, 14);
+  /** This program's. */
+  public static final Release OWN = of(ResourceBundle.getBundle("org.evbuf.protocol.wire.release"));
 
   /** Those that had versions of the protocol in place of levels. */
   public static final Release BEFORE_LEVELS = new Release("0.16.0 or earlier", 0, 0);
@@ -32,8 +32,12 @@ public record Release(String name, int lowestLevel, int highestLevel)
     }
   }
 
-  private static String ownName() {
-    return ResourceBundle.getBundle("org.evbuf.protocol.wire.release").getString("name");
+  /** From the {@code release.properties} beside this class, in any release's jar. */
+  public static Release of(ResourceBundle properties) {
+    return new Release(
+        properties.getString("name"),
+        Integer.parseInt(properties.getString("lowestLevel")),
+        Integer.parseInt(properties.getString("highestLevel")));
   }
 
   public boolean speaks(int level) {

@@ -71,4 +71,8 @@ public final class Bootstrap {
   public Reply.Description describe(NodeReport report) {
     return new Reply.Description(report, settings.seeds(), seedAddresses.all(), peers.contacts());
   }
+
+  public Restarts restarts() {
+    return new Restarts(settings.installation(), () -> cachedMap.map().nextLevel());
+  }
 }

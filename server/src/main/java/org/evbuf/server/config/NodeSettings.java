@@ -29,7 +29,8 @@ public record NodeSettings(
     Processors processors,
     DumpReceipt dumped,
     String nextOnServer,
-    Supplier<Boot> boot) {
+    Supplier<Boot> boot,
+    Installation installation) {
   /** For a node that no server has started. */
   public NodeSettings(
       String address,
@@ -42,7 +43,19 @@ public record NodeSettings(
       Processors processors,
       DumpReceipt dumped,
       Supplier<Boot> boot) {
-    this(address, zone, seeds, indexBytes, sizes, limits, warming, processors, dumped, "", boot);
+    this(
+        address,
+        zone,
+        seeds,
+        indexBytes,
+        sizes,
+        limits,
+        warming,
+        processors,
+        dumped,
+        "",
+        boot,
+        Installation.FIXED);
   }
 
   /** For a node that needs no warm-up, and was never dumped. */

@@ -75,6 +75,7 @@ public final class Node implements AutoCloseable {
   private final FileDisk disk;
   private final LongSupplier clockMs = steadyClock();
   private final KernelProcessors processors = new KernelProcessors(Path.of("/"), clockMs);
+  private final LinkedInstallation installation = new LinkedInstallation();
   private final AtomicBoolean stopping = new AtomicBoolean();
   private final CountDownLatch stopDue = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -171,7 +172,8 @@ public final class Node implements AutoCloseable {
                   processors,
                   dumped,
                   options.nextOnServer(),
-                  bootClock(options.advertise()));
+                  bootClock(options.advertise()),
+                  installation);
           // Clients see ids that it draws, and those must not give a fingerprint's key away.
           SecureRandom random = new SecureRandom();
           core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
@@ -246,6 +248,11 @@ public final class Node implements AutoCloseable {
     throwIfFailed();
   }
 
+  /** Whether an operator has had it stop, so as to be started with another release. */
+  public boolean restarting() {
+    return installation.restarting();
+  }
+
   private void throwIfFailed() throws IOException {
     Throwable cause = failure;
     if (cause != null) {
@@ -300,6 +307,9 @@ public final class Node implements AutoCloseable {
     core().onReportedThrough(ioThreads.reportedThroughMs());
     runOrStop(() -> core().turn());
     ioThreads.endTurn(clockMs.getAsLong());
+    if (installation.restarting()) {
+      stop(null);
+    }
     turnIsDue = false;
     long cpuNs = THREADS.getCurrentThreadCpuTime();
     core().recordTurn(TimeUnit.NANOSECONDS.toMillis(cpuNs - turnEndCpuNs));

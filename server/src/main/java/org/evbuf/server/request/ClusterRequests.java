@@ -6,6 +6,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.Reporter;
+import org.evbuf.server.cluster.Restarts;
 import org.evbuf.server.cluster.Succession;
 import org.evbuf.server.session.ClientSession;
 
@@ -19,6 +20,7 @@ public final class ClusterRequests {
       Succession succession,
       Absences absences,
       Reporter reporter) {
+    Restarts restarts = bootstrap.restarts();
     routes.answer(Request.Describe.class, (session, ask) -> bootstrap.describe(reporter.report()));
     routes.answer(
         Request.DescribeDelays.class, (session, ask) -> new Reply.Delayed(reporter.delays()));
@@ -30,6 +32,8 @@ public final class ClusterRequests {
           reporter.note(notice.runs());
           return new Reply.Done();
         });
+    routes.answer(Request.FindInstalled.class, (session, ask) -> restarts.describe());
+    routes.answer(Request.Restart.class, (session, order) -> restarts.restart(order.onto()));
     routes.on(Request.Form.class, (session, form, caller) -> bootstrap.form(form.shape(), caller));
     routes.on(Request.Salvage.class, (session, order, caller) -> succession.salvage(order, caller));
     routes.on(
