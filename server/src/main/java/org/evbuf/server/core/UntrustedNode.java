@@ -277,7 +277,7 @@ final class UntrustedNode implements NodeState {
             false,
             Fitness.USUAL.atBest(Fitness.Reason.SILENT),
             List.of()),
-        new Stats().counters(new Store.Activity(0, 0, 0, 0)),
+        new Stats().counters(new Store.Activity(0, 0, 0, 0, 0)),
         List.of(),
         List.of(),
         List.of(),

@@ -5,18 +5,21 @@ import org.evbuf.server.support.Ticks;
 /** How long this node's disk takes over a sync or a read, at worst in this second and the last. */
 public final class SyncDelay {
   private final RecentMax syncs = new RecentMax();
+  private final RecentMax flushes = new RecentMax();
   private final RecentMax reads = new RecentMax();
   private long ticks;
 
   /**
-   * Takes the time of the last sync, or of one under way if that is longer already, and that of the
-   * oldest read under way.
+   * Takes the time of the last sync, or of one under way if that is longer already, that of the last
+   * without its writes, and that of the oldest read under way.
    */
-  public void tick(long syncMs, long readMs) {
+  public void tick(long syncMs, long flushMs, long readMs) {
     syncs.record(syncMs);
+    flushes.record(flushMs);
     reads.record(readMs);
     if (++ticks % Ticks.PER_SECOND == 0) {
       syncs.nextSecond();
+      flushes.nextSecond();
       reads.nextSecond();
     }
   }
@@ -27,6 +30,11 @@ public final class SyncDelay {
 
   public int longestSyncMs() {
     return syncs.get();
+  }
+
+  /** A sync without its writes: the part that a wider window hides. */
+  public int longestFlushMs() {
+    return flushes.get();
   }
 
   public int longestReadMs() {

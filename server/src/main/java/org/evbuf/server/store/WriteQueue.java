@@ -34,6 +34,7 @@ final class WriteQueue {
   private boolean writing;
   private long startedMs;
   private long lastSyncMs;
+  private long lastFlushMs;
   final WaitHistogram syncWaits = new WaitHistogram();
   private long queuedBytes;
   private long writtenBytes;
@@ -129,6 +130,7 @@ final class WriteQueue {
   private void endRound(List<Job> round, int steps) {
     writing = false;
     lastSyncMs = clockMs.getAsLong() - startedMs;
+    lastFlushMs = Math.max(0, lastSyncMs - disk.lastWriteMs());
     syncWaits.record(lastSyncMs);
     syncs += steps;
     for (Job job : round) {
@@ -140,7 +142,7 @@ final class WriteQueue {
 
   Store.Activity activity() {
     long runningMs = writing ? clockMs.getAsLong() - startedMs : 0;
-    return new Store.Activity(syncs, writtenBytes, lastSyncMs, runningMs);
+    return new Store.Activity(syncs, writtenBytes, lastSyncMs, lastFlushMs, runningMs);
   }
 
   long queuedBytes() {

@@ -16,6 +16,7 @@ final class FaultyFile implements DataFile, Wiring {
   volatile long unreadableFrom;
   volatile long unreadableTo;
   volatile long failingMs;
+  volatile long writingMs;
 
   private DataFile real;
 
@@ -35,10 +36,7 @@ final class FaultyFile implements DataFile, Wiring {
     if ((position < unreadableTo && unreadableFrom < position + into.remaining())
         || (everySecondReadFails && reads.getAndIncrement() % 2 == 0)) {
       failedReads.incrementAndGet();
-      long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(failingMs);
-      while (System.nanoTime() - endNs < 0) {
-        LockSupport.parkNanos(endNs - System.nanoTime());
-      }
+      spend(failingMs);
       throw new IOException("Input/output error");
     }
     real.read(position, into);
@@ -46,7 +44,15 @@ final class FaultyFile implements DataFile, Wiring {
 
   @Override
   public void write(long position, ByteBuffer bytes) throws IOException {
+    spend(writingMs);
     real.write(position, bytes);
+  }
+
+  private static void spend(long ms) {
+    long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ms);
+    while (System.nanoTime() - endNs < 0) {
+      LockSupport.parkNanos(endNs - System.nanoTime());
+    }
   }
 
   @Override

@@ -45,6 +45,14 @@ class FileDiskTest {
   }
 
   @Test
+  void writesAreTimedApartFromTheirSync() throws InterruptedException {
+    file.writingMs = 50;
+    write(0, disk.allocate(BLOCK_BYTES));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
+    assertThat(disk.lastWriteMs()).isGreaterThanOrEqualTo(50);
+  }
+
+  @Test
   void anUnreadableBlockReadsAsOnesAndItsNeighboursAsTheyAre() throws InterruptedException {
     ByteBuffer blocks = disk.allocate(3 * BLOCK_BYTES);
     write(0, blocks.putInt(0, 1).putInt(BLOCK_BYTES, 2).putInt(2 * BLOCK_BYTES, 3));
