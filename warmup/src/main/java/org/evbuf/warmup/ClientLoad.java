@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientThreads;
@@ -25,7 +26,7 @@ import org.evbuf.protocol.Selection;
 final class ClientLoad implements Load {
   private static final int WORKERS = 6;
   private static final int PUTS_IN_FLIGHT = 32 * READOUTS;
-  private static final int EVENTS_PER_PAUSE = 2;
+  private static final int EVENTS_PER_PAUSE = 4;
 
   /** The archiver rests for so many events, and then works for as many. */
   private static final int SPELL_EVENTS = 4096;
@@ -40,6 +41,7 @@ final class ClientLoad implements Load {
   private final List<EvbufClient> readouts = new ArrayList<>();
   private final EvbufClient reader;
   private final Semaphore putSlots = new Semaphore(PUTS_IN_FLIGHT);
+  private final LoadPacer pacer = LoadPacer.ofThisProcess();
   private final AtomicLong finished = new AtomicLong();
   private volatile boolean closed;
   private volatile CompletableFuture<Void> archiverMayWork = new CompletableFuture<>();
@@ -63,12 +65,13 @@ final class ClientLoad implements Load {
 
   @Override
   public void run(Duration time) throws InterruptedException {
+    long pauseNs = pacer.nextPauseNs();
     for (Deadline end = Deadline.after(time); !end.passed(); ) {
       if (putSlots.tryAcquire(READOUTS, time.toMillis(), TimeUnit.MILLISECONDS)) {
         trigger(nextEvent++);
       }
       if (nextEvent % EVENTS_PER_PAUSE == 0) {
-        Thread.sleep(1);
+        LockSupport.parkNanos(pauseNs);
       }
     }
     reader.admin().ledger(RUN);

@@ -1,9 +1,12 @@
 package org.evbuf.warmup;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
@@ -16,14 +19,10 @@ final class OptimisingCompiler {
   /** With more, the compiler has a core to itself. */
   private static final int MAX_CORES = 2;
 
-  /** By then all that runs for each message has been optimised. */
-  private static final int MIN_WARM_UP_EVENTS = 20_000;
-
-  /** Hashes, ciphers and buffers stay open to it, as they gain the most. */
-  private static final String DIRECTIVE =
-      """
-      [{match: ["org/evbuf/*.*", "java/util/stream/*.*"], c2: {Exclude: true}}]
-      """;
+  /**
+   * A warm-up gets so far only once the compilers leave it time, so all that is hot is optimised.
+   */
+  private static final int MIN_WARM_UP_EVENTS = 10_000;
 
   private OptimisingCompiler() {}
 
@@ -33,7 +32,15 @@ final class OptimisingCompiler {
 
   /** Leaves evbuf's remaining methods to the quick compiler. What is optimised stays so. */
   static void stop() throws IOException, JMException {
-    Path file = Files.writeString(Files.createTempFile("evbuf-compiler", null), DIRECTIVE);
+    // Hashes, ciphers and buffers stay open to it, as they gain the most.
+    exclude("org/evbuf", "java/util/stream");
+  }
+
+  /** Leaves the methods of these packages, and of those within them, to the quick compiler. */
+  static void exclude(String... packages) throws IOException, JMException {
+    String patterns = Stream.of(packages).map(each -> '"' + each + "/*.*\"").collect(joining(","));
+    String directive = "[{match: [" + patterns + "], c2: {Exclude: true}}]";
+    Path file = Files.writeString(Files.createTempFile("evbuf-compiler", null), directive);
     try {
       ManagementFactory.getPlatformMBeanServer()
           .invoke(

@@ -84,7 +84,8 @@ public final class WarmUp {
     WarmUp warmUp = new WarmUp(allowedTime(), restarts ? REDIAL : Duration.ZERO);
     Node node = Node.start(options, wiring, warmUp::running);
 
-    warmUp.start(options.credentials(), 3, ClientLoad::new, hasWorked(node));
+    warmUp.start(
+        options.credentials(), 3, sparing("org/evbuf/client", ClientLoad::new), hasWorked(node));
     return node;
   }
 
@@ -102,8 +103,23 @@ public final class WarmUp {
       throws InterruptedException {
     WarmUp warmUp = new WarmUp(allowedTime(), Duration.ZERO);
     warmUp.start(
-        credentials, 1, GatewayLoad::new, () -> gateway.receivedBytes() >= REAL_LOAD_BYTES);
+        credentials,
+        1,
+        sparing("org/evbuf/server", GatewayLoad::new),
+        () -> gateway.receivedBytes() >= REAL_LOAD_BYTES);
     warmUp.await();
+  }
+
+  /** The compiler's time is short, so it gets none for a package that only the warm-up runs. */
+  private static Load.Starter sparing(String unused, Load.Starter starter) {
+    return cluster -> {
+      try {
+        OptimisingCompiler.exclude(unused, "org/evbuf/warmup");
+      } catch (JMException e) {
+        throw new IOException("the JVM takes no directives for its compilers", e);
+      }
+      return starter.start(cluster);
+    };
   }
 
   private static Duration allowedTime() {
