@@ -1,11 +1,10 @@
 package org.evbuf.server.cluster;
 
-import static java.util.stream.Collectors.groupingBy;
-
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.NodeRelease.Clients;
 import org.evbuf.protocol.net.Link;
@@ -16,30 +15,32 @@ public final class ClientReleases {
   /** Of releases, and of each one's hosts. They go into every report. */
   private static final int MOST_NAMED = 4;
 
-  private final Set<Link> links = new HashSet<>();
+  private final Map<Release, Set<Link>> byRelease = new TreeMap<>();
 
   /** A forwarded link has the release of the node in between, which counts the client itself. */
   public void onCall(Link link, Call call) {
     if (!call.dialled().isEmpty() && !link.forwarded()) {
-      links.add(link);
+      byRelease.computeIfAbsent(link.release(), first -> new HashSet<>()).add(link);
     }
   }
 
   public void onClosed(Link link) {
-    links.remove(link);
+    byRelease.values().removeIf(links -> links.remove(link) && links.isEmpty());
   }
 
   /** The oldest first. Hosts are named only where the release is not the node's own. */
   public List<Clients> list() {
-    return links.stream().collect(groupingBy(Link::release)).entrySet().stream()
-        .map(same -> new Clients(same.getKey(), same.getValue().size(), hostsOf(same.getValue())))
-        .sorted(Comparator.comparing(Clients::release))
+    return byRelease.entrySet().stream()
+        .map(
+            same ->
+                new Clients(
+                    same.getKey(), same.getValue().size(), hostsOf(same.getKey(), same.getValue())))
         .limit(MOST_NAMED)
         .toList();
   }
 
-  private static List<String> hostsOf(List<Link> same) {
-    return same.get(0).release().equals(Release.OWN)
+  private static List<String> hostsOf(Release release, Set<Link> same) {
+    return release.equals(Release.OWN)
         ? List.of()
         : same.stream()
             .map(link -> link.address().substring(0, Math.max(0, link.address().lastIndexOf(':'))))

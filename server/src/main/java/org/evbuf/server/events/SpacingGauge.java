@@ -19,7 +19,11 @@ final class SpacingGauge {
   private final LongArrayList newest = new LongArrayList();
   private int oldest;
 
+  /** 0 once an event has begun since it was worked out. Most reports fall between two ranges. */
+  private double spacing;
+
   void onBegun(long event) {
+    spacing = 0;
     if (newest.size() < SAMPLE_EVENTS) {
       newest.add(event);
     } else {
@@ -33,6 +37,11 @@ final class SpacingGauge {
     if (newest.size() <= GAPS_PER_MEAN) {
       return SeenEvents.NONE;
     }
+    spacing = spacing == 0 ? medianMean(placement) : spacing;
+    return SeenEvents.of(events, spacing);
+  }
+
+  private double medianMean(Placement placement) {
     long[] ordinals = newest.longStream().map(placement::ordinalInSlot).sorted().toArray();
     double[] means = new double[(ordinals.length - 1) / GAPS_PER_MEAN];
     for (int i = 0; i < means.length; i++) {
@@ -40,6 +49,6 @@ final class SpacingGauge {
       means[i] = distance < 0 ? Double.MAX_VALUE : (double) distance / GAPS_PER_MEAN;
     }
     Arrays.sort(means);
-    return SeenEvents.of(events, means[(means.length - 1) / 2]);
+    return means[(means.length - 1) / 2];
   }
 }

@@ -2,11 +2,11 @@ package org.evbuf.server.node;
 
 import static org.evbuf.server.store.Disk.BLOCK_BYTES;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * Remembers some blocks of a data file as they were written, to tell whether another program has
@@ -29,8 +29,8 @@ final class WitnessBlocks {
   private final ByteBuffer readBack = ChannelFile.allocate(BLOCK_BYTES);
 
   // By position.
-  private final Map<Long, ByteBuffer> superblocks = new HashMap<>();
-  private final Map<Long, ByteBuffer> sample = new LinkedHashMap<>();
+  private final Long2ObjectMap<ByteBuffer> superblocks = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<ByteBuffer> sample = new Long2ObjectLinkedOpenHashMap<>();
 
   WitnessBlocks(DataFile file) {
     this.file = file;
@@ -42,8 +42,16 @@ final class WitnessBlocks {
       remember(superblocks, position, first);
       return;
     }
-    sample.keySet().removeIf(each -> each >= position && each < position + bytes.remaining());
-    if (sample.size() < SAMPLE_BLOCKS && isFarFromSample(position) && !first.equals(ZEROS)) {
+    long nearestBytes = Long.MAX_VALUE;
+    for (LongIterator positions = sample.keySet().iterator(); positions.hasNext(); ) {
+      long aheadBytes = positions.nextLong() - position;
+      if (aheadBytes >= 0 && aheadBytes < bytes.remaining()) {
+        positions.remove();
+      } else {
+        nearestBytes = Math.min(nearestBytes, Math.abs(aheadBytes));
+      }
+    }
+    if (sample.size() < SAMPLE_BLOCKS && nearestBytes >= spacingBytes() && !first.equals(ZEROS)) {
       remember(sample, position, first);
     }
   }
@@ -54,23 +62,22 @@ final class WitnessBlocks {
   }
 
   /** Beyond a quorum they spread over the file, so that no segment's reuse takes them all. */
-  private boolean isFarFromSample(long position) {
+  private long spacingBytes() {
     long spreadBytes = sample.size() < QUORUM ? 0 : file.sizeBytes() / SAMPLE_BLOCKS;
-    long leastBytes = Math.max(SPACING_BYTES, spreadBytes);
-    return sample.keySet().stream().allMatch(each -> Math.abs(each - position) >= leastBytes);
+    return Math.max(SPACING_BYTES, spreadBytes);
   }
 
-  private static void remember(Map<Long, ByteBuffer> blocks, long position, ByteBuffer block) {
+  private static void remember(Long2ObjectMap<ByteBuffer> blocks, long position, ByteBuffer block) {
     blocks
         .computeIfAbsent(position, absent -> ByteBuffer.allocate(BLOCK_BYTES))
         .put(0, block, 0, BLOCK_BYTES);
   }
 
-  private boolean haveChanged(Map<Long, ByteBuffer> blocks) {
+  private boolean haveChanged(Long2ObjectMap<ByteBuffer> blocks) {
     return blocks.size() >= QUORUM
-        && blocks.entrySet().stream()
+        && blocks.long2ObjectEntrySet().stream()
             .limit(QUORUM)
-            .allMatch(each -> hasChanged(each.getKey(), each.getValue()));
+            .allMatch(each -> hasChanged(each.getLongKey(), each.getValue()));
   }
 
   private boolean hasChanged(long position, ByteBuffer written) {

@@ -10,8 +10,8 @@ public final class SyncDelay {
   private long ticks;
 
   /**
-   * Takes the time of the last sync, or of one under way if that is longer already, that of the last
-   * without its writes, and that of the oldest read under way.
+   * Takes the time of the last sync, or of one under way if that is longer already, that of the
+   * last without its writes, and that of the oldest read under way.
    */
   public void tick(long syncMs, long flushMs, long readMs) {
     syncs.record(syncMs);
