@@ -301,7 +301,7 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   @Override
-  public Stream<Item> items() {
+  public Stream<Item> eagerItems() {
     return Stream.concat(Stream.of(this), summaries.items());
   }
 
@@ -318,11 +318,6 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public void loaded() {}
-
-  /** The items came from a peer. */
-  public void received() {
-    items().forEach(snapshot::touch);
-  }
 
   @Override
   public void salvage(long generation) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's events and the lists they wait in. Every change of stage goes through here. */
 final class EventIndex {
+  static final Comparator<Event> IN_ORDER = Comparator.comparingLong(event -> event.order);
+
   final IncrementalSnapshot snapshot;
   final Payloads payloads;
   final LogClock clockMs;
@@ -63,7 +65,7 @@ final class EventIndex {
   /**
    * Events as they were read: in long runs of order, and side by side in memory, so quick to link.
    */
-  private final ArrayList<Event> unlinked = new ArrayList<>();
+  private List<Event> unlinked = new ArrayList<>();
 
   /** Whether the runs have been read, and only events are left. */
   private boolean runsRead;
@@ -236,7 +238,7 @@ final class EventIndex {
     }
   }
 
-  Stream<Item> items() {
+  Stream<Item> eagerItems() {
     return Stream.concat(
         Stream.of(
                 Stream.of(counters),
@@ -247,14 +249,7 @@ final class EventIndex {
                 blocks.items(),
                 runs.retired())
             .<Item>flatMap(some -> some),
-        runs.from(0).stream().flatMap(EventIndex::itemsOf));
-  }
-
-  private static Stream<Item> itemsOf(Run run) {
-    return Stream.concat(
-        Stream.of(run),
-        Stream.concat(
-            run.shares().stream().flatMap(share -> share.finished.items()), run.events.all()));
+        runs.from(0).stream());
   }
 
   Item readItem(ByteBuf in) {
@@ -327,6 +322,13 @@ final class EventIndex {
 
   /** Links the items that have been read. */
   void link() {
+    List<Event> events = linkAllButEvents();
+    events.sort(IN_ORDER);
+    events.forEach(this::link);
+  }
+
+  /** Returns the events, which must then be linked {@link #IN_ORDER}. */
+  List<Event> linkAllButEvents() {
     endRuns();
     for (Run run : List.copyOf(runs.from(0))) {
       if (run.retired) {
@@ -337,18 +339,19 @@ final class EventIndex {
     }
     rulings.dropClosed();
     blocks.link();
-    unlinked.sort(Comparator.comparingLong(event -> event.order));
     clockMs.resume();
-    for (Event event : unlinked) {
-      event.run.count(event, 1);
-      event.run.shareOf(event.number).listed++;
-      if (event.token == 0 && event.dueMs > counters.timeMs) {
-        backoff.add(event);
-      } else {
-        listOf(event).addLast(event);
-      }
+    List<Event> events = unlinked;
+    unlinked = new ArrayList<>();
+    return events;
+  }
+
+  void link(Event event) {
+    event.run.count(event, 1);
+    event.run.shareOf(event.number).listed++;
+    if (event.token == 0 && event.dueMs > counters.timeMs) {
+      backoff.add(event);
+    } else {
+      listOf(event).addLast(event);
     }
-    unlinked.clear();
-    unlinked.trimToSize();
   }
 }

@@ -26,6 +26,7 @@ import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +41,14 @@ public final class EventMachine implements StateMachine {
   final EventIndex index;
   private final int group;
   private final Claims claims;
+  private final HeldWalk releasing;
   private boolean inDoubt;
 
   public EventMachine(int group, Segments segments, LongSupplier clockMs) {
     index = new EventIndex(segments, clockMs);
     this.group = group;
     claims = new Claims(index, group);
+    releasing = new HeldWalk(index);
   }
 
   /** Questions that change nothing. */
@@ -132,21 +135,6 @@ public final class EventMachine implements StateMachine {
     long bytes = index.begunBytes;
     index.begunBytes = 0;
     return bytes;
-  }
-
-  /** Gives up the payloads of the events that a later committed state of the group has deleted. */
-  public void dropPayloadsDeletedIn(EventMachine later) {
-    index.forEachHeld(
-        event -> {
-          Event there = later.index.find(event.run.number, event.number);
-          boolean deleted = there == null || there.state == EventState.GONE;
-          for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-            if ((deleted || (there != null && there.isFreed(subdetector)))
-                && event.hasCopy(subdetector)) {
-              index.payloads.move(event, subdetector, Event.LACKING);
-            }
-          }
-        });
   }
 
   /**
@@ -495,8 +483,8 @@ public final class EventMachine implements StateMachine {
   }
 
   @Override
-  public Stream<Item> items() {
-    return index.items();
+  public Stream<Item> eagerItems() {
+    return index.eagerItems();
   }
 
   @Override
@@ -524,27 +512,6 @@ public final class EventMachine implements StateMachine {
     index.forEachHeld(index.payloads::retain);
   }
 
-  /** The items came from a peer, so only payloads that {@code previous} holds are at hand. */
-  public void received(EventMachine previous) {
-    EventIndex before = previous.index;
-    index.link();
-    index.forEachHeld(
-        event -> {
-          Event old = before.find(event.run.number, event.number);
-          for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-            boolean atHand =
-                old != null
-                    && old.hasCopy(subdetector)
-                    && event.has(subdetector)
-                    && PayloadKey.of(old, subdetector).isOf(event);
-            long position = old != null && atHand ? old.position(subdetector) : Event.LACKING;
-            event.setPosition(subdetector, Event.marked(position, event.lossMark(subdetector)));
-          }
-        });
-    retainPayloads();
-    items().forEach(index.snapshot::touch);
-  }
-
   @Override
   public void salvage(long generation) {
     index.counters.claims = Tokens.afterSalvage(index.counters.claims, generation);
@@ -553,8 +520,24 @@ public final class EventMachine implements StateMachine {
 
   @Override
   public void release() {
-    index.forEachHeld(index.payloads::release);
     index.payloads.end();
     index.snapshot.release();
+  }
+
+  /** An {@link Adoption} that was given up has retained only the events that it linked. */
+  @Override
+  public boolean releasePayloads(int itemBytes) {
+    boolean done =
+        releasing.step(
+            itemBytes,
+            event -> {
+              if (event.list != null) {
+                index.payloads.release(event);
+              }
+            });
+    Invariant.check(
+        !done || (index.payloads.storedBytes() == 0 && index.payloads.lackingBytes() == 0),
+        "a state that was given up still counts payloads");
+    return done;
   }
 }

@@ -248,10 +248,6 @@ final class Finished {
         Stream.concat(pages.values().stream(), lists.values().stream()), spans.values().stream());
   }
 
-  Stream<Item> items() {
-    return blocks().map(Item.class::cast);
-  }
-
   void clear() {
     blocks().forEach(this::drop);
     pages.clear();

@@ -1,27 +1,24 @@
 package org.evbuf.server.maintenance;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.replica.EventReplica;
-import org.evbuf.server.replica.IncomingState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.Checksums;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.IndexRoom;
 import org.evbuf.server.store.Space;
+import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The owner first offers the state, and both sides set {@link IndexRoom heap} aside for it. An
  * offer that doesn't fit is repeated. Meanwhile it counts as used, and so gets freed room before
  * new events do.
+ *
+ * <p>A turn does one slice of all this work, whatever the size of the states.
  */
 public final class SnapshotTransfers {
-  /** It comes before the items. */
-  private static final Codec<RaftState> RAFT_STATE = Codec.of(RaftState.class);
-
   private static final int MAX_SENDING = 4;
 
   /**
@@ -55,6 +51,7 @@ public final class SnapshotTransfers {
   /** A state that hasn't been offered for this long is no longer awaited. */
   private static final long AWAITED_MS = 2 * RESEND_MS;
 
+  /** A transfer ends if its link has taken no piece for this long. */
   private static final long ABANDON_MS = 30_000;
 
   /**
@@ -69,30 +66,19 @@ public final class SnapshotTransfers {
   private static final class Sending {
     final Route route;
     final PeerMessage.StateOffer offer;
-    final long startedMs;
+
+    /** When it was offered, or its last piece sent. */
+    long sentMs;
 
     /** Null until the offer is accepted. */
-    @Nullable Deque<PeerMessage.State> pieces;
+    IncrementalSnapshot.@Nullable Copy copy;
 
-    Sending(Route route, PeerMessage.StateOffer offer, long startedMs) {
+    int pieces;
+
+    Sending(Route route, PeerMessage.StateOffer offer, long sentMs) {
       this.route = route;
       this.offer = offer;
-      this.startedMs = startedMs;
-    }
-  }
-
-  private static final class Receiving {
-    final PeerMessage.StateOffer offer;
-    final IncomingState incoming;
-    RaftState raftState = RaftState.BLANK;
-    int pieces;
-    long bytes;
-    long heardMs;
-
-    Receiving(PeerMessage.StateOffer offer, IncomingState incoming, long heardMs) {
-      this.offer = offer;
-      this.incoming = incoming;
-      this.heardMs = heardMs;
+      this.sentMs = sentMs;
     }
   }
 
@@ -106,10 +92,11 @@ public final class SnapshotTransfers {
   private final Map<Route, Long> notBeforeMs = new HashMap<>();
 
   private long nextLearnerMs = Long.MIN_VALUE;
+  private long dueMs = Long.MAX_VALUE;
 
   // By group.
   private final Map<Integer, Offered> offered = new HashMap<>();
-  private final Map<Integer, Receiving> receiving = new HashMap<>();
+  private final Map<Integer, StateReceipt> receiving = new LinkedHashMap<>();
   private final Map<Integer, Long> unwantedUntilMs = new HashMap<>();
 
   /** The heap of a replaced state, which a checkpoint that is under way may still refer to. */
@@ -138,11 +125,20 @@ public final class SnapshotTransfers {
         .removeIf(
             until -> until.getValue() < nowMs || !replicas.getOrBlank(until.getKey()).outdated());
     offered.values().removeIf(offer -> nowMs - offer.atMs > AWAITED_MS);
-    receiving.values().removeIf(partial -> nowMs - partial.heardMs > RESEND_MS);
-    replacedBytes.keySet().removeIf(group -> !replicas.getOrBlank(group).installing());
-    sending.removeIf(this::send);
+    receiving.values().removeIf(each -> each.reading() && nowMs - each.heardMs > RESEND_MS);
+    replacedBytes
+        .keySet()
+        .removeIf(
+            group ->
+                !replicas.getOrBlank(group).installing()
+                    && !replicas.getOrBlank(group).releasing());
+    for (Sending transfer : List.copyOf(sending)) {
+      if (nowMs - transfer.sentMs > (transfer.copy == null ? RESEND_MS : ABANDON_MS)
+          || !peers.live(transfer.route.node)) {
+        end(transfer, transfer.copy == null ? 0 : RESEND_MS);
+      }
+    }
     countHeap();
-    // One a tick, since writing out a large state holds up the event loop.
     boolean started = sending.size() >= MAX_SENDING;
     for (Replica replica : replicas.held()) {
       for (long to : replica.needState) {
@@ -160,13 +156,25 @@ public final class SnapshotTransfers {
     }
   }
 
+  /** Call it in every turn. */
+  public void step() {
+    // Each has its turn, so that sending holds up no install.
+    boolean worked = sendPiece() | installSlice() | releaseSlice();
+    dueMs = worked ? clockMs.getAsLong() + 1 : Long.MAX_VALUE;
+  }
+
+  /** When it wants another turn. One that waits for a link is woken by a tick at the latest. */
+  public long dueMs() {
+    return dueMs;
+  }
+
   private void countHeap() {
     long bytes = 0;
     for (Sending transfer : sending) {
       bytes += transfer.offer.snapshotBytes();
     }
-    for (Receiving partial : receiving.values()) {
-      bytes += partial.offer.heapBytes();
+    for (StateReceipt receipt : receiving.values()) {
+      bytes += receipt.offer.heapBytes();
     }
     for (long replaced : replacedBytes.values()) {
       bytes += replaced;
@@ -195,83 +203,85 @@ public final class SnapshotTransfers {
   }
 
   public void onAnswer(PeerMessage.StateAnswer answer) {
-    sending.removeIf(
-        transfer ->
-            transfer.offer.transfer() == answer.transfer()
-                && transfer.pieces == null
-                && begin(transfer, answer.accepted()));
+    for (Sending transfer : List.copyOf(sending)) {
+      if (transfer.offer.transfer() == answer.transfer() && transfer.copy == null) {
+        begin(transfer, answer.accepted());
+      }
+    }
+  }
+
+  private void begin(Sending transfer, boolean accepted) {
+    if (!accepted || !stillLeads(transfer)) {
+      // At random, or two full nodes might always be offering each other a state at the same time.
+      end(transfer, random.nextLong(2 * DECLINED_MS));
+      return;
+    }
+    Replica replica = replicas.getOrBlank(transfer.route.group);
+    ByteBuf head = Unpooled.buffer();
+    StateReceipt.RAFT_STATE.write(head, replica.raftState());
+    StateMachine machine = replica.machine();
+    transfer.copy = machine.snapshot().copy(head, machine.eagerItems(), sliceBytes());
+    transfer.sentMs = clockMs.getAsLong();
+    nextLearnerMs =
+        Math.max(nextLearnerMs, transfer.sentMs) + replica.snapshotBytes() / LEARNER_BYTES_PER_MS;
+  }
+
+  private boolean stillLeads(Sending transfer) {
+    Replica replica = replicas.getOrBlank(transfer.route.group);
+    return replica.leads() && replica.term() == transfer.offer.term();
+  }
+
+  /** The transfers whose links have room take turns. */
+  private boolean sendPiece() {
+    for (Sending transfer : sending) {
+      IncrementalSnapshot.Copy copy = transfer.copy;
+      if (copy != null && peers.canSendBulk(transfer.route.node)) {
+        byte[] items = copy.next();
+        PeerMessage.StateOffer offer = transfer.offer;
+        peers.sendBulk(
+            transfer.route.node,
+            new PeerMessage.State(
+                offer.group(),
+                offer.term(),
+                offer.transfer(),
+                transfer.pieces++,
+                !copy.hasNext(),
+                items,
+                Checksums.of(items)));
+        transfer.sentMs = clockMs.getAsLong();
+        sending.remove(transfer);
+        sending.add(transfer);
+        if (!copy.hasNext() || !stillLeads(transfer)) {
+          end(transfer, RESEND_MS);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void end(Sending transfer, long pauseMs) {
+    if (transfer.copy != null) {
+      transfer.copy.close();
+    }
+    sending.remove(transfer);
+    notBeforeMs.put(transfer.route, clockMs.getAsLong() + pauseMs);
     countHeap();
   }
 
-  /** Says whether the transfer has ended already. */
-  private boolean begin(Sending transfer, boolean accepted) {
-    Replica replica = replicas.getOrBlank(transfer.route.group);
-    if (accepted && replica.leads()) {
-      transfer.pieces = piecesOf(replica, transfer.offer.transfer());
-      nextLearnerMs =
-          Math.max(nextLearnerMs, clockMs.getAsLong())
-              + replica.snapshotBytes() / LEARNER_BYTES_PER_MS;
-      return send(transfer);
-    }
-    // At random, or two full nodes might always be offering each other a state at the same time.
-    notBeforeMs.put(transfer.route, clockMs.getAsLong() + random.nextLong(2 * DECLINED_MS));
-    return true;
-  }
-
-  /** Sends as many pieces as the link takes, and says whether the transfer has ended. */
-  private boolean send(Sending transfer) {
-    long to = transfer.route.node;
-    Deque<PeerMessage.State> pieces = transfer.pieces;
-    while (pieces != null && !pieces.isEmpty() && peers.canSendBulk(to)) {
-      peers.sendBulk(to, pieces.remove());
-    }
-    long tookMs = clockMs.getAsLong() - transfer.startedMs;
-    boolean ended =
-        !peers.live(to)
-            || (pieces == null ? tookMs > RESEND_MS : pieces.isEmpty() || tookMs > ABANDON_MS);
-    if (ended) {
-      notBeforeMs.put(transfer.route, clockMs.getAsLong() + (pieces == null ? 0 : RESEND_MS));
-    }
-    return ended;
-  }
-
-  private Deque<PeerMessage.State> piecesOf(Replica replica, long transfer) {
-    List<byte[]> encoded = new ArrayList<>();
-    RaftState state = replica.raftState();
-    ByteBuf piece = Unpooled.buffer();
-    RAFT_STATE.write(piece, state);
-    replica
-        .machine()
-        .items()
-        .forEach(
-            item -> {
-              if (piece.readableBytes() >= store.sizes().chunkBytes()) {
-                encoded.add(ByteBufUtil.getBytes(piece));
-                piece.clear();
-              }
-              item.write(piece);
-            });
-    encoded.add(ByteBufUtil.getBytes(piece));
-    Deque<PeerMessage.State> pieces = new ArrayDeque<>();
-    for (byte[] items : encoded) {
-      pieces.add(
-          new PeerMessage.State(
-              replica.group,
-              state.term(),
-              transfer,
-              pieces.size(),
-              encoded.size(),
-              items,
-              Checksums.of(items)));
-    }
-    return pieces;
+  private int sliceBytes() {
+    return store.sizes().chunkBytes();
   }
 
   // The receiver's side.
 
   public void onOffer(long from, Replica replica, PeerMessage.StateOffer offer) {
     boolean accepted = false;
-    if (replica.wantsState(from, offer.state()) && !unwantedUntilMs.containsKey(replica.group)) {
+    StateReceipt earlier = receiving.get(replica.group);
+    if (replica.wantsState(from, offer.state())
+        && !unwantedUntilMs.containsKey(replica.group)
+        && (earlier == null || earlier.reading())
+        && !replica.releasing()) {
       long nowMs = clockMs.getAsLong();
       long oldHeapBytes = replica.indexBytes();
       long oldSnapshotBytes = replica.snapshotBytes();
@@ -290,63 +300,63 @@ public final class SnapshotTransfers {
           space.index.fitsState(offer.heapBytes(), oldHeapBytes, offer.voter())
               && (storesPayloads || space.fitsState(offer.snapshotBytes(), oldSnapshotBytes));
       if (accepted) {
-        receiving.put(replica.group, new Receiving(offer, replica.expectState(), nowMs));
+        receiving.put(replica.group, new StateReceipt(from, replica, offer, space, nowMs));
         countHeap();
       }
     }
     peers.send(from, new PeerMessage.StateAnswer(offer.transfer(), accepted));
   }
 
-  public void onPiece(long from, Replica replica, PeerMessage.State piece) {
-    Receiving partial = receiving.get(piece.group());
-    if (partial == null
-        || partial.offer.transfer() != piece.transfer()
-        || partial.pieces != piece.piece()
-        || !piece.intact()) {
-      return;
-    }
-    ByteBuf in = Unpooled.wrappedBuffer(piece.items());
-    if (piece.piece() == 0) {
-      partial.raftState = RAFT_STATE.read(in);
-    }
-    while (in.isReadable()) {
-      partial.incoming.machine().readItem(in);
-    }
-    partial.bytes += piece.items().length;
-    partial.heardMs = clockMs.getAsLong();
-    if (++partial.pieces == piece.pieces()) {
-      receiving.remove(piece.group());
-      if (replica.wantsState(from, partial.raftState)) {
-        install(from, replica, partial);
-      }
-      countHeap();
+  public void onPiece(PeerMessage.State piece) {
+    StateReceipt receipt = receiving.get(piece.group());
+    if (receipt != null) {
+      receipt.onPiece(piece, clockMs.getAsLong());
     }
   }
 
-  private void install(long from, Replica replica, Receiving state) {
-    if (state.incoming.isOfAnotherHistory(state.raftState)) {
-      replica.diverge(from);
-      return;
+  private boolean installSlice() {
+    for (StateReceipt receipt : receiving.values()) {
+      if (!receipt.reading()) {
+        installSlice(receipt);
+        return true;
+      }
     }
-    long oldHeapBytes = replica.indexBytes();
-    long oldSnapshotBytes = replica.snapshotBytes();
-    if (!state.incoming.mayReplace()) {
-      replicas.relist();
-      offered.remove(replica.group);
-      unwantedUntilMs.put(replica.group, clockMs.getAsLong() + SET_ASIDE_MS);
-      return;
+    return false;
+  }
+
+  private void installSlice(StateReceipt receipt) {
+    int group = receipt.replica.group;
+    long oldHeapBytes = receipt.replica.indexBytes();
+    switch (receipt.step(sliceBytes())) {
+      case INSTALLED -> {
+        offered.remove(group);
+        replacedBytes.put(group, oldHeapBytes);
+      }
+      case REFUSED -> {
+        offered.remove(group);
+        unwantedUntilMs.put(group, clockMs.getAsLong() + SET_ASIDE_MS);
+      }
+      case GIVEN_UP -> {
+        if (receipt.replica.releasing()) {
+          replacedBytes.merge(group, receipt.offer.heapBytes(), Long::sum);
+        }
+      }
+      default -> {
+        return;
+      }
     }
-    // The state may have grown since it was offered.
-    if (space.fitsState(Math.max(state.bytes, state.offer.snapshotBytes()), oldSnapshotBytes)) {
-      state.incoming.install(state.raftState);
-      space.reserve.add(replica.group, Math.max(0, replica.snapshotBytes() - oldSnapshotBytes));
-      replicas.relist();
-      offered.remove(replica.group);
-      replacedBytes.put(replica.group, oldHeapBytes);
-      space.index.onGrown(Math.max(0, replica.indexBytes() - oldHeapBytes));
-    } else {
-      // The next checkpoint frees that room, and the state is offered again.
-      state.incoming.makeRoom();
+    receiving.remove(group);
+    replicas.relist();
+    countHeap();
+  }
+
+  private boolean releaseSlice() {
+    for (Replica replica : replicas.all()) {
+      if (replica.releasing()) {
+        replica.releaseSlice(sliceBytes());
+        return true;
+      }
     }
+    return false;
   }
 }

@@ -75,7 +75,7 @@ public sealed interface PeerMessage {
    * One piece of a group's state, without payloads. The first begins with its {@link RaftState}.
    */
   @Tag(3)
-  record State(int group, long term, long transfer, int piece, int pieces, byte[] items, int crc)
+  record State(int group, long term, long transfer, int piece, boolean last, byte[] items, int crc)
       implements OfGroup {
     public boolean intact() {
       return crc == Checksums.of(items);

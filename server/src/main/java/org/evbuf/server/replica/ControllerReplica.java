@@ -107,7 +107,6 @@ public final class ControllerReplica extends Replica {
     @Override
     public void install(RaftState raftState) {
       CoverageMark.STATE_INSTALLED.reached();
-      next.received();
       state.replace(next);
       ControllerReplica.this.install(raftState);
     }

@@ -1,12 +1,14 @@
 package org.evbuf.server.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SalvageState.Stage;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.Adoption;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.LaterState;
 import org.evbuf.server.events.Payloads;
@@ -22,6 +24,7 @@ import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
+import org.jspecify.annotations.Nullable;
 
 /** A replica of a group of events. Unlike the controller's, it has payloads, and may lack some. */
 public final class EventReplica extends Replica {
@@ -285,7 +288,6 @@ public final class EventReplica extends Replica {
   /** Takes an owner's state. Payloads that this replica already holds are kept. */
   private void receive(RaftState raftState, EventMachine next) {
     CoverageMark.STATE_INSTALLED.reached();
-    next.received(events());
     for (StoredEntry entry : unapplied()) {
       if (entry.hasValues()) {
         next.keepPayloadsOf(entry.command, entry.valuesPosition());
@@ -298,6 +300,8 @@ public final class EventReplica extends Replica {
 
   private final class Incoming implements IncomingState {
     private final EventMachine next = state.emptyMachine();
+    private @Nullable LaterState later;
+    private @Nullable Adoption adoption;
 
     @Override
     public EventMachine machine() {
@@ -305,27 +309,33 @@ public final class EventReplica extends Replica {
     }
 
     @Override
-    public void install(RaftState raftState) {
-      receive(raftState, next);
+    public boolean compare(RaftState raftState, int itemBytes) {
+      long generation = Generation.ofIndex(raftState.index());
+      return blank()
+          || generation != Generation.ofIndex(commit())
+          || Generation.isOfSalvage(generation)
+          || later().compare(itemBytes);
+    }
+
+    private LaterState later() {
+      if (later == null) {
+        later = new LaterState(next, events());
+      }
+      return later;
     }
 
     @Override
-    public boolean isOfAnotherHistory(RaftState raftState) {
-      long generation = Generation.ofIndex(raftState.index());
-      return !blank()
-          && generation == Generation.ofIndex(commit())
-          && !Generation.isOfSalvage(generation)
-          && LaterState.contradicts(next, events());
+    public boolean isOfAnotherHistory() {
+      return later().contradicts();
     }
 
     @Override
     public boolean mayReplace() {
       Remains remains = new Remains(events());
-      long generation = Generation.ofTerm(term());
-      if (isVouchedForBy(generation) || remains.areAccountedForIn(next)) {
+      if (losesNothing()) {
         return true;
       } else if (!blank()) {
-        discard(generation);
+        discard(Generation.ofTerm(term()));
       }
       // No dump is to free what the heir has yet to fetch.
       if (!remains.areNeededBy(next)) {
@@ -335,8 +345,36 @@ public final class EventReplica extends Replica {
     }
 
     @Override
-    public void makeRoom() {
-      events().dropPayloadsDeletedIn(next);
+    public boolean adopt(int itemBytes) {
+      if (adoption == null) {
+        adoption = new Adoption(next, events());
+      }
+      return adoption.step(itemBytes);
+    }
+
+    @Override
+    public boolean losesNothing() {
+      return isVouchedForBy(Generation.ofTerm(term()))
+          || new Remains(events()).areAccountedForIn(next);
+    }
+
+    @Override
+    public void install(RaftState raftState) {
+      Objects.requireNonNull(adoption).end();
+      receive(raftState, next);
+    }
+
+    @Override
+    public boolean makeRoom(int itemBytes) {
+      return later().dropDeletedPayloads(itemBytes);
+    }
+
+    @Override
+    public void giveUp() {
+      if (adoption != null) {
+        adoption.end();
+        state.release(next);
+      }
     }
   }
 }

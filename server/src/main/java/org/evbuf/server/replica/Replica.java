@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -357,6 +358,23 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   /** An empty state, for an owner's items to be read into. */
   public abstract IncomingState expectState();
+
+  /** Whether a state that it has given up still takes heap, and retains payloads. */
+  public boolean releasing() {
+    return replicaState.releasing();
+  }
+
+  /** Only while it is {@link #releasing}. See {@link StateMachine#releasePayloads}. */
+  public void releaseSlice(int itemBytes) {
+    replicaState.releaseSlice(itemBytes);
+  }
+
+  /** Tells later whether the replica has kept its state, and applied no entry to it since. */
+  public BooleanSupplier unchangedFromNow() {
+    int epochNow = epoch;
+    long commitNow = commit();
+    return () -> epoch == epochNow && commit() == commitNow;
+  }
 
   /** The group is being founded or salvaged, so its state may take in what else the node knows. */
   void onNewGeneration() {}

@@ -1,5 +1,7 @@
 package org.evbuf.server.replica;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -30,6 +32,9 @@ public final class ReplicaState<M extends StateMachine> {
   private final int resultReserveBytes;
   private final Supplier<M> emptyMachine;
   private M machine;
+
+  /** States that have been given up, and still retain payloads. */
+  private final Deque<M> released = new ArrayDeque<>(0);
 
   /** Null whenever it must be counted anew, as the log has lost entries or the state is another. */
   private @Nullable IndexGrowth growth;
@@ -109,9 +114,24 @@ public final class ReplicaState<M extends StateMachine> {
   }
 
   void replace(M next) {
-    machine.release();
+    release(machine);
     machine = next;
     growth = null;
+  }
+
+  void release(M givenUp) {
+    givenUp.release();
+    released.add(givenUp);
+  }
+
+  boolean releasing() {
+    return !released.isEmpty();
+  }
+
+  void releaseSlice(int itemBytes) {
+    if (released.element().releasePayloads(itemBytes)) {
+      released.remove();
+    }
   }
 
   /** What is left of the reserves for results. */

@@ -16,6 +16,9 @@ final class Chunk {
 
   int current;
 
+  /** How many of those are not {@link Item#touchedBeforeChanges}. */
+  int eager;
+
   /** The bytes of all its copies, and of those that are current. */
   long bytes;
 
@@ -41,11 +44,13 @@ final class Chunk {
     item.placeInChunk = items.size();
     items.add(item);
     current++;
+    eager += item.touchedBeforeChanges() ? 0 : 1;
   }
 
   void remove(Item item) {
     items.set(item.placeInChunk, null);
     current--;
+    eager -= item.touchedBeforeChanges() ? 0 : 1;
     currentBytes -= item.savedBytes;
     item.chunk = 0;
   }

@@ -1,6 +1,7 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A state's incremental checkpoint: a list of chunks of items, in which an item's last copy counts.
  * Each save adds the items that changed, and drops the chunks that have nothing current left.
  *
- * <p>A save shows the state at the instant of its {@link #cut}, but is written a slice at a time
- * while the state goes on changing: an item that it still owes is written just before it changes.
+ * <p>A save for a checkpoint and a copy for a peer are both an {@link Image} of one instant.
  *
  * <p>A removed item's old copies may stay in old chunks, so the state itself must say that it is
  * gone.
@@ -30,20 +31,18 @@ public final class IncrementalSnapshot {
   private static final int USUAL_ITEM_BYTES = 1024;
 
   /** One checkpoint's share of the snapshot. */
-  public final class Save {
+  public final class Save extends Image {
     private final Store store;
-    private final Chunk owed;
     private final List<Extent> extents;
     private final ByteBuf buffer;
     private Chunk open = newChunk();
-    private int nextOwed;
 
-    private Save(Store store, Chunk owed) {
+    private Save(Store store, List<Chunk> owed) {
+      super(owed);
       this.store = store;
-      this.owed = owed;
       extents = new ArrayList<>(chunks.size() + 1);
       chunks.forEach(chunk -> extents.addAll(chunk.extents));
-      long usualBytes = (long) owed.current * USUAL_ITEM_BYTES;
+      long usualBytes = owed.stream().mapToLong(chunk -> chunk.current).sum() * USUAL_ITEM_BYTES;
       buffer = Unpooled.buffer((int) Math.min(usualBytes, store.sizes().chunkBytes() * 5L / 4));
     }
 
@@ -53,12 +52,8 @@ public final class IncrementalSnapshot {
 
     /** Writes until it is done or has written about this much, and returns how much it wrote. */
     public long write(long maxBytes) {
-      long bytes = 0;
-      while (owed.current > 0 && bytes < maxBytes) {
-        Item item = owed.items.get(nextOwed++);
-        bytes += item == null ? 0 : writeItem(item);
-      }
-      if (owed.current == 0 && !done()) {
+      long bytes = writeOwed(maxBytes);
+      if (!owesAny() && !done()) {
         endChunk();
         saving = null;
       }
@@ -71,7 +66,8 @@ public final class IncrementalSnapshot {
       return extents;
     }
 
-    private int writeItem(Item item) {
+    @Override
+    int writeItem(Item item) {
       int start = buffer.writerIndex();
       item.write(buffer);
       int bytes = buffer.writerIndex() - start;
@@ -111,6 +107,58 @@ public final class IncrementalSnapshot {
     }
   }
 
+  /** The whole state for a peer, in pieces of whole items. */
+  public final class Copy extends Image {
+    private final int pieceBytes;
+    private final Deque<byte[]> pieces = new ArrayDeque<>();
+    private final ByteBuf open;
+
+    private Copy(ByteBuf head, int pieceBytes) {
+      super(byNumber.values());
+      this.pieceBytes = pieceBytes;
+      open = head;
+    }
+
+    public boolean hasNext() {
+      return owesAny() || !pieces.isEmpty() || open.isReadable();
+    }
+
+    public byte[] next() {
+      while (pieces.isEmpty() && owesAny()) {
+        writeOwed(pieceBytes - open.readableBytes());
+      }
+      if (pieces.isEmpty()) {
+        endPiece();
+      }
+      return pieces.remove();
+    }
+
+    /** Call it once the copy has been sent or given up. */
+    public void close() {
+      copies.remove(this);
+    }
+
+    @Override
+    int writeItem(Item item) {
+      int start = open.writerIndex();
+      item.write(open);
+      int bytes = open.writerIndex() - start;
+      endPieceIfFull();
+      return bytes;
+    }
+
+    private void endPieceIfFull() {
+      if (open.readableBytes() >= pieceBytes) {
+        endPiece();
+      }
+    }
+
+    private void endPiece() {
+      pieces.add(ByteBufUtil.getBytes(open));
+      open.clear();
+    }
+  }
+
   private final Segments segments;
   private final List<Chunk> chunks = new ArrayList<>();
 
@@ -123,7 +171,12 @@ public final class IncrementalSnapshot {
   private Chunk dueAtCut = newChunk();
 
   private Chunk dueAfterCut = newChunk();
+
+  /** Chunks that have given up their space, and whose items the next save owes too. */
+  private final List<Chunk> vacated = new ArrayList<>();
+
   private @Nullable Save saving;
+  private final List<Copy> copies = new ArrayList<>(0);
 
   private long cleanBytes;
 
@@ -133,20 +186,19 @@ public final class IncrementalSnapshot {
 
   /** The item is new, or changes. See {@link Item#touchedBeforeChanges}. */
   public void touch(Item item) {
+    writeIfOwed(item);
     if (!dueAfterCut.holds(item) && !dueAtCut.holds(item)) {
-      writeIfOwed(item);
       move(item, item.touchedBeforeChanges() ? dueAfterCut : dueAtCut, 0);
     }
   }
 
   public void remove(Item item) {
-    writeIfOwed(item);
     leaveChunk(item);
   }
 
   /** Whether anything has changed since the last cut. */
   public boolean dirty() {
-    return dueAtCut.current + dueAfterCut.current > 0;
+    return dueAtCut.current + dueAfterCut.current > 0 || !vacated.isEmpty();
   }
 
   /** The part of {@link StateMachine#snapshotBytes} that the next save will leave alone. */
@@ -170,7 +222,9 @@ public final class IncrementalSnapshot {
   public Save cut(Store store) {
     Invariant.check(saving == null, "two saves of an image at once");
     rewrite(Chunk::sparse);
-    Save save = new Save(store, dueAfterCut);
+    vacated.add(dueAfterCut);
+    Save save = new Save(store, vacated);
+    vacated.clear();
     saving = save;
     for (Item item : dueAtCut.items) {
       if (item != null) {
@@ -180,6 +234,20 @@ public final class IncrementalSnapshot {
     dueAtCut = newChunk();
     dueAfterCut = newChunk();
     return save;
+  }
+
+  /**
+   * Begins a copy of the state as it is now.
+   *
+   * @param head what the first piece begins with; the copy goes on to use the buffer
+   * @param eager see {@link StateMachine#eagerItems}
+   */
+  public Copy copy(ByteBuf head, Stream<? extends Item> eager, int pieceBytes) {
+    Copy copy = new Copy(head, pieceBytes);
+    eager.forEach(copy::writeItem);
+    copy.endPieceIfFull();
+    copies.add(copy);
+    return copy;
   }
 
   /**
@@ -256,26 +324,42 @@ public final class IncrementalSnapshot {
   }
 
   private void writeIfOwed(Item item) {
-    if (saving != null && saving.owed.holds(item)) {
+    if (saving != null && saving.writeIfOwed(item)) {
       CoverageMark.SAVED_BEFORE_CHANGE.reached();
-      saving.writeItem(item);
+    }
+    for (int i = 0; i < copies.size(); i++) {
+      if (copies.get(i).writeIfOwed(item)) {
+        CoverageMark.COPIED_BEFORE_CHANGE.reached();
+      }
     }
   }
 
+  /** Its work goes by the chunks, and not by their items. */
   private void rewrite(Predicate<Chunk> which) {
     chunks.removeIf(
         chunk -> {
           if (!which.test(chunk)) {
             return false;
           }
-          for (Item item : chunk.items) {
-            if (item != null) {
+          for (int place = 0; chunk.eager > 0; place++) {
+            Item item = chunk.items.get(place);
+            if (item != null && !item.touchedBeforeChanges()) {
               touch(item);
             }
           }
           releaseSpace(chunk);
+          count(chunk, -1);
+          chunk.extents = List.of();
+          if (chunk.current > 0) {
+            vacated.add(chunk);
+          }
           return true;
         });
+    Invariant.check(cleanBytes == countCleanBytes(), "a snapshot's clean bytes are miscounted");
+  }
+
+  private long countCleanBytes() {
+    return chunks.stream().mapToLong(IncrementalSnapshot::cleanBytesOf).sum();
   }
 
   private Chunk newChunk() {
@@ -309,6 +393,7 @@ public final class IncrementalSnapshot {
 
   private void leaveChunk(Item item) {
     if (item.chunk != 0) {
+      writeIfOwed(item);
       Chunk chunk = byNumber.get(item.chunk);
       count(chunk, -1);
       chunk.remove(item);
@@ -320,8 +405,10 @@ public final class IncrementalSnapshot {
   }
 
   private void count(Chunk chunk, int sign) {
-    if (!chunk.extents.isEmpty() && !chunk.sparse()) {
-      cleanBytes += sign * chunk.currentBytes;
-    }
+    cleanBytes += sign * cleanBytesOf(chunk);
+  }
+
+  private static long cleanBytesOf(Chunk chunk) {
+    return chunk.extents.isEmpty() || chunk.sparse() ? 0 : chunk.currentBytes;
   }
 }

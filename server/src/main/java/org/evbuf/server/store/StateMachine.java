@@ -27,8 +27,11 @@ public interface StateMachine {
   /** What a checkpoint of the whole state takes, at most. */
   long snapshotBytes();
 
-  /** The whole state. */
-  Stream<? extends Item> items();
+  /**
+   * All of the state but the items that are {@link Item#touchedBeforeChanges}. Those may be many,
+   * and its snapshot lists them.
+   */
+  Stream<? extends Item> eagerItems();
 
   /** Reads one item, in place of any earlier copy. */
   Item readItem(ByteBuf in);
@@ -57,6 +60,13 @@ public interface StateMachine {
   /** Makes this the state of a new generation of its group, giving up what it lacks. */
   void salvage(long generation);
 
-  /** Gives up all the space that the state holds. */
+  /** Gives up the state for good, and its checkpoint's space. {@link #releasePayloads} follows. */
   void release();
+
+  /**
+   * Gives up the payloads of about so many bytes of its items, and says whether that was the last.
+   */
+  default boolean releasePayloads(int itemBytes) {
+    return true;
+  }
 }

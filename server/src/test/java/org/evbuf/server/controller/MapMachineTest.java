@@ -63,7 +63,7 @@ class MapMachineTest {
 
     ByteBuf saved = Unpooled.buffer();
     long chargedBytes = machine.snapshotBytes();
-    machine.items().forEach(item -> item.write(saved));
+    machine.eagerItems().forEach(item -> item.write(saved));
     assertThat(chargedBytes)
         .isGreaterThanOrEqualTo(saved.readableBytes() + (long) machine.encoded().length);
   }

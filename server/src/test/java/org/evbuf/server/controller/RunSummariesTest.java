@@ -52,7 +52,7 @@ class RunSummariesTest {
   void aSilentWriterIsListedUntilItsGatewaySpeaksAgainAlsoAfterACheckpoint() {
     hear(back(7, 1), back(8, 1), WriterNews.closed(RUN, 8, 1), back(8, 1));
     ByteBuf saved = Unpooled.buffer();
-    machine.items().forEach(item -> item.write(saved));
+    machine.eagerItems().forEach(item -> item.write(saved));
     assertThat((long) saved.readableBytes()).isLessThanOrEqualTo(machine.snapshotBytes());
     MapMachine loaded = MapMachineTest.holding(ClusterMap.NONE);
     while (saved.isReadable()) {
@@ -82,7 +82,7 @@ class RunSummariesTest {
       hear(ended(writer, 1));
     }
     ByteBuf saved = Unpooled.buffer();
-    machine.items().forEach(item -> item.write(saved));
+    machine.eagerItems().forEach(item -> item.write(saved));
     assertThat((long) saved.readableBytes())
         .isLessThan(1 << 20)
         .isLessThanOrEqualTo(machine.snapshotBytes());

@@ -90,7 +90,7 @@ class BlockTalliesTest extends GroupFixture {
   void theRoomThatIsKeptForACheckpointHoldsTheTallies() {
     propose(new Command.Forget(RUN, Long.MAX_VALUE));
     ByteBuf written = Unpooled.buffer();
-    machine.index.items().forEach(item -> item.write(written));
+    Machines.items(machine).forEach(item -> item.write(written));
 
     assertThat((long) written.readableBytes())
         .isGreaterThan(256 << 10)

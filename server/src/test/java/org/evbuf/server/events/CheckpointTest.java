@@ -61,6 +61,55 @@ class CheckpointTest {
     assertThat(machine.index.runs.get(RUN).own.finished.events()).isGreaterThan(1000);
   }
 
+  @Test
+  void copiesShowTheirOwnInstantsWhateverIsChangedOrSavedMeanwhile() {
+    record Begun(IncrementalSnapshot.Copy copy, EventMachine into, List<String> atStart) {}
+    long[] numbers = random.longs(2000).toArray();
+    List<Begun> copies = new ArrayList<>();
+    IncrementalSnapshot.Save save = machine.snapshot().cut(store);
+    int compared = 0;
+    for (int step = 0; step < 16_000; step++) {
+      change(numbers[step / 400 * 50 + random.nextInt(50)]);
+      if (save.done() && random.nextInt(300) == 0) {
+        if (random.nextInt(4) == 0) {
+          machine.snapshot().vacateAll();
+        }
+        save = machine.snapshot().cut(store);
+      }
+      save.write(random.nextInt(2));
+      if (copies.size() < 3 && random.nextInt(200) == 0) {
+        EventMachine into = new EventMachine(1, store.segments(), () -> 0);
+        copies.add(new Begun(Machines.beginCopy(machine, 256), into, itemsOf(machine)));
+      }
+      for (Begun each : List.copyOf(copies)) {
+        if (!each.copy.hasNext()) {
+          each.copy.close();
+          copies.remove(each);
+          assertThat(itemsOf(each.into)).isEqualTo(each.atStart);
+          compared++;
+        } else if (random.nextInt(3) == 0) {
+          Machines.readPiece(each.copy.next(), each.into);
+        }
+      }
+    }
+    assertThat(compared).isGreaterThan(20);
+  }
+
+  @Test
+  void aSaveOfEverythingShowsItsCutToo() {
+    for (int round = 0; round < 10; round++) {
+      machine.snapshot().vacateAll();
+      change(round);
+      List<String> atCut = itemsOf(machine);
+      IncrementalSnapshot.Save save = machine.snapshot().cut(store);
+      for (int changes = 0; changes < 400 || !save.done(); changes++) {
+        change(random.nextInt(100 * (round + 1)));
+        save.write(random.nextInt(2));
+      }
+      assertThat(itemsOf(load(save.extents()))).isEqualTo(atCut);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 5000, 100_000, 1L << 32, -0x61c8_8646_80b5_83ebL})
   void finishedEventsStayFinishedAndTakeFewBytesHoweverTheyAreNumbered(long step) {
@@ -185,6 +234,6 @@ class CheckpointTest {
   }
 
   private static List<String> itemsOf(EventMachine state) {
-    return Machines.encoded(state.items());
+    return Machines.encoded(Machines.items(state));
   }
 }

@@ -57,13 +57,9 @@ abstract class GroupFixture {
   /** Another replica takes over with a copy of the state, and a clock that differs by this much. */
   void changeOwner(long clockDifferenceMs) {
     localMs += clockDifferenceMs;
-    ByteBuf items = Unpooled.buffer();
-    machine.items().forEach(item -> item.write(items));
     EventMachine next = new EventMachine(1, store.segments(), () -> localMs);
-    while (items.isReadable()) {
-      next.readItem(items);
-    }
-    next.received(machine);
+    Machines.readRest(Machines.beginCopy(machine, SIZES.chunkBytes()), next);
+    Machines.adopt(next, machine);
     assertThat(next.digest()).isEqualTo(machine.digest());
     machine = next;
     timers = new Timers(machine, 1024);

@@ -15,6 +15,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.Extent;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.StateMachine;
@@ -66,6 +67,42 @@ final class Machines {
     Object watched = Proxy.newProxyInstance(Machines.class.getClassLoader(), types, watching);
     recovery.load(List.of(new Recovery.Saved((StateMachine) watched, extents)));
     return loaded;
+  }
+
+  /** The whole state, found without its snapshot. */
+  static Stream<Item> items(EventMachine machine) {
+    return Stream.concat(
+        machine.eagerItems(),
+        machine.index.runs.from(0).stream()
+            .flatMap(
+                run ->
+                    Stream.concat(
+                        run.shares().stream().flatMap(share -> share.finished.blocks()),
+                        run.events.all())));
+  }
+
+  static IncrementalSnapshot.Copy beginCopy(EventMachine machine, int pieceBytes) {
+    return machine.snapshot().copy(Unpooled.buffer(), machine.eagerItems(), pieceBytes);
+  }
+
+  static void readPiece(byte[] piece, EventMachine into) {
+    for (ByteBuf in = Unpooled.wrappedBuffer(piece); in.isReadable(); ) {
+      into.snapshot().touch(into.readItem(in));
+    }
+  }
+
+  /** Reads what is left of the copy, and ends it. */
+  static void readRest(IncrementalSnapshot.Copy copy, EventMachine into) {
+    while (copy.hasNext()) {
+      readPiece(copy.next(), into);
+    }
+    copy.close();
+  }
+
+  static void adopt(EventMachine next, EventMachine own) {
+    Adoption adoption = new Adoption(next, own);
+    adoption.step(Integer.MAX_VALUE);
+    adoption.end();
   }
 
   /** The items as a checkpoint stores them, sorted, so that two states can be compared. */

@@ -41,7 +41,7 @@ class RetiredRunsTest {
     machine = Machines.reload(store, disk, save());
 
     ByteBuf state = Unpooled.buffer();
-    machine.items().forEach(item -> item.write(state));
+    Machines.items(machine).forEach(item -> item.write(state));
     assertThat(state.readableBytes()).isLessThan(45 * runs.length);
     assertThat(machine.queries().footprint().heldBytes())
         .isBetween((long) state.readableBytes(), 50L * runs.length);

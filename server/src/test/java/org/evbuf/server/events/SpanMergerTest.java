@@ -218,6 +218,6 @@ class SpanMergerTest {
   }
 
   private static List<String> blocksOf(EventMachine state) {
-    return Machines.encoded(state.index.runs.get(RUN).own.finished.items());
+    return Machines.encoded(state.index.runs.get(RUN).own.finished.blocks());
   }
 }

@@ -66,7 +66,7 @@ class LargeItemsTest {
     }
 
     @Override
-    public Stream<Blob> items() {
+    public Stream<Blob> eagerItems() {
       return all.stream();
     }
 

@@ -68,6 +68,8 @@ class PlantedBugTest {
             "if ($1.length($2.subdetector($3)) >= 0 || $1.isAbsent($2.subdetector($3))) return false;")),
     IGNORING_A_CHOICE_OF_TYPES(
         new Patch("events.RunTypes", "isAmong", "if ($2 != null) return true;")),
+    SENDING_A_STATE_OF_TWO_MOMENTS(
+        new Patch("store.IncrementalSnapshot", "touch", "if (dueAfterCut.holds($1)) return;")),
     MISCOUNTING_A_BLOCK(new Patch("events.BlockTally", "add", "if ($1.isKept()) return;")),
     CUTTING_OFF_A_DAMAGED_TAIL(
         new Patch(
