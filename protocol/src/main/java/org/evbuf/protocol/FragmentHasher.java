@@ -70,11 +70,17 @@ public final class FragmentHasher {
     return hash(XXH3, values, index, length);
   }
 
-  /** With any function, which reads an array quicker than a buffer. */
-  public long hash(Hasher64 function, ByteBuf values, int index, int length) {
+  /** Its buffer, for a caller's own hash. Each call of this class may overwrite it. */
+  public byte[] scratch() {
     if (scratch.length == 0) {
       scratch = new byte[SCRATCH_BYTES];
     }
+    return scratch;
+  }
+
+  /** With any function, which reads an array quicker than a buffer. */
+  public long hash(Hasher64 function, ByteBuf values, int index, int length) {
+    byte[] scratch = scratch();
     if (length <= SCRATCH_BYTES) {
       values.getBytes(index, scratch, 0, length);
       return function.hashBytesToLong(scratch, 0, length);

@@ -51,15 +51,13 @@ public final class Fingerprinter {
     FragmentTable rows = fragments.rows();
     ByteBuf values = fragments.values();
     long[] column = new long[rows.count()];
-    long[] block =
-        new long[Math.min(NhCompressor.BLOCK_WORDS, values.readableBytes() / Long.BYTES)];
     for (int row = 0, at = values.readerIndex(); row < column.length; at += rows.length(row++)) {
       column[row] =
           usable(
               rows.length(row) < MIN_COMPRESSED_BYTES
                   ? hasher.hash(polymur, values, at, rows.length(row))
                   : polymur.hashBytesToLong(
-                      compressor.compress(values, at, rows.length(row), block)));
+                      compressor.compress(values, at, rows.length(row), hasher.scratch())));
     }
     return column;
   }

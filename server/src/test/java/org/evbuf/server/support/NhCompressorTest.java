@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NhCompressorTest {
   private final Random random = new Random(1);
   private final long[] key = random.longs(NhCompressor.BLOCK_WORDS).toArray();
-  private final long[] block = new long[NhCompressor.BLOCK_WORDS];
+  private final byte[] block = new byte[NhCompressor.BLOCK_WORDS * Long.BYTES];
   private final NhCompressor compressor = new NhCompressor(LongBuffer.wrap(key));
 
   @ParameterizedTest
