@@ -155,6 +155,12 @@ groups:
         annotations:
           summary: Node {{ $labels.instance }} found damaged fragments. Check its disk.
 
+      - alert: EvbufStatesDiffer
+        expr: evbuf_differing_replicas > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Replicas on {{ $labels.instance }} differ from their owners. Run evbuf status, and go on with no upgrade.
+
       # An archiver may take such an event away between two scrapes.
       - alert: EvbufQuarantinedEvents
         expr: sum by (run) (evbuf_events{state="quarantined"}) > 0 or on () sum(increase(evbuf_quarantined_events_total[10m])) > 0

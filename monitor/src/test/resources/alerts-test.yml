@@ -124,3 +124,14 @@ tests:
         eval_time: 200s
         exp_samples: [{ labels: '{alertname="EvbufKeptEventsWait"}', value: 1 }]
       - { expr: ALERTS, eval_time: 225s, exp_samples: [] }
+
+  - name: a replica differs from its owner
+    interval: 5s
+    input_series:
+      - { series: 'evbuf_healthy{instance="a"}', values: 1+0x30 }
+      - { series: 'evbuf_differing_replicas{instance="a"}', values: 0+0x6 1+0x23 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30s, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 75s
+        exp_samples: [{ labels: '{alertname="EvbufStatesDiffer"}', value: 1 }]

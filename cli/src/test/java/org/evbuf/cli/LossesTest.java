@@ -122,7 +122,8 @@ class LossesTest {
         NodeReport.Trust.FULL,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        false);
   }
 
   @Test
@@ -230,7 +231,8 @@ class LossesTest {
         trust,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        false);
   }
 
   private static NodeReport node(long id, long mapVersion, NodeReport.Replica... replicas) {

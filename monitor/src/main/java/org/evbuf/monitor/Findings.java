@@ -25,6 +25,7 @@ final class Findings {
         facts.runs().stream().filter(run -> !readouts.isHeldUp(run)).toList();
     boolean groupsStopped = facts.groups().stoppedShare() > 0;
     cluster.histories();
+    DigestFindings.differingStates(sample, found);
     salvage.supersededNodes();
     cluster.majorities();
     salvage.silentSurvivors();

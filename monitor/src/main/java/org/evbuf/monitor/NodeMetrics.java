@@ -202,6 +202,10 @@ final class NodeMetrics extends Metrics {
         "owned_groups_short_of_copies",
         "Owned groups with fewer whole and answering voters than the cluster has replicas.",
         count(report, owned.and(replica -> replica.copies() < usualCopies)));
+    gauge(
+        "differing_replicas",
+        "Replicas whose state has differed from their owner's since the node started.",
+        count(report, NodeReport.Replica::differs));
   }
 
   private static double count(NodeReport report, Predicate<NodeReport.Replica> which) {

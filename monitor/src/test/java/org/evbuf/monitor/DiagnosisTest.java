@@ -334,7 +334,8 @@ class DiagnosisTest {
             NodeReport.Trust.FULL,
             List.of(),
             0,
-            List.of());
+            List.of(),
+            false);
     NodeReport.Run both =
         new NodeReport.Run(
             7,

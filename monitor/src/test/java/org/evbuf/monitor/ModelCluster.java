@@ -50,6 +50,7 @@ final class ModelCluster {
   final Set<Integer> down = new HashSet<>();
   final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
   final Map<Integer, SalvageState> salvage = new HashMap<>();
+  final Set<Integer> differing = new HashSet<>();
   final Map<Integer, DroppedPuts> dropped = new HashMap<>();
   final List<LoggedRun> forgotten = new ArrayList<>();
 
@@ -339,7 +340,8 @@ final class ModelCluster {
         trust.getOrDefault(node, NodeReport.Trust.FULL),
         List.copyOf(awaited),
         whole ? 0 : 100,
-        owner && !whole ? List.of(new NodeReport.EventId(7, 42)) : List.of());
+        owner && !whole ? List.of(new NodeReport.EventId(7, 42)) : List.of(),
+        differing.contains(node));
   }
 
   NodeReport report(int node) {

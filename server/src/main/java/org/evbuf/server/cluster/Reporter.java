@@ -325,7 +325,8 @@ public final class Reporter {
         events == null ? 0 : events.payloads().damagedCopies().bytes(),
         events != null && leadership != null && leadership.holders().foundLost()
             ? events.payloads().lackingEvents(NodeReport.Run.MOST_NAMED)
-            : List.of());
+            : List.of(),
+        events != null && events.events().comparison.differs());
   }
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {

@@ -38,6 +38,7 @@ public final class EventMachine implements StateMachine {
   private static final Codec<RunConfig> CONFIG = Codec.of(RunConfig.class);
   private static final Codec<Ledger> LEDGER = Codec.of(Ledger.class);
 
+  public final StateComparison comparison;
   final EventIndex index;
   private final int group;
   private final Claims claims;
@@ -46,6 +47,7 @@ public final class EventMachine implements StateMachine {
 
   public EventMachine(int group, Segments segments, LongSupplier clockMs) {
     index = new EventIndex(segments, clockMs);
+    comparison = new StateComparison(index);
     this.group = group;
     claims = new Claims(index, group);
     releasing = new HeldWalk(index);
@@ -203,6 +205,8 @@ public final class EventMachine implements StateMachine {
       index.rulings.apply(rule.slot(), rule.span());
     } else if (command instanceof Command.Doubt doubt) {
       index.rulings.doubts().apply(doubt.listing());
+    } else if (command instanceof Command.Compare step && !inDoubt) {
+      comparison.apply(step);
     } else if (command instanceof Command.Resume resume) {
       index.clockMs.onResumed(resume.outages());
     } else if (command instanceof Command.TagTokens tag) {

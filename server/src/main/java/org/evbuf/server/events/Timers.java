@@ -40,10 +40,11 @@ public final class Timers {
   private final EventIndex index;
   private final Deadlines deadlines;
   private final RetryWindow retryWindow;
+  private final StateComparison comparison;
   private final long startMs;
   private final Stamped resumption;
 
-  /** When this owner last proposed anything but a tick. */
+  /** When this owner last proposed anything but a tick or a comparison. */
   private long busyMs;
 
   /** Whether the group refuses fragments for lack of room. */
@@ -64,6 +65,7 @@ public final class Timers {
   public Timers(EventMachine machine, int stepEvents) {
     this.stepEvents = stepEvents;
     index = machine.index;
+    comparison = machine.comparison;
     retryWindow = new RetryWindow(index, stepEvents);
     index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
@@ -135,7 +137,7 @@ public final class Timers {
   /** The log entry for a command that is being proposed. */
   public Stamped stamp(Command command) {
     long nowMs = index.clockMs.getAsLong();
-    if (!(command instanceof Command.Tick)) {
+    if (!(command instanceof Command.Tick || command instanceof Command.Compare)) {
       busyMs = nowMs;
     }
     return new Stamped(level(), nowMs, command);
@@ -164,6 +166,11 @@ public final class Timers {
       commands.add(new Command.Tick());
     }
     return commands;
+  }
+
+  /** Nobody waits for it, so it can go with a later round. */
+  public Optional<Command> comparisonDue() {
+    return comparison.due(resumption.timeMs());
   }
 
   /** The runs take turns, and together change a few steps' worth of events. */

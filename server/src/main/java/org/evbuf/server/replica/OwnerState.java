@@ -69,6 +69,7 @@ public final class OwnerState {
 
   private int commandsUnderWay;
   private int timersUnderWay;
+  private boolean comparing;
   private boolean resumed;
   private boolean awaitsOrders;
   private boolean keyLogged;
@@ -295,5 +296,13 @@ public final class OwnerState {
             stats.expiredLeases += reply instanceof Reply.Count expired ? expired.count() : 0;
           });
     }
+    if (!comparing) {
+      timers.comparisonDue().ifPresent(this::compare);
+    }
+  }
+
+  private void compare(Command step) {
+    comparing = true;
+    proposeGathered(step, reply -> comparing = false);
   }
 }

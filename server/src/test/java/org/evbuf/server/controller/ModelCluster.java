@@ -210,7 +210,8 @@ final class ModelCluster {
                     restarted.contains(node) ? NodeReport.Trust.WAITING : NodeReport.Trust.FULL,
                     List.of(),
                     0,
-                    List.of()));
+                    List.of(),
+                    false));
       }
     }
     up.forEach(id -> liveness.hear(report(nodes.get(id), held.getOrDefault(id, List.of()))));

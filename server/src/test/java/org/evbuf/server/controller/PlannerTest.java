@@ -317,6 +317,7 @@ class PlannerTest {
         NodeReport.Trust.FULL,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        false);
   }
 }

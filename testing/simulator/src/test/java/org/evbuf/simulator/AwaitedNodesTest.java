@@ -69,6 +69,7 @@ class AwaitedNodesTest {
         NodeReport.Trust.WAITING,
         List.of(witness),
         0,
-        List.of());
+        List.of(),
+        false);
   }
 }

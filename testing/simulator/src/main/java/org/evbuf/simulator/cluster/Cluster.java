@@ -17,6 +17,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.HolderRule;
@@ -96,6 +97,10 @@ public final class Cluster implements Checker.Groups {
         if (digests.computeIfAbsent(applied, first -> digest) != digest) {
           throw new Violation(
               Violation.Rule.INTERNAL, "%s differs from its peers at %s", node, applied);
+        } else if (replica.machine() instanceof EventMachine events
+            && events.comparison.differs()) {
+          throw new Violation(
+              Violation.Rule.INTERNAL, "%s says that it differs at %s", node, applied);
         }
       }
     }
