@@ -4,12 +4,13 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "cluster",
-    description = "Start or stop a cluster on this machine; form, finalize or salvage any cluster.",
+    description = "Start or stop a cluster on this machine; form, upgrade or salvage any cluster.",
     subcommands = {
       StartCommand.class,
       StopCommand.class,
       InitCommand.class,
       WaitCommand.class,
+      UpgradeCommand.class,
       FinalizeCommand.class,
       SalvageCommand.class
     })

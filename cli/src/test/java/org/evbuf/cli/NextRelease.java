@@ -135,7 +135,7 @@ final class NextRelease {
         }
       }
     }
-    return top.resolve("bin/evbuf");
+    return top;
   }
 
   private Path compile() throws IOException {
