@@ -543,6 +543,7 @@ No program can prevent these. Each file says why.
 | | [A replica that was moved away frees the last copy after its group has stopped](left-out-replica-frees-the-last-copy.md) |
 | | [Without a locale, files are shipped to a garbled name](letters-lost-without-a-locale.md) |
 | | [Lettuce reported a whole `EV.MPUT` as refused if one of its fragments was](lettuce-sees-one-error-for-a-batch.md) |
+| | [One late batch made a nearly idle node refuse every put](light-load-is-shed-for-good.md) |
 | | [`--move-only` misses an owed manifest behind a link, or in an archive below its folder](linked-run-hides-owed-manifests.md) |
 | | [A salvage's list of gaps has no bound on its size](list-of-gaps-has-no-bound.md) |
 | | [A logout makes a running node's next restart count as a reboot](logout-deletes-a-running-nodes-marker.md) |

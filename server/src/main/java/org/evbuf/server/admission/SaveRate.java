@@ -113,6 +113,10 @@ final class SaveRate {
   double windowBytes() {
     double bytes = bytesPerMs * (QUEUE_MS + COMMIT_WEIGHT * commitMs);
     double syncingBytes = (widening() - 1) * limits.putWindow();
-    return Math.max(limits.leastIntake(), Math.min(bytes, limits.mostIntake() + syncingBytes));
+    return Math.max(leastWindowBytes(), Math.min(bytes, limits.mostIntake() + syncingBytes));
+  }
+
+  int leastWindowBytes() {
+    return limits.leastIntake();
   }
 }

@@ -110,14 +110,18 @@ final class Shedder {
       } else if (!owed.isTaken(event)) {
         boolean begun = queue.begun(batch.run, event);
         if (limited && !begun) {
-          if (!takes(queue, batch, event, fits && aheadBytes <= OVERRUN * budgetBytes)) {
-            continue;
-          }
           if (rows.type(row) != type) {
             type = rows.type(row);
             eventBytes = owed.ofOneEvent(type);
           }
-          aheadBytes += Math.max(eventBytes, rows.length(row));
+          double withItBytes = aheadBytes + Math.max(eventBytes, rows.length(row));
+          // So little is let in at any rate. If it is late, a link or a sync is slow, and refusals
+          // would speed nothing up.
+          if (withItBytes >= rate.leastWindowBytes()
+              && !takes(queue, batch, event, fits && aheadBytes <= OVERRUN * budgetBytes)) {
+            continue;
+          }
+          aheadBytes = withItBytes;
         }
         owed.take(queue.owner.replica.group, event, rows.type(row), begun);
       }
