@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param driveBytes what is free on the drive with the least
  */
 record Hardware(int cores, long memoryBytes, List<String> drives, long driveBytes) {
-  /** A node's deciding thread, those of its links and its disk, and its collector. */
-  private static final int CORES_PER_NODE = 4;
+  /**
+   * A machine with fewer cores has one node. Its disk, its collector and above all its network need
+   * the other core, and a second node would double its links.
+   */
+  private static final int MIN_CORES_FOR_SEVERAL_NODES = 3;
 
   /** The JVM's own memory, and the most that a node's buffers take. */
   private static final long BESIDE_HEAP_MIB = 1024;
@@ -91,7 +94,8 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
   }
 
   private int mostNodes(@Nullable Long capacityBytes) {
-    int nodes = Math.max(1, cores / CORES_PER_NODE / drives.size()) * drives.size();
+    int loops = cores < MIN_CORES_FOR_SEVERAL_NODES ? 1 : cores;
+    int nodes = Math.max(1, loops / drives.size()) * drives.size();
     while (nodes > drives.size() && !suits(nodes, capacityBytes)) {
       nodes -= drives.size();
     }
@@ -100,10 +104,9 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
 
   /** If the capacity is open, half of the memory is left for its index. */
   private boolean suits(int nodes, @Nullable Long capacityBytes) {
-    return capacityBytes == null
-        ? fitsMemory(2 * nodes, 0)
-        : fitsMemory(nodes, capacityBytes)
-            && capacityBytes / nodes >= StoreSizes.MIN_CAPACITY_BYTES;
+    long bytes = capacityBytes == null ? mostBytes(nodes) : capacityBytes;
+    return bytes / nodes >= JvmFlags.MIN_SERIOUS_CAPACITY_BYTES
+        && (capacityBytes == null ? fitsMemory(2 * nodes, 0) : fitsMemory(nodes, bytes));
   }
 
   /** What the drives hold, or as much of it as the memory can index. */

@@ -34,7 +34,8 @@ final class Launch implements AutoCloseable {
   synchronized void start(int node, NodeStarter starter, List<String> options) throws IOException {
     if (!settled) {
       Redirect log = Redirect.appendTo(folder.logOf(node).toFile());
-      started.put(node, starter.prepare(folder.dataOf(node), log, options).start());
+      var spec = new NodeStarter.Spec(folder.dataOf(node), options);
+      started.put(node, starter.prepare(List.of(spec), log).start());
     }
   }
 

@@ -4,9 +4,20 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Stack;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.stream.Stream;
 import org.evbuf.monitor.ChangeLog;
 import org.evbuf.monitor.NodeEndpoint;
+import org.evbuf.protocol.net.BackgroundStream;
+import org.evbuf.protocol.net.SentMeter;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -14,7 +25,10 @@ import org.evbuf.server.node.Wiring;
 import org.evbuf.warmup.WarmUp;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -23,6 +37,7 @@ import picocli.CommandLine.Option;
         "Run one node until it is stopped; or resize or drain nodes, or declare them lost.",
     subcommands = {ResizeCommand.class, DrainCommand.class, DeclareLostCommand.class})
 final class NodeCommand implements Callable<Integer> {
+  static final String AND = "--and";
 
   // Not marked as required, or `node drain` would need it too.
   @Option(names = "--dir", paramLabel = "DIR", description = "Its data folder. Required.")
@@ -41,14 +56,77 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin final NodeNetwork network = new NodeNetwork();
 
+  /** From {@code evbuf server}: what follows are the options of another node of this process. */
+  @Option(names = AND, hidden = true, parameterConsumer = AllTheRest.class)
+  List<String> nextInProcess = List.of();
+
+  static final class AllTheRest implements IParameterConsumer {
+    @Override
+    @SuppressWarnings("JdkObsolete") // Picocli's interface.
+    public void consumeParameters(Stack<String> rest, ArgSpec option, CommandSpec command) {
+      List<String> words = new ArrayList<>();
+      while (!rest.isEmpty()) {
+        words.add(rest.pop());
+      }
+      option.setValue(words);
+    }
+  }
+
+  /** No shutdown hook: a node that is stopped recovers just as one that crashed does. */
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws Exception {
+    Map<NodeCommand, NodeOptions> nodes = nodesOfProcess();
+    WarmUp.OfNodes warmUp = new WarmUp.OfNodes(List.copyOf(nodes.values()));
+    if (nodes.size() == 1) {
+      return serve(nodes.values().iterator().next(), warmUp);
+    }
+    SentMeter.shareAmong(nodes.size());
+    // They recover side by side, and the first that stops ends the process.
+    CompletionService<Integer> ends =
+        new ExecutorCompletionService<>(task -> new Thread(task, "evbuf-main").start());
+    for (Map.Entry<NodeCommand, NodeOptions> node : nodes.entrySet()) {
+      var unused =
+          ends.submit(
+              () -> {
+                BackgroundStream.labelLines(node.getValue().advertise());
+                return node.getKey().serve(node.getValue(), warmUp);
+              });
+    }
+    try {
+      return ends.take().get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    }
+  }
+
+  private Map<NodeCommand, NodeOptions> nodesOfProcess() throws IOException {
     if (dir == null) {
       throw new IllegalArgumentException("a node needs a data folder: give --dir");
     }
-    NodeOptions options = network.optionsOf(dir, capacityBytes).withNextOnServer(nextOnServer);
-    // No shutdown hook: a node that is stopped recovers just as one that crashed does.
-    try (Node node = WarmUp.startNode(options, Wiring.DIRECT);
+    NodeOptions own = network.optionsOf(dir, capacityBytes).withNextOnServer(nextOnServer);
+    Map<NodeCommand, NodeOptions> nodes = new LinkedHashMap<>(Map.of(this, own));
+    if (!nextInProcess.isEmpty()) {
+      String[] next =
+          Stream.concat(Stream.of("node"), nextInProcess.stream()).toArray(String[]::new);
+      NodeCommand other =
+          Main.commandLine(next)
+              .parseArgs(next)
+              .subcommand()
+              .commandSpec()
+              .commandLine()
+              .getCommand();
+      nodes.putAll(other.nodesOfProcess());
+    }
+    if (nodes.values().stream().anyMatch(other -> !other.zone().equals(own.zone()))) {
+      throw new IllegalArgumentException(
+          "the nodes of one process need one zone, or a crash could take two copies");
+    }
+    return nodes;
+  }
+
+  private int serve(NodeOptions options, WarmUp.OfNodes warmUp)
+      throws IOException, InterruptedException {
+    try (Node node = warmUp.start(options, Wiring.DIRECT);
         NodeEndpoint endpoint = network.metricsPort.given() ? serveHttp(node, options) : null;
         Closeable unused = ChangeLog.follow(node::snapshot)) {
       if (endpoint != null) {

@@ -24,11 +24,6 @@ public final class NodeJvm {
     } catch (ParameterException | IOException reportedByTheNodeItself) {
       return;
     }
-    System.out.println(flagsFor(node.expectedCapacityBytes(), 1, tls));
-  }
-
-  /** For each of so many nodes that share this machine. */
-  static String flagsFor(long capacityBytes, int nodes, boolean tls) {
-    return String.join(" ", JvmFlags.of(capacityBytes, nodes, tls));
+    System.out.println(String.join(" ", JvmFlags.of(node.expectedCapacityBytes(), 1, tls)));
   }
 }

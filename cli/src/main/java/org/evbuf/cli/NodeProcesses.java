@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The node processes of a server or a one-machine cluster. They are known by the folders that their
@@ -31,15 +32,20 @@ final class NodeProcesses {
       for (int node = 0;
           node < folders.size() && arguments.contains(Main.class.getName());
           node++) {
-        List<String> mark =
-            List.of(Main.class.getName(), "node", "--dir", folders.get(node).toString());
-        if (Collections.indexOfSubList(arguments, mark) >= 0
+        if (names(arguments, folders.get(node).toString())
             && meansTheSame(process, folders.get(node))) {
           found.put(node, process);
         }
       }
     }
     return found;
+  }
+
+  private static boolean names(List<String> arguments, String folder) {
+    return Stream.of(
+            List.of(Main.class.getName(), "node", "--dir", folder),
+            List.of(NodeCommand.AND, "--dir", folder))
+        .anyMatch(mark -> Collections.indexOfSubList(arguments, mark) >= 0);
   }
 
   /** The {@code evbuf server} that looks after a node, unless that has been killed. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.DurableFiles;
 import org.evbuf.server.node.DataFolder;
@@ -46,7 +47,7 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "Default: one for four cores, as the memory allows, and as many on each drive.")
+      description = "Default: one for each core, as the memory allows, and as many on each drive.")
   @Nullable Integer nodes;
 
   @Option(
@@ -160,7 +161,7 @@ final class ServerCommand implements Callable<Integer> {
       throw new Failure(
           "a server is running on these drives already, as process " + server.get().pid());
     }
-    NodeProcesses.stop(running.stream().filter(NodeProcesses::isManaged).toList());
+    NodeProcesses.stop(running.stream().filter(NodeProcesses::isManaged).distinct().toList());
   }
 
   private int supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {
@@ -172,11 +173,14 @@ final class ServerCommand implements Callable<Integer> {
                 new NodeCapacities(dir, layout.nodeBytes()),
                 layout.nodes(),
                 first.credentials().tls()));
-    for (int node = 0; node < layout.nodes(); node++) {
-      supervisor.keepRunning(
-          Addresses.plusPorts(first.advertise(), node),
-          folders.get(node),
-          network.argumentsOf(node, layout.nodes(), first));
+    IntFunction<Supervisor.Member> member =
+        node ->
+            new Supervisor.Member(
+                Addresses.plusPorts(first.advertise(), node),
+                new NodeStarter.Spec(
+                    folders.get(node), network.argumentsOf(node, layout.nodes(), first)));
+    for (List<Integer> process : layout.processes(Runtime.getRuntime().availableProcessors())) {
+      supervisor.keepRunning(process.stream().map(member::apply).toList());
     }
     return supervisor.awaitStop();
   }

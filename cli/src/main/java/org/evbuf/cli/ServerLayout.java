@@ -17,6 +17,9 @@ import org.evbuf.server.node.DataFolder;
  * @param capacityBytes of all together
  */
 record ServerLayout(List<String> drives, int nodes, long capacityBytes) {
+  /** More would share more pauses and crashes, and have little compiling left to save. */
+  private static final int CORES_PER_PROCESS = 4;
+
   long nodeBytes() {
     return capacityBytes / nodes;
   }
@@ -25,6 +28,19 @@ record ServerLayout(List<String> drives, int nodes, long capacityBytes) {
   List<Path> folders() {
     return IntStream.range(0, nodes)
         .mapToObj(node -> Path.of(drives.get(node % drives.size()), "node" + node))
+        .toList();
+  }
+
+  /**
+   * The numbers of the nodes that share each process, and so its compiled code. They have one
+   * drive, since a drive that hangs can keep a process from ending. See journal/a-node-a-core.md.
+   */
+  List<List<Integer>> processes(int cores) {
+    int most = Math.max(1, CORES_PER_PROCESS * Math.min(nodes, cores) / cores);
+    int count = drives.size() * -Math.floorDiv(-nodes / drives.size(), most);
+    return IntStream.range(0, count)
+        .mapToObj(
+            first -> IntStream.iterate(first, n -> n < nodes, n -> n + count).boxed().toList())
         .toList();
   }
 

@@ -38,7 +38,14 @@ final class Supervisor {
   private volatile boolean gaveUp;
   private volatile boolean restarting;
 
-  /** How a node's run ended. A signal says nothing of whether it can start. */
+  /** A node, whose lines in the log begin with its address. */
+  record Member(String address, NodeStarter.Spec spec) {
+    Path folder() {
+      return spec.data();
+    }
+  }
+
+  /** How a process's run ended. A signal says nothing of whether it can start. */
   private record End(String words, boolean signalled) {}
 
   Supervisor(NodeStarter starter) {
@@ -46,11 +53,12 @@ final class Supervisor {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "evbuf-stop"));
   }
 
-  /** Returns at once. The node's lines in the log begin with its address. */
-  void keepRunning(String address, Path folder, List<String> options) {
+  /** Runs these nodes in one process, and returns at once. */
+  void keepRunning(List<Member> members) {
+    String address = addressesOf(members);
     CompletableFuture<Void> lost = new CompletableFuture<>();
     Watchdog.PROCESS.watch(lost, "the thread that restarts " + address);
-    Thread keeper = new Thread(() -> runAgainAndAgain(address, folder, options), "evbuf-keeper");
+    Thread keeper = new Thread(() -> runAgainAndAgain(members), "evbuf-keeper");
     keeper.setUncaughtExceptionHandler(
         (thread, failure) -> {
           LOG.error("Can't look after {}", address, failure);
@@ -72,22 +80,40 @@ final class Supervisor {
     return restarting ? Exit.RESTART : Exit.OK;
   }
 
-  private void runAgainAndAgain(String address, Path folder, List<String> options) {
+  private static String addressesOf(List<Member> members) {
+    return String.join(", ", members.stream().map(Member::address).toList());
+  }
+
+  private void runAgainAndAgain(List<Member> members) {
     try {
       long pauseS = 0;
       while (!stopping.await(pauseS, TimeUnit.SECONDS)) {
         long startNs = System.nanoTime();
-        End end = runOnce(address, folder, options);
+        End end = runOnce(members);
         boolean lasted = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs) > MOST_PAUSE_S;
         pauseS = lasted || pauseS == 0 ? LEAST_PAUSE_S : Math.min(2 * pauseS, MOST_PAUSE_S);
-        if (stopping.getCount() > 0) {
-          LOG.warn("Node {} {}. The next try is in {} s", address, end.words, pauseS);
+        boolean failed = !lasted && !end.signalled;
+        if (stopping.getCount() == 0) {
+          return;
+        } else if (failed && mayStartApart(members)) {
+          LOG.warn(
+              "The process of {} {}. Each gets one of its own, until the server is restarted",
+              addressesOf(members),
+              end.words);
+          members.forEach(member -> keepRunning(List.of(member)));
+          return;
         }
-        count(folder, !lasted && !end.signalled);
+        LOG.warn("Node {} {}. The next try is in {} s", addressesOf(members), end.words, pauseS);
+        members.forEach(member -> count(member.folder(), failed));
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** One node's fault must not keep the others down. Without their drive, none can start. */
+  private static boolean mayStartApart(List<Member> members) {
+    return members.size() > 1 && members.stream().map(Member::folder).anyMatch(Files::isDirectory);
   }
 
   private synchronized void count(Path folder, boolean failed) {
@@ -100,24 +126,31 @@ final class Supervisor {
     }
   }
 
-  private End runOnce(String address, Path folder, List<String> options)
-      throws InterruptedException {
+  private End runOnce(List<Member> members) throws InterruptedException {
     // It would come up empty on the disk below the mount point, and its data would be given up.
-    if (!Files.isDirectory(folder)) {
+    List<String> missing =
+        members.stream()
+            .map(Member::folder)
+            .filter(folder -> !Files.isDirectory(folder))
+            .map(Path::toString)
+            .toList();
+    if (!missing.isEmpty()) {
       return new End(
-          "has no folder %s: mount its drive or, if that is new, make the folder".formatted(folder),
+          "has no folder %s: mount its drive or, if that is new, make the folder"
+              .formatted(String.join(", ", missing)),
           false);
     }
     Process process;
     try {
-      process = start(folder, starter.prepare(folder, Redirect.PIPE, options));
+      List<NodeStarter.Spec> specs = members.stream().map(Member::spec).toList();
+      process = start(members.get(0).folder(), starter.prepare(specs, Redirect.PIPE));
     } catch (IOException | Failure e) {
       return new End("can't be started: " + e.getMessage(), false);
     }
     try (BufferedReader log = process.inputReader()) {
-      log.lines().forEach(line -> System.err.println(address + " " + line));
+      log.lines().forEach(line -> System.err.println(labelled(line, members)));
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("The log of {} can't be read", address, e);
+      LOG.warn("The log of {} can't be read", addressesOf(members), e);
     }
     int code = process.waitFor();
     if (code == Exit.RESTART && !restarting) {
@@ -126,6 +159,12 @@ final class Supervisor {
       stopping.countDown();
     }
     return new End("has exited with code " + code, SIGNALLED.contains(code));
+  }
+
+  /** Nodes that share a process label their own lines. The rest go to the first node. */
+  private static String labelled(String line, List<Member> members) {
+    boolean has = members.stream().anyMatch(member -> line.startsWith(member.address + " "));
+    return has ? line : members.get(0).address + " " + line;
   }
 
   /** Nothing under this lock may touch a node's drive, which may hang. */

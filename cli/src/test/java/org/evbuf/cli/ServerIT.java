@@ -99,6 +99,65 @@ class ServerIT {
   }
 
   @Test
+  void nodesThatShareAProcessHoldNoTwoCopiesAndReturnFromItsCrash() throws Exception {
+    Shell.Job server = startSharing(0);
+    startSharing(1);
+    startSharing(2);
+    shell.evbuf("cluster init --nodes 6 --wait 2m").ok();
+    assertThat(server.err())
+        .content()
+        .containsPattern("(?m)^" + address(0) + " \\S+ INFO Node - Serving \\S+node0")
+        .containsPattern("(?m)^" + address(1) + " \\S+ INFO Node - Serving \\S+node1");
+    try (EvbufClient client = connect();
+        Load load = new Load(connect(), false)) {
+      List<ClusterMap.Node> nodes = client.admin().map().join().nodes();
+      assertThat(nodes.stream().map(ClusterMap.Node::zone).distinct()).hasSize(3);
+      load.awaitProgress();
+
+      assertThat(server.process().children())
+          .singleElement()
+          .matches(ProcessHandle::destroyForcibly);
+      load.awaitProgress();
+
+      awaitLog(server, "(?s)has exited.*Serving \\S+node1");
+      shell.evbuf("cluster wait s0").ok();
+      assertThat(server.process().children()).hasSize(1);
+      assertThat(client.admin().map().join().nodes()).isEqualTo(nodes);
+      load.finishAndCheck();
+      assertThat(load.notSaved()).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatCannotStartKeepsNoOtherOfItsProcessDown() throws Exception {
+    Shell.Job killed = awaitNodes(startSharing(0));
+    Path second = folder.toRealPath().resolve("a0/node1");
+    ProcessHandle orphan = NodeProcesses.running(List.of(second)).get(0);
+    try {
+      assertThat(killed.process().children()).containsExactly(orphan);
+      killed.process().destroyForcibly().waitFor();
+      Files.delete(second.resolve("data"));
+      Files.createDirectory(second.resolve("data"));
+
+      Shell.Job server = startSharing(0);
+
+      awaitLog(server, "(?s)Each gets one of its own.*Serving \\S+node0");
+      awaitLog(server, "Node " + address(1) + " (has exited|can't be started)");
+      assertThat(Ports.isFree(port)).isFalse();
+      assertThat(orphan.info().command()).isEmpty();
+    } finally {
+      orphan.destroyForcibly();
+    }
+  }
+
+  @Test
+  void nodesOfTwoZonesMayNotShareAProcess() throws Exception {
+    shell
+        .evbuf("node --dir a --capacity 128M --zone x --and --dir b --capacity 128M --zone y")
+        .exits(Exit.USAGE, "need one zone");
+  }
+
+  @Test
   void aDriveThatHangsKeepsNoOtherDrivesNodeFromItsRestart() throws Exception {
     Shell.Job server = awaitNodes(start(0, FIRST_START));
     Path healthy = folder.toRealPath().resolve("a0/node0");
@@ -316,6 +375,15 @@ class ServerIT {
     return shell.background(
         "server --dir s%1$d --drive a%1$d,b%1$d --zone s%1$d --listen %2$s --seeds %3$s%4$s"
             .formatted(server, address(2 * server), String.join(",", seeds), options));
+  }
+
+  /** Two nodes on one drive, with a core each. */
+  private Shell.Job startSharing(int server) throws IOException, InterruptedException {
+    shell.environment.put("EVBUF_JAVA_OPTS", "-XX:ActiveProcessorCount=2");
+    Files.createDirectories(folder.resolve("a" + server));
+    return shell.background(
+        "server --dir s%1$d --drive a%1$d --zone s%1$d --listen %2$s --seeds %3$s%4$s"
+            .formatted(server, address(2 * server), String.join(",", seeds), FIRST_START));
   }
 
   private static void stop(Shell.Job server) throws IOException, InterruptedException {

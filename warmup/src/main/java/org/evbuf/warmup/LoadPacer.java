@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.evbuf.server.node.MachineShare;
 
 /**
  * Gives a synthetic load what the compilers leave of so many cores. Cold code is slow, so at a
@@ -41,7 +42,7 @@ final class LoadPacer {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     return new LoadPacer(
-        Runtime.getRuntime().availableProcessors(),
+        Math.max(1, MachineShare.coresOfProcess()),
         System::nanoTime,
         () ->
             LongStream.of(threads.getThreadCpuTime(threads.getAllThreadIds())).sum()

@@ -6,7 +6,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +18,7 @@ import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.JvmFlags;
+import org.evbuf.server.node.MachineShare;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.node.Wiring;
@@ -80,13 +83,39 @@ public final class WarmUp {
    * says that it isn't ready, until that has ended.
    */
   public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
-    boolean restarts = Files.exists(DataFolder.fileIn(options.dataFolder()));
-    WarmUp warmUp = new WarmUp(allowedTime(), restarts ? REDIAL : Duration.ZERO);
-    Node node = Node.start(options, wiring, warmUp::running);
+    return new OfNodes(List.of(options)).start(options, wiring);
+  }
 
-    warmUp.start(
-        options.credentials(), 3, sparing("org/evbuf/client", ClientLoad::new), hasWorked(node));
-    return node;
+  /** Likewise for all the nodes of a process. It begins when the last has started. */
+  public static final class OfNodes {
+    private final int count;
+    private final WarmUp warmUp;
+    private final List<BooleanSupplier> worked = new ArrayList<>();
+
+    public OfNodes(List<NodeOptions> nodes) {
+      count = nodes.size();
+      boolean restarts =
+          nodes.stream().anyMatch(node -> Files.exists(DataFolder.fileIn(node.dataFolder())));
+      warmUp = new WarmUp(allowedTime(), restarts ? REDIAL : Duration.ZERO);
+    }
+
+    /** Several threads may call it at once. */
+    public Node start(NodeOptions options, Wiring wiring) throws IOException {
+      Node node = Node.start(options, wiring, warmUp::running);
+      onStarted(node, options.credentials());
+      return node;
+    }
+
+    private synchronized void onStarted(Node node, Credentials credentials) {
+      worked.add(hasWorked(node));
+      if (worked.size() == count) {
+        warmUp.start(
+            credentials,
+            3,
+            sparing("org/evbuf/client", ClientLoad::new),
+            () -> worked.stream().anyMatch(BooleanSupplier::getAsBoolean));
+      }
+    }
   }
 
   /**
@@ -153,7 +182,7 @@ public final class WarmUp {
         LOG.info("The warm-up gave way to real work after {} s", tookS);
         return;
       }
-      if (OptimisingCompiler.shouldStop(Runtime.getRuntime().availableProcessors(), events)) {
+      if (OptimisingCompiler.shouldStop(MachineShare.coresOfProcess(), events)) {
         OptimisingCompiler.stop();
       }
       for (int i = 0; i < COLLECTIONS; i++) {

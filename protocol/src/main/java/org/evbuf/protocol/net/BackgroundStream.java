@@ -12,6 +12,8 @@ import java.util.List;
 public final class BackgroundStream extends OutputStream {
   private static final int MAX_LINE_BYTES = 64 << 10;
 
+  private static final InheritableThreadLocal<byte[]> LABEL = new InheritableThreadLocal<>();
+
   private static volatile List<BackgroundStream> standard = List.of();
 
   private final OutputStream out;
@@ -34,6 +36,11 @@ public final class BackgroundStream extends OutputStream {
     standard = List.of(out, err);
   }
 
+  /** From now on, the lines of this thread and of those that it starts begin with the label. */
+  public static void labelLines(String label) {
+    LABEL.set((label + " ").getBytes(Charset.defaultCharset()));
+  }
+
   static boolean hasReplacedStandardStreams() {
     return !standard.isEmpty();
   }
@@ -45,8 +52,11 @@ public final class BackgroundStream extends OutputStream {
 
   @Override
   public synchronized void write(int next) {
+    if (line.size() == 0 && LABEL.get() != null) {
+      line.writeBytes(LABEL.get());
+    }
     line.write(next);
-    if (next == '\n' || line.size() == MAX_LINE_BYTES) {
+    if (next == '\n' || line.size() >= MAX_LINE_BYTES) {
       byte[] bytes = line.toByteArray();
       line.reset();
       queue.add(() -> out.write(bytes), bytes.length);

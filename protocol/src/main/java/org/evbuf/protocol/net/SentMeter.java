@@ -14,6 +14,8 @@ import org.evbuf.protocol.wire.Envelope;
 public final class SentMeter {
   private static final Map<Class<?>, SentMeter> BY_CLASS = new ConcurrentHashMap<>();
 
+  private static volatile int sharers = 1;
+
   private final String name;
   private final LongAdder messages = new LongAdder();
   private final LongAdder writes = new LongAdder();
@@ -23,6 +25,11 @@ public final class SentMeter {
     name = kind.getName().substring(kind.getName().lastIndexOf('.') + 1).replace('$', '.');
   }
 
+  /** So many nodes report this process's counts, so each gives its part. */
+  public static void shareAmong(int nodes) {
+    sharers = nodes;
+  }
+
   /** Since the process started. */
   public static SentCounts counts() {
     return SentCounts.sum(
@@ -30,7 +37,10 @@ public final class SentMeter {
             .map(
                 each ->
                     new SentCounts.Kind(
-                        each.name, each.messages.sum(), each.writes.sum(), each.bytes.sum())));
+                        each.name,
+                        each.messages.sum() / sharers,
+                        each.writes.sum() / sharers,
+                        each.bytes.sum() / sharers)));
   }
 
   /** An empty envelope counts as a message of its own class. */

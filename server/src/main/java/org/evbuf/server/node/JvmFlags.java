@@ -14,7 +14,9 @@ public final class JvmFlags {
   public static final String WARM_UP_S = "evbuf.warmup.seconds";
 
   /** A node below this holds seconds of a load that cold code can't carry, so it is for trials. */
-  private static final long MIN_CAPACITY_TO_WARM_UP_BYTES = 1L << 30;
+  public static final long MIN_SERIOUS_CAPACITY_BYTES = 1L << 30;
+
+  public static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
 
   private static final int MAX_WARM_UP_S = 45;
 
@@ -36,7 +38,7 @@ public final class JvmFlags {
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
-  private static final int LARGE_NODE_CORES = 4;
+  private static final int LARGE_NODE_CORES = 3;
   private static final long LARGE_NODE_HEAP_MIB = 1024;
   private static final long MAX_YOUNG_MIB = 192;
 
@@ -49,8 +51,9 @@ public final class JvmFlags {
 
   private JvmFlags() {}
 
-  /** How much of a heap the index may take. A fifth stays free, or collections would never end. */
-  static long indexBytes(long heapBytes) {
+  /** How much each node's index may take. A fifth stays free, or collections would never end. */
+  static long indexBytes(long processHeapBytes) {
+    long heapBytes = processHeapBytes / MachineShare.nodesInProcess();
     return Math.max(heapBytes / 2, (heapBytes - WORKING_HEAP_BYTES) / 5 * 4);
   }
 
@@ -72,16 +75,21 @@ public final class JvmFlags {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
-  /** For each of so many nodes that share this machine. */
+  /** For each of so many nodes that share this machine, in a process of its own. */
   public static List<String> of(long capacityBytes, int nodes, boolean tls) {
-    int cores = Runtime.getRuntime().availableProcessors() / nodes;
+    return of(capacityBytes, 1, nodes, tls);
+  }
+
+  /** For a process that has {@code inProcess} of the machine's nodes, each of this capacity. */
+  public static List<String> of(long capacityBytes, int inProcess, int nodes, boolean tls) {
+    int cores = Runtime.getRuntime().availableProcessors() * inProcess / nodes;
     // The optimising compiler takes a third of a core for a minute, while the code is slowest.
     // But only it has the fast AES, without which the JDK's TLS is fifty times slower, and
     // that is what runs where BoringSSL can't load.
     boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
     // With less than a core each, the nodes' warm-ups would add up to minutes.
-    boolean warmUp = cores >= 1 && capacityBytes >= MIN_CAPACITY_TO_WARM_UP_BYTES;
-    long heapMib = heapMib(capacityBytes, machineMemoryBytes() / nodes);
+    boolean warmUp = cores >= 1 && capacityBytes >= MIN_SERIOUS_CAPACITY_BYTES;
+    long heapMib = inProcess * heapMib(capacityBytes, machineMemoryBytes() / nodes);
     List<String> flags =
         List.of(
             "-Xmx" + heapMib + "m",
@@ -102,7 +110,7 @@ public final class JvmFlags {
             "-XX:G1MixedGCCountTarget=32",
             // Left alone, each of the many nodes of one machine would start threads for all its
             // cores.
-            "-XX:ParallelGCThreads=" + Math.max(2, Math.min(4, cores / 2)),
+            "-XX:ParallelGCThreads=" + Math.max(2, Math.min(4, Math.max(inProcess, cores / 2))),
             "-XX:ConcGCThreads=1",
             "-XX:CICompilerCount=" + Math.max(2, Math.min(6, cores - 2)),
             // After a restart under load, the compilers take only what the loop leaves. Any user
@@ -131,6 +139,7 @@ public final class JvmFlags {
             "-XX:+ExplicitGCInvokesConcurrent",
             "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
             "-D" + MachineShare.CORES + "=" + cores,
+            "-D" + MachineShare.NODES + "=" + inProcess,
             "-Dio.netty.leakDetection.level=disabled");
     return Stream.of(
             flags.stream(),
@@ -161,7 +170,7 @@ public final class JvmFlags {
   public static Stream<String> hugePageFlags(boolean wanted) {
     try {
       return wanted && !Files.readString(HUGE_PAGE_MODE).contains("[never]")
-          ? Stream.of("-XX:+UseTransparentHugePages")
+          ? Stream.of(HUGE_PAGES)
           : Stream.of();
     } catch (IOException noSuchPages) {
       return Stream.of();

@@ -85,7 +85,7 @@ final class KernelProcessors implements Processors, Closeable {
         total.idleUs,
         total.busyUs,
         total.stolenUs,
-        processUs,
+        processUs / MachineShare.nodesInProcess(),
         Long.parseLong(loopNs[0]) / 1000,
         Long.parseLong(loopNs[1]) / 1000,
         quota.cores());

@@ -4,9 +4,12 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The cores and memory that a node has to itself, and what it does with them. */
-record MachineShare(int cores, long memoryBytes) {
-  /** The system property that says how many of the machine's cores are this node's share. */
+public record MachineShare(int cores, long memoryBytes) {
+  /** The system property that says how many of the machine's cores are this process's share. */
   static final String CORES = "evbuf.cores";
+
+  /** The one that says how many nodes divide those cores, and the heap. */
+  static final String NODES = "evbuf.nodes";
 
   /** The deciding loop takes one, and the disk's writer and the collector another. */
   private static final int CORES_WITHOUT_IO_THREADS = 2;
@@ -18,10 +21,20 @@ record MachineShare(int cores, long memoryBytes) {
 
   static MachineShare ofThisProcess() {
     int allCores = Runtime.getRuntime().availableProcessors();
-    int cores = Math.min(allCores, Integer.getInteger(CORES, allCores));
+    int cores = coresOfProcess() / nodesInProcess();
     long allBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return new MachineShare(cores, allBytes / allCores * cores);
+  }
+
+  /** 0 if it has less than one. */
+  public static int coresOfProcess() {
+    int allCores = Runtime.getRuntime().availableProcessors();
+    return Math.min(allCores, Integer.getInteger(CORES, allCores));
+  }
+
+  static int nodesInProcess() {
+    return Integer.getInteger(NODES, 1);
   }
 
   /** A thread pays only where a core is free for it. */

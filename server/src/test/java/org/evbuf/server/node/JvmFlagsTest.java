@@ -29,6 +29,13 @@ class JvmFlagsTest {
   }
 
   @Test
+  void nodesThatShareAProcessPoolTheirCoresAndHeaps() {
+    int nodes = Runtime.getRuntime().availableProcessors();
+    assertThat(JvmFlags.of(1 << 30, 2, nodes, false))
+        .contains("-XX:TieredStopAtLevel=4", "-Xmx1024m", "-Devbuf.cores=2", "-Devbuf.nodes=2");
+  }
+
+  @Test
   void onlyANodeOfSomeSizeWithACoreOfItsOwnWarmsUp() {
     int cores = Runtime.getRuntime().availableProcessors();
     String none = "-D" + JvmFlags.WARM_UP_S + "=0";
