@@ -43,6 +43,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Keeping the index within the heap](index-memory.md): repairs that wait for room, retired runs, and a replica that returns full.
 - [A leave-out waits for live readouts](leave-out-wait.md): one dead readout of ten, and what the other nine lost.
 - [The libraries' rates](library-rates.md): what the gateway's loop cost Python, and what won it back.
+- [One budget for a node's memory](memory-budget.md): reserves and dynamic thresholds, the resident heap, and the time of a restart.
 - [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
 - [Time in the log](log-time.md): leases and ages that outlive their owner.
 - [One worker loop, and leases through faults](loop-promises.md): what a loop holds, whom it suspects, and what an owner waits for.

@@ -1,10 +1,6 @@
 # 20. No one limit holds a node's memory
 
-Status: open
-
-Harm: crash
-
-Meanwhile: Allow [the bounds' sum](../../docs/operations.md#size).
+Status: fixed
 
 **Found by** an audit of the known limits, by adding up the bounds.
 
@@ -15,7 +11,7 @@ Meanwhile: Allow [the bounds' sum](../../docs/operations.md#size).
 **What was tried.** Peers' unfinished frames were charged to the clients' budget. In the test that gave 556M in place of 604M, and 624M with 72 peers, so it was dropped.
 That budget is kept by cutting a client off. Peers alone can exceed it, and it would let slow peers cost readouts their links.
 
-**What is left.** One budget that all uses draw on, with the caches giving way first. Peers would have to wait for it without holding up the commits that free it. A ceiling in the JVM would only stop the node.
+**Fix.** [One budget](../memory-budget.md), with a reserve for each use. Peers' large frames wait for it too.
 
-**Tests.** `BufferMemoryTest` is expected to fail. A running node of 1G with a full cache takes about 610M of buffers, once a thousand readouts and 24 peers are each slow in mid-frame.
-Without the peers it took just about 512M.
+**Tests.** In `BufferMemoryTest`, a running node of 1G with a full cache took about 610M of buffers, once a thousand readouts and 24 peers were each slow in mid-frame. It now takes 468M.
+`MemoryBudgetTest`, `BoundsTest`, and `OverloadScenarioTest.whileLinksHoldAllMemoryButTheReserves`.

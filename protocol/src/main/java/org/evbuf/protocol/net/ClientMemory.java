@@ -3,45 +3,45 @@ package org.evbuf.protocol.net;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 
-/** Bounds what clients' links hold together, on whichever threads they are. */
+/**
+ * Takes memory back from clients' links, on whichever threads they are. A small frame can't wait
+ * for room, nor can a reply that has been made.
+ */
 final class ClientMemory {
-  private final long maxBytes;
+  private final MemoryBudget budget;
   private final Set<SocketLink> links = ConcurrentHashMap.newKeySet();
-  private final AtomicLong heldBytes = new AtomicLong();
 
-  ClientMemory(long maxBytes) {
-    this.maxBytes = maxBytes;
+  ClientMemory(MemoryBudget budget) {
+    this.budget = budget;
   }
 
-  /** The link must hold nothing yet. */
   void add(SocketLink link) {
     links.add(link);
   }
 
   void remove(SocketLink link) {
-    heldBytes.addAndGet(-link.heldBytes());
     links.remove(link);
   }
 
-  void hold(long bytes) {
-    if (heldBytes.addAndGet(bytes) > maxBytes && bytes > 0) {
-      cutOffLargest();
-    }
+  /** Cuts off the links that hold most, while the budget is overdrawn. */
+  void reclaim() {
+    reclaim(Use.REPLIES, "it left too many replies unread");
+    reclaim(Use.CLIENTS_FRAMES, "it had the largest unfinished frame");
   }
 
-  private void cutOffLargest() {
-    while (heldBytes.get() > maxBytes) {
+  private void reclaim(Use use, String reason) {
+    while (budget.isOverdrawn(use)) {
       SocketLink largest =
-          links.stream().max(Comparator.comparingLong(SocketLink::heldBytes)).orElse(null);
+          links.stream().max(Comparator.comparingLong(link -> link.heldBytes(use))).orElse(null);
       if (largest == null) {
         return;
       } else if (!largest.transport().loop.inEventLoop()) {
-        largest.transport().post(this::cutOffLargest);
+        largest.transport().post(this::reclaim);
         return;
       }
-      largest.cutOff("memory for clients ran out, and it held the most");
+      largest.cutOff("memory for clients ran out, and " + reason);
     }
   }
 }

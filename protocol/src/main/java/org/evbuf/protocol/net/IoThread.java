@@ -22,7 +22,7 @@ final class IoThread {
   /** With this much queued for all its clients, those that send puts are not read. */
   static final int PUT_BYTES = 4 << 20;
 
-  /** With this much, no client is. So workers' calls don't wait for puts. */
+  /** With this much, no client is. So workers' calls don't wait for puts. Peers have as much. */
   static final int CALL_BYTES = 12 << 20;
 
   /** A socket that has ended is read regardless. Past this much, the rest of it is dropped. */
@@ -49,6 +49,8 @@ final class IoThread {
 
   /** Of clients' frames that the deciding loop has yet to take. */
   final AtomicLong clientBytes = new AtomicLong();
+
+  final AtomicLong peerBytes = new AtomicLong();
 
   private final Transport deciding;
   private final AtomicBoolean resumeIsDue = new AtomicBoolean();

@@ -37,10 +37,7 @@ public final class IoThreads implements Link.Dialer, AutoCloseable {
         deciding.onNio()
             ? List.of()
             : loops.stream()
-                .map(
-                    loop ->
-                        new IoThread(
-                            deciding, deciding.sibling(loop, loops.size()), checkers.get()))
+                .map(loop -> new IoThread(deciding, deciding.sibling(loop), checkers.get()))
                 .toList();
     deciding.ioThreads = threads;
   }

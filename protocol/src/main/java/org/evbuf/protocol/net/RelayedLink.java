@@ -79,9 +79,11 @@ final class RelayedLink implements Link {
 
   private void countArrived(int bytes) {
     arrivedBytes.addAndGet(bytes);
-    if (role != Role.NODE) {
-      thread.clientBytes.addAndGet(bytes);
-    }
+    queuedOnThread().addAndGet(bytes);
+  }
+
+  private AtomicLong queuedOnThread() {
+    return role == Role.NODE ? thread.peerBytes : thread.clientBytes;
   }
 
   @Override
@@ -192,9 +194,7 @@ final class RelayedLink implements Link {
 
     boolean hasRoom() {
       return arrivedBytes.get() < IoThread.LINK_BYTES
-          && (role == Role.NODE
-              || thread.clientBytes.get()
-                  < (sendsPuts() ? IoThread.PUT_BYTES : IoThread.CALL_BYTES));
+          && queuedOnThread().get() < (sendsPuts() ? IoThread.PUT_BYTES : IoThread.CALL_BYTES);
     }
 
     @Override

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.LevelException;
 import org.evbuf.protocol.wire.MalformedException;
@@ -48,7 +49,7 @@ final class SocketLink implements Link {
   private final @Nullable InetAddress caller;
 
   private final Inbox inbox = new Inbox(Transport.ALLOCATOR, new Reader());
-  private final Outbox outbox = new Outbox(Transport.ALLOCATOR, this::hold, this::end);
+  private final Outbox outbox = new Outbox(Transport.ALLOCATOR, this::holdUnsent, this::end);
   private final Deque<Outbox> relayed = new ArrayDeque<>(0);
   private final ReadSizer readSizer = new ReadSizer(inbox);
   private final Handshake handshake;
@@ -77,7 +78,8 @@ final class SocketLink implements Link {
   private boolean paused;
   private boolean fromClient;
   private boolean heldBack;
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicLong unfinishedBytes = new AtomicLong();
+  private final AtomicLong unsentBytes = new AtomicLong();
   private long relayedBytes;
   private long receivedBytes;
 
@@ -106,6 +108,7 @@ final class SocketLink implements Link {
     }
   }
 
+  /** It must hold nothing yet. */
   private void countMemoryAsClients() {
     fromClient = true;
     transport.clientMemory.add(this);
@@ -274,7 +277,7 @@ final class SocketLink implements Link {
       frames.alsoTell(
           bytes -> {
             relayedBytes += bytes;
-            hold(bytes);
+            holdUnsent(bytes);
           });
       flush();
     }
@@ -326,11 +329,6 @@ final class SocketLink implements Link {
     end("closed by this end");
   }
 
-  /** Whether a client has opened it, or it was dialled for one, so the bounds on memory apply. */
-  boolean fromClient() {
-    return fromClient;
-  }
-
   boolean isOutdated() {
     return state == State.OPEN && handshake.isOutdated();
   }
@@ -339,8 +337,9 @@ final class SocketLink implements Link {
     return state == State.OPEN && handshake.isOfOtherSet();
   }
 
-  long heldBytes() {
-    return heldBytes.get();
+  /** For one of the two uses of a client's link. */
+  long heldBytes(Use use) {
+    return (use == Use.REPLIES ? unsentBytes : unfinishedBytes).get();
   }
 
   /** The unfinished frame may now have all the memory that it needs. */
@@ -380,15 +379,15 @@ final class SocketLink implements Link {
       return;
     }
     boolean listenerKnowsIt = caller == null || state == State.OPEN;
+    // At once, though the channel may let go of its writes later.
+    count(unfinishedBytes, useOfFrames(), -unfinishedBytes.get());
+    count(unsentBytes, useOfUnsent(), -unsentBytes.get());
     state = State.CLOSED;
     handshakeDeadline.cancel(false);
     endTurn();
     leaveQuota();
     transport.forget(this);
-    if (fromClient) {
-      fromClient = false;
-      transport.clientMemory.remove(this);
-    }
+    transport.clientMemory.remove(this);
     inbox.discard();
     outbox.discard();
     while (!relayed.isEmpty()) {
@@ -414,17 +413,32 @@ final class SocketLink implements Link {
     }
   }
 
-  private void hold(int bytes) {
-    if (bytes == 0) {
-      return;
-    }
-    heldBytes.addAndGet(bytes);
+  private Use useOfFrames() {
+    return fromClient ? Use.CLIENTS_FRAMES : Use.PEERS_FRAMES;
+  }
+
+  private Use useOfUnsent() {
+    return fromClient ? Use.REPLIES : Use.PACKETS;
+  }
+
+  private UnfinishedFrames unfinishedFrames() {
+    return fromClient ? transport.clientsFrames : transport.peersFrames;
+  }
+
+  private void holdUnsent(int bytes) {
+    count(unsentBytes, useOfUnsent(), bytes);
     if (fromClient) {
-      transport.clientMemory.hold(bytes);
-      if (heldBytes() > transport.bounds.linkBytes()) {
-        cutOff("it left too many replies unread");
-      }
       updateReading();
+    }
+  }
+
+  private void count(AtomicLong own, Use use, long bytes) {
+    if (bytes != 0 && state != State.CLOSED) {
+      own.addAndGet(bytes);
+      transport.memory.add(use, bytes);
+      if (bytes > 0) {
+        transport.clientMemory.reclaim();
+      }
     }
   }
 
@@ -441,8 +455,8 @@ final class SocketLink implements Link {
   private void updateReading() {
     if (state == State.OPEN) {
       boolean repliesPileUp = queuedBytes() > transport.bounds.pauseBytes();
-      boolean clientWaits = fromClient && (paused || waitingForRoom || repliesPileUp);
-      channel().config().setAutoRead(!heldBack && !clientWaits);
+      boolean clientWaits = fromClient && (paused || repliesPileUp);
+      channel().config().setAutoRead(!heldBack && !waitingForRoom && !clientWaits);
     }
   }
 
@@ -602,20 +616,20 @@ final class SocketLink implements Link {
     public void onUnfinished(int frameBytes) {
       progressNanos = System.nanoTime();
       waitingForRoom = true;
-      transport.unfinishedFrames.ask(SocketLink.this, frameBytes);
+      unfinishedFrames().ask(SocketLink.this, frameBytes);
       updateReading();
     }
 
     @Override
     public void onFinished() {
       waitingForRoom = false;
-      transport.unfinishedFrames.giveBack(SocketLink.this);
+      unfinishedFrames().giveBack(SocketLink.this);
       updateReading();
     }
 
     @Override
     public void onHeld(int bytes) {
-      hold(bytes);
+      count(unfinishedBytes, useOfFrames(), bytes);
     }
   }
 

@@ -36,7 +36,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Release;
 
@@ -75,7 +74,9 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   final HandshakePlaces<SocketLink> strangers;
   final Quota clients;
   final ClientMemory clientMemory;
-  final UnfinishedFrames unfinishedFrames;
+  final MemoryBudget memory;
+  final UnfinishedFrames clientsFrames;
+  final UnfinishedFrames peersFrames;
   volatile LongSupplier clusterId = () -> 0;
   volatile List<IoThread> ioThreads = List.of();
   volatile Release release = Release.OWN;
@@ -90,43 +91,42 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
 
   /** The loop must be one of {@link #newLoops} or {@link #newNativeLoops}. */
   public Transport(EventLoop loop, Credentials credentials) {
-    this(loop, credentials, Bounds.STANDARD);
+    this(loop, credentials, MemoryBudget.unlimited());
   }
 
-  Transport(EventLoop loop, Credentials credentials, Bounds bounds) {
-    this(
-        loop,
-        credentials,
-        bounds,
-        new Quota(bounds.clients()),
-        new ClientMemory(bounds.totalBytes()),
-        bounds.unfinishedBytes());
+  /** For a node, whose links draw on its budget. */
+  public Transport(EventLoop loop, Credentials credentials, MemoryBudget memory) {
+    this(loop, credentials, Bounds.STANDARD, memory);
+  }
+
+  Transport(EventLoop loop, Credentials credentials, Bounds bounds, MemoryBudget memory) {
+    this(loop, credentials, bounds, memory, new Quota(bounds.clients()), new ClientMemory(memory));
   }
 
   private Transport(
       EventLoop loop,
       Credentials credentials,
       Bounds bounds,
+      MemoryBudget memory,
       Quota clients,
-      ClientMemory clientMemory,
-      int unfinishedBytes) {
+      ClientMemory clientMemory) {
     this.loop = loop;
     this.credentials = credentials;
     this.bounds = bounds;
     strangers = new HandshakePlaces<>(bounds.strangers());
     this.clients = clients;
     this.clientMemory = clientMemory;
-    unfinishedFrames = new UnfinishedFrames(unfinishedBytes);
+    this.memory = memory;
+    clientsFrames = new UnfinishedFrames(memory, MemoryBudget.Use.CLIENTS_FRAMES);
+    peersFrames = new UnfinishedFrames(memory, MemoryBudget.Use.PEERS_FRAMES);
     sweeps =
         loop.scheduleWithFixedDelay(
             this::sweep, bounds.sweepMs(), bounds.sweepMs(), TimeUnit.MILLISECONDS);
   }
 
-  /** One of so many transports on other loops, which keep to this one's bounds together. */
-  Transport sibling(EventLoop other, int siblings) {
-    int oneFrameBytes = Math.min(bounds.unfinishedBytes(), Limits.MAX_FRAME_BYTES);
-    int shareBytes = Math.max(oneFrameBytes, bounds.unfinishedBytes() / siblings);
-    return new Transport(other, credentials, bounds, clients, clientMemory, shareBytes);
+  /** A transport on another loop, which keeps to this one's bounds together with it. */
+  Transport sibling(EventLoop other) {
+    return new Transport(other, credentials, bounds, memory, clients, clientMemory);
   }
 
   /** Event loops on daemon threads, which the caller shuts down. */
@@ -341,7 +341,8 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
       LOG.warn("Closed {} more links for what their other ends did", cutOffsSinceSweep - 1);
     }
     cutOffsSinceSweep = 0;
-    unfinishedFrames.sweep();
+    clientsFrames.sweep();
+    peersFrames.sweep();
     if (credentials.secured()) {
       followCredentials();
     }

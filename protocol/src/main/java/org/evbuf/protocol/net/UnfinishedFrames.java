@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Bounds the memory of frames that have begun to arrive, and closes links that hold some without
- * finishing their frame. Time is counted in sweeps, so that a pause of this process doesn't count
- * against the senders.
+ * Gives room to one loop's frames that have begun to arrive, from clients or from peers. It closes
+ * links that hold some without finishing their frame. Time is counted in sweeps, so that a pause of
+ * this process doesn't count against the senders.
  */
 final class UnfinishedFrames {
   /**
@@ -23,19 +23,21 @@ final class UnfinishedFrames {
 
   private record Grant(int bytes, long sweep) {}
 
-  private final int roomBytes;
+  private final MemoryBudget budget;
+  private final MemoryBudget.Use use;
   private final Map<SocketLink, Grant> granted = new HashMap<>();
   private final Map<SocketLink, Integer> waiting = new LinkedHashMap<>();
   private long grantedBytes;
   private long sweep;
 
-  UnfinishedFrames(int roomBytes) {
-    this.roomBytes = roomBytes;
+  UnfinishedFrames(MemoryBudget budget, MemoryBudget.Use use) {
+    this.budget = budget;
+    this.use = use;
   }
 
   /** Calls {@link SocketLink#onRoom}, now or when the link's turn comes. */
   void ask(SocketLink link, int frameBytes) {
-    if (link.fromClient() && frameBytes > SMALL_FRAME_BYTES) {
+    if (frameBytes > SMALL_FRAME_BYTES) {
       waiting.put(link, frameBytes);
       grantInTurn();
     } else {
@@ -56,7 +58,8 @@ final class UnfinishedFrames {
       Map.Entry<SocketLink, Integer> first = waiting.entrySet().iterator().next();
       SocketLink link = first.getKey();
       int bytes = first.getValue();
-      if (grantedBytes + bytes > roomBytes) {
+      // One frame always goes on, so the end of a frame is what the others wait for.
+      if (grantedBytes > 0 && budget.heldBy(use) + bytes > budget.limitOf(use)) {
         return;
       }
       waiting.remove(link);

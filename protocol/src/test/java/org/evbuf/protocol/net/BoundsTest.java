@@ -14,9 +14,11 @@ import java.util.Deque;
 import java.util.HexFormat;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a broken, slow or greedy client costs: its own link, and nobody else anything. */
@@ -28,9 +30,10 @@ class BoundsTest {
   private final Deque<AutoCloseable> toClose = new ArrayDeque<>();
   private Endpoint node;
   private String address;
+  private MemoryBudget memory = new MemoryBudget(96 * MIB);
 
   private void startNode(Bounds bounds) throws IOException {
-    node = closeLater(new Endpoint(Credentials.none(Role.NODE), bounds).echoing());
+    node = closeLater(new Endpoint(Credentials.none(Role.NODE), bounds, memory).echoing());
     prepare(node);
     address = node.listen();
   }
@@ -38,11 +41,17 @@ class BoundsTest {
   void prepare(Endpoint node) {}
 
   private static Bounds connections(int handshakeMs, Bounds.Count strangers, Bounds.Count clients) {
-    return new Bounds(handshakeMs, strangers, clients, LONG_MS, 16 * MIB, MIB, 64 * MIB, 64 * MIB);
+    return new Bounds(handshakeMs, strangers, clients, LONG_MS, MIB);
   }
 
-  private static Bounds memory(int sweepMs, int linkBytes, int totalBytes) {
-    return new Bounds(LONG_MS, MANY, MANY, sweepMs, 4 * MIB, MIB, linkBytes, totalBytes);
+  private static Bounds sweeping(int sweepMs) {
+    return new Bounds(LONG_MS, MANY, MANY, sweepMs, MIB);
+  }
+
+  /** A use waits at a third of the budget, and a client is cut off at seven twelfths. */
+  private void startNode(int sweepMs, int budgetBytes) throws IOException {
+    memory = new MemoryBudget(budgetBytes);
+    startNode(sweeping(sweepMs));
   }
 
   @AfterEach
@@ -50,6 +59,7 @@ class BoundsTest {
     for (AutoCloseable each : toClose) {
       each.close();
     }
+    assertThat(Use.values()).as("what closed links hold").allMatch(use -> memory.heldBy(use) == 0);
   }
 
   private <T extends AutoCloseable> T closeLater(T resource) {
@@ -71,8 +81,12 @@ class BoundsTest {
 
   /** A bare socket that has done its handshake. */
   private Socket client() throws IOException {
+    return linkOf(Role.WORKER);
+  }
+
+  private Socket linkOf(Role role) throws IOException {
     Socket socket = stranger();
-    Party party = new Party(Credentials.none(Role.WORKER));
+    Party party = new Party(Credentials.none(role));
     party.handshake.greet();
     socket.getOutputStream().write(framed(party.lastSent()));
     party.receive(readFrame(socket));
@@ -101,7 +115,7 @@ class BoundsTest {
   @ParameterizedTest
   @ValueSource(strings = {"01000001", "ffffffff", "00000000", "000000050000000900", "0000000900"})
   void aBadFrameCostsOnlyItsSenderTheLink(String hex) throws Exception {
-    startNode(memory(10, 64 * MIB, 64 * MIB));
+    startNode(10, 96 * MIB);
     Socket bystander = client();
     Socket sender = client();
     sender.getOutputStream().write(HexFormat.of().parseHex(hex));
@@ -129,7 +143,8 @@ class BoundsTest {
   void aSilentNodeIsUnreachableAndGetsNoFrame() throws Exception {
     ServerSocket silent = closeLater(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
     Endpoint worker =
-        closeLater(new Endpoint(Credentials.none(Role.WORKER), connections(1_000, MANY, MANY)));
+        closeLater(
+            new Endpoint(Credentials.none(Role.WORKER), connections(1_000, MANY, MANY), memory));
     worker.dialAndSend("127.0.0.1:" + silent.getLocalPort(), new byte[100]);
     assertThat(worker.nextClose().ending()).isEqualTo(Ending.UNREACHABLE);
     Socket accepted = closeLater(silent.accept());
@@ -175,11 +190,12 @@ class BoundsTest {
     assertServes(Role.WORKER, 1);
   }
 
-  @Test
-  void largeFramesTakeTurnsWhenRoomIsShort() throws Exception {
-    startNode(memory(LONG_MS, 64 * MIB, 16 * MIB));
+  @ParameterizedTest
+  @EnumSource(names = {"READOUT", "NODE"})
+  void largeFramesTakeTurnsWhenRoomIsShort(Role role) throws Exception {
+    startNode(LONG_MS, 24 * MIB);
     node.onFrame = (link, bytes) -> Endpoint.sendNow(link, new byte[1]);
-    Endpoint readouts = endpoint(Role.READOUT);
+    Endpoint readouts = endpoint(role);
     for (int i = 0; i < 12; i++) {
       readouts.dialAndSend(address, new byte[3 * MIB], new byte[3 * MIB]);
     }
@@ -191,23 +207,34 @@ class BoundsTest {
 
   @Test
   void sittingOnTheRoomDoesNotDelaySmallFrames() throws Exception {
-    startNode(memory(LONG_MS, 64 * MIB, 64 * MIB));
+    startNode(LONG_MS, 12 * MIB);
     client().getOutputStream().write(ByteBuffer.allocate(5).putInt(4 * MIB).array());
     assertServes(Role.READOUT, UnfinishedFrames.SMALL_FRAME_BYTES - 4);
     assertThat(node.closes).isEmpty();
   }
 
   @Test
-  void sittingOnTheRoomWhileOthersWaitCostsTheLink() throws Exception {
-    startNode(memory(200, 64 * MIB, 64 * MIB));
-    client().getOutputStream().write(ByteBuffer.allocate(5).putInt(4 * MIB).array());
-    assertServes(Role.READOUT, MIB);
+  void clientsThatHoldAllTheyCanDoNotDelayAPeer() throws Exception {
+    startNode(LONG_MS, 48 * MIB);
+    for (int i = 0; i < 12; i++) {
+      client().getOutputStream().write(ByteBuffer.allocate(5).putInt(4 * MIB).array());
+    }
+    assertServes(Role.NODE, 4 * MIB);
+    assertThat(node.closes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READOUT", "NODE"})
+  void sittingOnTheRoomWhileOthersWaitCostsTheLink(Role role) throws Exception {
+    startNode(200, 12 * MIB);
+    linkOf(role).getOutputStream().write(ByteBuffer.allocate(5).putInt(4 * MIB).array());
+    assertServes(role, MIB);
     assertThat(node.nextClose().reason()).contains("unfinished");
   }
 
   @Test
   void aClientIsNotReadWhileItsRepliesPileUp() throws Exception {
-    startNode(memory(LONG_MS, 64 * MIB, 64 * MIB));
+    startNode(LONG_MS, 96 * MIB);
     Socket slow = client();
     askForReplies(slow, 1, 15 * MIB);
     node.nextFrame();
@@ -221,7 +248,7 @@ class BoundsTest {
 
   @Test
   void aClientThatLeavesTooMuchUnreadIsCutOff() throws Exception {
-    startNode(memory(LONG_MS, 8 * MIB, 1000 * MIB));
+    startNode(LONG_MS, 12 * MIB);
     askForReplies(client(), 30, MIB);
     assertThat(node.nextClose().reason()).contains("replies unread");
     assertServes(Role.READOUT, 1);
@@ -229,7 +256,7 @@ class BoundsTest {
 
   @Test
   void whenMemoryRunsOutTheLargestHolderGoes() throws Exception {
-    startNode(memory(LONG_MS, 64 * MIB, 20 * MIB));
+    startNode(LONG_MS, 34 * MIB);
     Socket greedy = client();
     askForReplies(greedy, 1, 15 * MIB);
     Link largest = node.nextFrame().link();
@@ -243,10 +270,12 @@ class BoundsTest {
 
   @Test
   void whatANodeHoldsOnALinkForAClientCountsAsTheClients() throws Exception {
-    startNode(memory(LONG_MS, 64 * MIB, 64 * MIB));
+    startNode(LONG_MS, 96 * MIB);
     node.onReadable = link -> {};
     Endpoint deputy =
-        closeLater(new Endpoint(Credentials.none(Role.NODE), memory(LONG_MS, 64 * MIB, 20 * MIB)));
+        closeLater(
+            new Endpoint(
+                Credentials.none(Role.NODE), sweeping(LONG_MS), new MemoryBudget(34 * MIB)));
     deputy.run(
         () -> {
           Link link = deputy.transport.dialFor(Role.READOUT, address, deputy);

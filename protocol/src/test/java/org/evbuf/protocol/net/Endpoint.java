@@ -37,15 +37,15 @@ final class Endpoint implements Link.Listener, AutoCloseable {
   private final EventLoopGroup loops;
 
   Endpoint(Credentials credentials) {
-    this(credentials, Bounds.STANDARD);
+    this(credentials, Bounds.STANDARD, MemoryBudget.unlimited());
   }
 
-  Endpoint(Credentials credentials, Bounds bounds) {
+  Endpoint(Credentials credentials, Bounds bounds, MemoryBudget memory) {
     loops =
         credentials.role() == Role.NODE
             ? Transport.newNativeLoops(1, "test")
             : Transport.newLoops(1, "test");
-    transport = new Transport(loops.next(), credentials, bounds);
+    transport = new Transport(loops.next(), credentials, bounds, memory);
   }
 
   /** Listens on a free loopback port. */

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -139,7 +140,11 @@ class TransportTest {
         assertThat(Arrays.mismatch(worker.nextFrame().bytes(), message)).isEqualTo(-1);
       }
       assertThat(worker.call(link::queuedBytes)).isZero();
-      assertThat(worker.call(((SocketLink) link)::heldBytes)).as("held while idle").isZero();
+      for (Use use : Use.values()) {
+        assertThat(worker.call(() -> worker.transport.memory.heldBy(use)))
+            .as("held while idle")
+            .isZero();
+      }
     }
   }
 

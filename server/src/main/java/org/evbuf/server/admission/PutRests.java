@@ -9,7 +9,8 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.server.support.ByteLimits;
+import org.evbuf.protocol.net.MemoryBudget;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Ticks;
 
@@ -77,15 +78,15 @@ final class PutRests {
 
   private record Waiting(Rest rest, Reply.Answers first, long dueMs) {}
 
-  private final ByteLimits limits;
+  private final MemoryBudget memory;
   private final SaveRate rate;
   private final LongSupplier clockMs;
   private final Entrance entrance;
   private final List<Waiting> waiting = new ArrayList<>();
   private long bytes;
 
-  PutRests(ByteLimits limits, SaveRate rate, LongSupplier clockMs, Entrance entrance) {
-    this.limits = limits;
+  PutRests(MemoryBudget memory, SaveRate rate, LongSupplier clockMs, Entrance entrance) {
+    this.memory = memory;
     this.rate = rate;
     this.clockMs = clockMs;
     this.entrance = entrance;
@@ -98,7 +99,7 @@ final class PutRests {
     long progressMs = storesAny ? nowMs : Math.min(nowMs, put.progressMs);
     if (rest.table().length > 0
         && nowMs - progressMs < PutQueue.STUCK_MS + 2 * rate.commitMs()
-        && bytes < limits.maxWaitingPuts()) {
+        && bytes < memory.limitOf(Use.PUTS)) {
       count(put.bytes);
       Fragments copy = new Fragments(rest.table(), Unpooled.copiedBuffer(rest.values()));
       put.caller = new Rest(queue, put, copy, progressMs)::onFirstPart;

@@ -3,6 +3,7 @@ package org.evbuf.server.core;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.peer.Markers;
 import org.evbuf.server.peer.PeerLinks;
@@ -14,6 +15,7 @@ import org.evbuf.server.store.Recovery;
 /** What a node is given, whatever its identity. */
 record NodeEnvironment(
     NodeSettings settings,
+    MemoryBudget memory,
     Disk disk,
     Markers markers,
     PeerLinks links,

@@ -34,6 +34,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.IoThreads;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.DumpReceipt;
@@ -70,6 +71,7 @@ public final class Node implements AutoCloseable {
   private final NodeOptions options;
   private final EventLoopGroup loops = Transport.newNativeLoops(1 + IO_THREADS, "evbuf-node");
   private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
+  private final MemoryBudget memory = new MemoryBudget(ByteLimits.DEFAULT.budgetBytes());
   private final Transport transport;
   private final IoThreads ioThreads;
   private final FileDisk disk;
@@ -94,7 +96,7 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeOptions options, DataFile file) {
     this.options = options;
-    transport = new Transport(loop, options.credentials());
+    transport = new Transport(loop, options.credentials(), memory);
     ioThreads =
         new IoThreads(
             transport, Stream.generate(loops::next).limit(IO_THREADS).toList(), FrameChecker::new);
@@ -176,7 +178,7 @@ public final class Node implements AutoCloseable {
                   installation);
           // Clients see ids that it draws, and those must not give a fingerprint's key away.
           SecureRandom random = new SecureRandom();
-          core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
+          core = new NodeCore(settings, memory, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
         };
     try {

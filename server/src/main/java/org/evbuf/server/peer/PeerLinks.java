@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.MemoryBudget;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.protocol.net.OversizeFrameException;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.support.ByteLimits;
@@ -38,24 +40,27 @@ public final class PeerLinks implements Link.Listener {
 
   private final Link.Dialer dialer;
   private final ByteLimits limits;
+  private final MemoryBudget memory;
   private final LongSupplier clockMs;
   private final Map<Key, Route> routes = new LinkedHashMap<>();
   private final Map<Link, Key> keys = new HashMap<>();
   private final Set<Link> unflushed = new LinkedHashSet<>();
   private final List<String> broken = new ArrayList<>();
 
-  public PeerLinks(ByteLimits limits, Link.Dialer dialer, LongSupplier clockMs) {
+  public PeerLinks(
+      ByteLimits limits, MemoryBudget memory, Link.Dialer dialer, LongSupplier clockMs) {
+    this.memory = memory;
     this.dialer = dialer;
     this.limits = limits;
     this.clockMs = clockMs;
   }
 
-  /** A peer whose release lacks the packet's level is sent nothing. */
+  /** The packet is lost if the peer's release lacks its level, or its link has no memory left. */
   public void send(String address, boolean bulk, Packet packet) {
     Link link = open(address, bulk);
     if (link != null
         && link.level() >= packet.level()
-        && link.queuedBytes() < limits.maxPeerLink()) {
+        && link.queuedBytes() < memory.limitOf(Use.PACKETS)) {
       send(link, packet);
       unflushed.add(link);
     }
@@ -96,7 +101,7 @@ public final class PeerLinks implements Link.Listener {
     return link != null
         && (link.queuedBytes() < limits.idleBulkLink()
             || (link.queuedBytes() < limits.maxBulkLink()
-                && queuedBytes() < limits.maxAllBulkLinks()));
+                && queuedBytes() < memory.limitOf(Use.PACKETS)));
   }
 
   private long queuedBytes() {

@@ -10,6 +10,8 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.MemoryBudget;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.protocol.net.OversizeFrameException;
 import org.evbuf.server.scheduler.Scheduler;
 import org.evbuf.server.support.ByteLimits;
@@ -28,6 +30,7 @@ public final class ReplyQueue {
       Refusals.invalid("the reply would pass the limit of " + Limits.MAX_FRAME_BYTES + " bytes");
 
   private final ByteLimits limits;
+  private final MemoryBudget memory;
   private final LongSupplier clockMs;
   private final Set<Link> unflushed = new LinkedHashSet<>();
 
@@ -36,7 +39,8 @@ public final class ReplyQueue {
 
   private long unreadBytes;
 
-  public ReplyQueue(ByteLimits limits, LongSupplier clockMs) {
+  public ReplyQueue(ByteLimits limits, MemoryBudget memory, LongSupplier clockMs) {
+    this.memory = memory;
     this.limits = limits;
     this.clockMs = clockMs;
   }
@@ -57,13 +61,13 @@ public final class ReplyQueue {
   }
 
   boolean tooManyUnread(Link link) {
-    return link.queuedBytes() > limits.maxUnreadRepliesOfClient();
+    return link.queuedBytes() > limits.crowdedReplies();
   }
 
   boolean haveRoomForPayload(Link link) {
     long ownBytes = link.queuedBytes();
     return ownBytes < limits.backloggedReplies()
-        ? unreadBytes < limits.maxUnreadReplies()
+        ? unreadBytes < memory.limitOf(Use.REPLIES)
         : Math.max(ownBytes, unreadBytes) < limits.crowdedReplies();
   }
 

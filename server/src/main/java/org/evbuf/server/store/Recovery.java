@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -214,6 +215,11 @@ public final class Recovery {
     return new LogReader(disk, segments, Objects.requireNonNull(found).root(), found.synced());
   }
 
+  /** For a store that shares its memory with no node. */
+  public Store open(long salt, LongSupplier clockMs) {
+    return open(salt, MemoryBudget.unlimited(), clockMs);
+  }
+
   /**
    * Opens the store for writing. Without a {@link #replay} it starts empty. Nothing may be appended
    * to its log before its first checkpoint is durable, since only that says where the new log
@@ -221,7 +227,7 @@ public final class Recovery {
    *
    * @throws OverfilledDiskException if its reserves have been used up
    */
-  public Store open(long salt, LongSupplier clockMs) {
+  public Store open(long salt, MemoryBudget memory, LongSupplier clockMs) {
     Invariant.check(!rescuing, "a node starts from a rescue");
     if (shortBytes > 0) {
       throw new OverfilledDiskException(shortBytes);
@@ -236,7 +242,7 @@ public final class Recovery {
             ? found
             : found.withSynced(new LogPosition(end.lsn(), end.sequence()));
     SuperblockWriter superblocks = new SuperblockWriter(disk, copies.rotation(), known);
-    return new Store(disk, sizes, segments, superblocks, start(), salt, clockMs);
+    return new Store(disk, sizes, segments, superblocks, start(), salt, memory, clockMs);
   }
 
   private Store.Start start() {

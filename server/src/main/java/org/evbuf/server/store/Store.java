@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.WaitHistogram;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.server.support.Invariant;
 
 /**
@@ -71,6 +72,7 @@ public final class Store {
       SuperblockWriter superblocks,
       Start start,
       long salt,
+      MemoryBudget memory,
       LongSupplier clockMs) {
     this.disk = disk;
     this.sizes = sizes;
@@ -84,7 +86,7 @@ public final class Store {
     checkpoints = new SideWriter(segments, queue, sizes.segmentBytes(), true);
     checkpoints.use(start.index);
     copies = new SideWriter(segments, queue, sizes.segmentBytes(), false);
-    reader = new Reader(disk, segments, sizes);
+    reader = new Reader(disk, segments, sizes, memory);
     // A sync alone would not do: after a failed one, the kernel calls the pages that it lost clean.
     start.doubtful.forEach(queue::writeNext);
     queue.afterAll(() -> {});

@@ -1,14 +1,21 @@
 package org.evbuf.server.support;
 
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.net.MemoryBudget;
 
 /**
- * The bytes that may be in a node's windows, credits and link buffers. All are multiples of one
- * unit, so that the simulator, whose disks are a thousand times smaller, reaches them too.
+ * The bytes that may be in a node's windows and credits, and in its {@link MemoryBudget}. All are
+ * multiples of one unit, so that the simulator, whose disks are a thousand times smaller, reaches
+ * them too.
  */
 public record ByteLimits(int unitBytes) {
 
   public static final ByteLimits DEFAULT = new ByteLimits(1 << 20);
+
+  /** The size of the node's budget. It reserves the largest frame for each use. */
+  public long budgetBytes() {
+    return 2L * MemoryBudget.Use.values().length * scaled(Limits.MAX_FRAME_BYTES);
+  }
 
   /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
   public int putWindow() {
@@ -27,21 +34,12 @@ public record ByteLimits(int unitBytes) {
 
   /** The greatest. Links may pass their shares a little, and what they bring must fit in memory. */
   public int mostIntake() {
-    return 3 * maxWaitingPuts() / 4;
+    return (int) (budgetBytes() / 4);
   }
 
   /** How far one batch may take a link past its credit. */
   public int creditOverrun() {
     return scaled(Limits.MAX_BATCH_BYTES);
-  }
-
-  /** Past this much waiting, a link that exceeds its credit is not read from. */
-  public int crowdedPuts() {
-    return 32 * unitBytes;
-  }
-
-  public int maxWaitingPuts() {
-    return 64 * unitBytes;
   }
 
   /** The payload that an idle node may have promised to workers and not yet sent. */
@@ -59,18 +57,12 @@ public record ByteLimits(int unitBytes) {
     return unitBytes / 16;
   }
 
-  /** Past this much unread, only links that have read all of theirs get more payloads. */
+  /**
+   * Past this much unread, only links that have read all of theirs get more payloads. A client that
+   * has as much all by itself has its calls refused.
+   */
   public int crowdedReplies() {
     return 16 * unitBytes;
-  }
-
-  public int maxUnreadReplies() {
-    return 64 * unitBytes;
-  }
-
-  /** A client that crowds the node all by itself has its calls refused. */
-  public int maxUnreadRepliesOfClient() {
-    return crowdedReplies();
   }
 
   /** Past this much unsent on a link that is passed on, the link that feeds it is not read from. */
@@ -114,16 +106,6 @@ public record ByteLimits(int unitBytes) {
   /** One link may hold a whole range. */
   public int maxBulkLink() {
     return 12 * unitBytes;
-  }
-
-  /** Past this much on all links, only those that are idle get more bulk data. */
-  public int maxAllBulkLinks() {
-    return 96 * unitBytes;
-  }
-
-  /** Past this a packet is dropped, as if the network had lost it. */
-  public int maxPeerLink() {
-    return 48 * unitBytes;
   }
 
   /** How many entries' digests a log keeps from before a member left. */

@@ -22,6 +22,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
@@ -60,6 +61,7 @@ public final class LoneNode {
     core =
         new NodeCore(
             settings,
+            new MemoryBudget(settings.limits().budgetBytes()),
             disk,
             Markers.NONE,
             nobodyAnswers,

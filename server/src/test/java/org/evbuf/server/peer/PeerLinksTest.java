@@ -7,6 +7,7 @@ import java.util.List;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.protocol.net.OversizeFrameException;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.support.ByteLimits;
@@ -15,7 +16,11 @@ import org.junit.jupiter.api.Test;
 class PeerLinksTest {
   private final List<PeerMessage> delivered = new ArrayList<>();
   private final PeerLinks links =
-      new PeerLinks(ByteLimits.DEFAULT, (address, listener) -> new FramedLink(), () -> 0);
+      new PeerLinks(
+          ByteLimits.DEFAULT,
+          MemoryBudget.unlimited(),
+          (address, listener) -> new FramedLink(),
+          () -> 0);
 
   @Test
   void messagesThatDoNotFitOneFrameGoInSeveral() {

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,7 @@ class ReaderTest {
   private final byte[] image = new byte[1 << 20];
   private final ArrayDisk disk = new ArrayDisk(image);
   private final Segments segments = new Segments(disk, SIZES);
-  private final Reader reader = new Reader(disk, segments, SIZES);
+  private final Reader reader = new Reader(disk, segments, SIZES, MemoryBudget.unlimited());
 
   @Test
   void gathersThatOverlapAndOutgrowTheCacheGetTheDisksBytes() {
@@ -120,7 +121,8 @@ class ReaderTest {
   void readsQueueOnlyAtADiskThatAnswersQuickly() {
     StoreSizes sizes = new StoreSizes(4 << 20, 2, 4 << 10, 1024, 1 << 20, 1024);
     ArrayDisk large = new ArrayDisk(new byte[13 << 20]);
-    Reader queueing = new Reader(large, new Segments(large, sizes), sizes);
+    Reader queueing =
+        new Reader(large, new Segments(large, sizes), sizes, MemoryBudget.unlimited());
     for (int piece = 0; piece < 600; piece++) {
       long position = Segments.position(piece / 200, piece % 200 * (20 << 10));
       queueing.gather(LongArrayList.of(position), IntArrayList.of(100), (bytes, fromDisk) -> {});
@@ -142,7 +144,7 @@ class ReaderTest {
   void readsOfDeadSectorsLeaveRoomForOthers(boolean failedBefore) {
     StoreSizes sizes = new StoreSizes(4 << 20, 2, 4 << 10, 128, 1 << 20, 1024);
     ArrayDisk large = new ArrayDisk(new byte[5 << 20]);
-    Reader held = new Reader(large, new Segments(large, sizes), sizes);
+    Reader held = new Reader(large, new Segments(large, sizes), sizes, MemoryBudget.unlimited());
     Gatherer ofDead = failedBefore ? held::reread : held;
     for (long sector = 1; sector <= 16; sector++) {
       ofDead.gather(LongArrayList.of(sector << 16), IntArrayList.of(100), (bytes, fromDisk) -> {});

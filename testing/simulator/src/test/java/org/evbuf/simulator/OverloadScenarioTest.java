@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.simulator.OverloadModel.Case;
 import org.evbuf.simulator.OverloadModel.Result;
 import org.evbuf.simulator.OverloadModel.Shape;
+import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -68,6 +70,20 @@ public class OverloadScenarioTest {
     assertThat(result.wholePerS()).as("whole events a second").isGreaterThan(overload.leastPerS);
     assertThat(result.longestPassedMs()).as("the oldest event's turn").isLessThan(4_000);
     return result;
+  }
+
+  @Test
+  void whileLinksHoldAllMemoryButTheReserves() {
+    Consumer<OverloadModel> crowding =
+        model -> {
+          long bytes = model.simulation.cluster().layout().limits().budgetBytes();
+          for (SimNode node : model.simulation.cluster().nodes()) {
+            node.memory().add(Use.CLIENTS_FRAMES, bytes / 3);
+            node.memory().add(Use.PEERS_FRAMES, bytes / 3);
+            assertThat(node.memory().limitOf(Use.PUTS)).isEqualTo(bytes / 12);
+          }
+        };
+    assertLevelsOff(new Overload(DENSE.load, crowding, DENSE.leastPerS, DENSE.leastInWholePercent));
   }
 
   @Test

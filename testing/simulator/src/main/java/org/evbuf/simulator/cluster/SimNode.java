@@ -12,6 +12,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.StoredEvent;
+import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
@@ -40,6 +41,7 @@ public final class SimNode {
   private final SimDisk disk;
   private NodeSettings settings;
   private final Map<Long, ByteBuffer> markers = new HashMap<>();
+  private MemoryBudget memory = MemoryBudget.unlimited();
   private boolean hasCauseToWait;
   private boolean awaitsController;
   private @Nullable Runnable cure;
@@ -186,10 +188,23 @@ public final class SimNode {
     }
   }
 
+  /** That of its latest start. */
+  public MemoryBudget memory() {
+    return memory;
+  }
+
   private NodeCore recover(Program program) {
     try {
+      memory = new MemoryBudget(settings.limits().budgetBytes());
       return new NodeCore(
-          settings, disk, this::markerOf, host, host, program::clockMs, random.fork().generator());
+          settings,
+          memory,
+          disk,
+          this::markerOf,
+          host,
+          host,
+          program::clockMs,
+          random.fork().generator());
     } catch (UnusableDiskException refusal) {
       if (!disk.rotten()) {
         throw refusal;

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
@@ -38,7 +40,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a running node takes outside its heap, when several uses of buffers are at their bounds. */
 @Timeout(180)
@@ -52,6 +53,7 @@ class BufferMemoryTest {
 
   private final Caller operator = new Caller(Credentials.none(Role.OPERATOR));
   private final List<Socket> sockets = new ArrayList<>();
+  private final ExecutorService writers = Executors.newFixedThreadPool(64);
   private LocalCluster cluster;
 
   @AfterEach
@@ -59,14 +61,12 @@ class BufferMemoryTest {
     for (Socket socket : sockets) {
       socket.close();
     }
+    writers.shutdown();
     operator.close();
     cluster.close();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each use of buffers has its own bound, and nothing holds their sum",
-      withExceptions = AssertionError.class)
   void slowLinksBesideAFullCacheStayWithinTheManualsSize(@TempDir Path folder) throws Exception {
     cluster = LocalCluster.start(folder, new ClusterMap.Shape(1, 1, 1), 1L << 30, false);
     putEvents();
@@ -82,9 +82,12 @@ class BufferMemoryTest {
     beginFrames(Role.NODE, 24, 4 << 20);
     beginFrames(Role.READOUT, 11, 4 << 20);
     beginFrames(Role.READOUT, 1000, 130 << 10);
-    Thread.sleep(2_000);
-
-    assertThat(directBytes() - beforeBytes).isLessThan(ALLOWED_BYTES);
+    long mostBytes = 0;
+    for (int sample = 0; sample < 40; sample++) {
+      Thread.sleep(100);
+      mostBytes = Math.max(mostBytes, directBytes());
+    }
+    assertThat(mostBytes - beforeBytes).isLessThan(ALLOWED_BYTES);
   }
 
   private void putEvents() throws IOException, InterruptedException {
@@ -118,8 +121,9 @@ class BufferMemoryTest {
       socket.connect(Addresses.resolve(cluster.address(0)));
       socket.getOutputStream().write(hello);
       readFrame(socket);
-      // The node may cut a link off to stay within a bound.
-      var unused = catchIOException(() -> socket.getOutputStream().write(unfinished));
+      // The node may leave a link unread, or cut it off, to stay within its budget.
+      var unused =
+          writers.submit(() -> catchIOException(() -> socket.getOutputStream().write(unfinished)));
     }
   }
 
