@@ -26,7 +26,7 @@ class FarmIT {
   private static final String WORKLOAD =
       """
       // As an editor may save it.
-      {"name": "farm", "seconds": %d, "readout_memory_ms": 5000,
+      {"name": "farm", "seconds": %d, "readout_memory_ms": %d,
        "cluster": {"nodes": %d, "capacity_mb": 128},
        "runs": [{"rate_hz": 50, "subdetectors": 2, "readouts": 4}], "workers": {"count": 2, "slots": 8},
        "faults": [%s]}
@@ -35,6 +35,7 @@ class FarmIT {
   @TempDir Path folder;
   private Shell shell;
   private int port;
+  private int memoryMs = 5000;
 
   @BeforeEach
   void prepare() throws Exception {
@@ -52,7 +53,7 @@ class FarmIT {
   private List<Shell.Job> start(int seconds, int nodes, int loads, String faults, String... options)
       throws IOException, InterruptedException {
     Files.writeString(
-        folder.resolve("w.json"), "\uFEFF" + WORKLOAD.formatted(seconds, nodes, faults));
+        folder.resolve("w.json"), "\uFEFF" + WORKLOAD.formatted(seconds, memoryMs, nodes, faults));
     Files.writeString(
         folder.resolve("hosts"),
         IntStream.range(port, port + nodes + loads)
@@ -66,6 +67,9 @@ class FarmIT {
           "w.json --hosts hosts --credentials creds --no-warmup --wait-s 45 --index %d --data data/%1$d --out out/%1$d";
       command.addAll(List.of(line.formatted(i).split(" ")));
       command.addAll(List.of(options));
+      if (!command.contains("--pipeline-s")) {
+        command.addAll(List.of("--pipeline-s", "0"));
+      }
       machines.add(shell.start(command, new byte[0]));
     }
     return machines;
@@ -123,8 +127,11 @@ class FarmIT {
         start(5, 3, 1, fault, "--scale", "0.1,0.2,0.4", "--drain-s", "20", "--no-check")
             .get(3)
             .finish();
+    String evbuf = Shell.installation().resolve("bin/evbuf").toString();
+    assertThat(shell.run(FARM, "report", "out/3", "--evbuf", evbuf).ok().out())
+        .contains("checked=true ok=true", "SERIES ok_rate=5 ");
 
-    JsonNode steps = new ObjectMapper().readTree(folder.resolve("out/3/steps.json").toFile());
+    JsonNode steps = steps(3);
     assertThat(steps.get("trials").findValuesAsText("lossless"))
         .as(coordinator.out())
         .containsExactly("true", "false");
@@ -132,6 +139,66 @@ class FarmIT {
     assertThat(folder.resolve("out/3/step-0/report.json")).exists();
     assertThat(folder.resolve("out/3/step-1/time.json")).exists();
     coordinator.ok();
+  }
+
+  @Test
+  void anOverloadedStepEndsAtOnceAndTheLastIsPlayedWhole() throws Exception {
+    String fault =
+        """
+        {"at_s": 1, "do": "pause", "count": 2, "for_s": 12}""";
+
+    Shell.Result coordinator =
+        start(14, 3, 1, fault, "--scale", "0.2,0.4", "--last-scale", "0.6").get(3).finish();
+
+    JsonNode trials = steps(3).get("trials");
+    assertThat(trials.findValuesAsText("scale"))
+        .as(coordinator.out())
+        .containsExactly("0.2", "0.6");
+    assertThat(trials.get(0).get("played_s").asDouble()).isLessThan(14);
+    assertThat(trials.get(0).get("put_causes")).isNotEmpty();
+    assertThat(trials.get(1).get("played_s").asDouble()).isEqualTo(14);
+    assertThat(trials.findValuesAsText("checked")).containsExactly("false", "true");
+    assertThat(trials.findValuesAsText("violations")).containsOnly("0");
+    coordinator.exits(1, "");
+  }
+
+  @Test
+  void aStepThatIsOnlySlowEndsNoSeries() throws Exception {
+    String fault =
+        """
+        {"at_s": 1, "do": "pause", "count": 2, "for_s": 1}""";
+    memoryMs = 500;
+
+    Shell.Result coordinator = start(3, 3, 1, fault, "--scale", "0.2,0.4").get(3).finish();
+
+    assertThat(steps(3).get("all_saved_rate").asDouble()).as(coordinator.out()).isEqualTo(20);
+    assertThat(steps(3).get("ok_rate").asDouble()).isZero();
+  }
+
+  @Test
+  void theBarePipelineRunsFirstAndItsBytesReachTheWorkers() throws Exception {
+    Shell.Result coordinator =
+        start(2, 3, 2, "", "--scale", "8", "--pipeline-s", "15").get(3).finish();
+
+    JsonNode pipeline = steps(3).get("pipeline");
+    assertThat(pipeline.get("steps").findValues("read_percent"))
+        .as(coordinator.out())
+        .anyMatch(percent -> percent.asDouble() > 95);
+    assertThat(coordinator.out()).containsSubsequence("PIPELINE", "formed", "RESULT");
+  }
+
+  @Test
+  void aPipelineThatCannotStartLeavesTheRunAlone() throws Exception {
+    try (ServerSocket taken = new ServerSocket(port + 4)) {
+      assertThat(start(2, 3, 1, "", "--pipeline-s", "15").get(3).finish().out())
+          .as("with " + taken)
+          .containsSubsequence("The bare pipeline has failed", "RESULT", "violations=0");
+    }
+  }
+
+  private JsonNode steps(int coordinator) throws IOException {
+    return new ObjectMapper()
+        .readTree(folder.resolve("out/" + coordinator + "/steps.json").toFile());
   }
 
   @Test

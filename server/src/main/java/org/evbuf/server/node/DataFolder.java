@@ -84,7 +84,7 @@ public final class DataFolder {
   }
 
   /** Locks the folder, and makes its file if it has none. */
-  static DataFile open(Path folder, long capacityBytes) throws IOException {
+  public static DataFile open(Path folder, long capacityBytes) throws IOException {
     long sizeBytes = StoreSizes.fileBytes(capacityBytes);
     Path file = fileIn(folder);
     if (Files.exists(folder) && !Files.isDirectory(folder)) {

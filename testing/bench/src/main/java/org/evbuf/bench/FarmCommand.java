@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.evbuf.bench.farm.Agent;
 import org.evbuf.bench.farm.Coordinator;
 import org.evbuf.bench.farm.Farm;
@@ -100,8 +101,28 @@ final class FarmCommand implements Callable<Integer> {
       split = ",",
       defaultValue = "1",
       description =
-          "As for `bench`, but it never lessens the capacity. Several are run in turn on the same nodes, until one is not ok.")
+          "As for `bench`, but it never lessens the capacity. Several are run in turn on the same nodes, until one is given up.")
   private List<Double> scales;
+
+  @Option(
+      names = "--give-up-percent",
+      paramLabel = "P",
+      description =
+          "End one of several steps once more of its puts are unsaved. Default: ${DEFAULT-VALUE}.")
+  private double giveUpPercent = 0.1;
+
+  @Option(
+      names = "--last-scale",
+      paramLabel = "X",
+      description = "One more step, which is played to its end even if an earlier was given up.")
+  private @Nullable Double lastScale;
+
+  @Option(
+      names = "--pipeline-s",
+      paramLabel = "S",
+      description =
+          "How long the bare pipeline may search for its limit, or 0 to leave it out. Default: ${DEFAULT-VALUE}.")
+  private int pipelineS = 60;
 
   @Option(
       names = "--seed",
@@ -155,6 +176,10 @@ final class FarmCommand implements Callable<Integer> {
   private Farm farm() {
     Workload read = WorkloadReader.read(workloadFile);
     int count = Objects.requireNonNullElse(nodes, read.cluster().nodes());
+    if (giveUpPercent < 0 || pipelineS < 0) {
+      throw new BenchException("--give-up-percent and --pipeline-s can't be negative");
+    }
+    scales = Stream.concat(scales.stream(), Stream.ofNullable(lastScale)).toList();
     if (!scales.stream().allMatch(scale -> scale > 0) || count < 1 || waitS < 1) {
       throw new BenchException("--scale, --nodes and --wait-s must be above 0");
     }
@@ -185,7 +210,10 @@ final class FarmCommand implements Callable<Integer> {
         out,
         Duration.ofSeconds(waitS),
         !noWarmUp,
-        drainS);
+        drainS,
+        Duration.ofSeconds(pipelineS),
+        giveUpPercent,
+        lastScale != null);
   }
 
   /** What it prints also goes to a log, as whatever starts hundreds of machines may not keep it. */
@@ -201,7 +229,7 @@ final class FarmCommand implements Callable<Integer> {
       try {
         Coordinator coordinator = new Coordinator(farm, both);
         new DefaultThreadFactory("farm-agent", true).newThread(() -> runBeside(agent, log)).start();
-        FarmVerdict verdict = new FarmVerdict(scales, out, !noCheck, everyS, both);
+        FarmVerdict verdict = new FarmVerdict(scales, out, !noCheck, everyS, both::onNote);
         coordinator.run(verdict);
         return verdict.status();
       } catch (BenchException e) {

@@ -5,110 +5,127 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.evbuf.bench.farm.Coordinator;
 import org.evbuf.bench.farm.OutFolder;
+import org.evbuf.bench.farm.Series;
+import org.evbuf.bench.farm.StepSummary;
+import org.evbuf.bench.pipeline.PipelineLimit;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Measurements;
-import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.report.MachineLoads;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.report.Reporter;
-import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.time.TimeReport;
 import org.evbuf.bench.time.TimeTable;
 import org.evbuf.bench.workload.BenchException;
-import org.evbuf.bench.workload.Plan;
 
-/** Prints and saves what each step of a farm's run has shown, and says whether to go on. */
+/** Prints and saves what each step of a farm's run has shown. */
 final class FarmVerdict implements Coordinator.Judge {
   private final List<Double> scales;
   private final Path out;
   private final boolean check;
   private final int everyS;
-  private final BenchListener listener;
-  private final List<Report.Trial> trials = new ArrayList<>();
-  private int status;
+  private final Consumer<String> lines;
+  private final List<StepSummary> trials = new ArrayList<>();
+  private PipelineLimit pipeline = PipelineLimit.UNTRIED;
 
-  /** The file of a run with several steps. */
-  private record Steps(double losslessRate, List<Report.Trial> trials) {}
-
-  FarmVerdict(List<Double> scales, Path out, boolean check, int everyS, BenchListener listener) {
+  FarmVerdict(List<Double> scales, Path out, boolean check, int everyS, Consumer<String> lines) {
     this.scales = scales;
     this.out = out;
     this.check = check;
     this.everyS = everyS;
-    this.listener = listener;
+    this.lines = lines;
   }
 
-  /** With several steps, 0 if one was lossless and none that was checked had a violation. */
   int status() {
-    return status;
+    if (scales.size() > 1) {
+      return Series.of(pipeline, trials).status();
+    }
+    return !check || trials.get(0).ok() ? 0 : 1;
   }
 
   @Override
-  public boolean passes(int step, Coordinator.Result result) throws IOException {
+  public void onPipeline(PipelineLimit limit) throws IOException {
+    pipeline = limit;
+    Series.of(pipeline, trials).write(out);
+  }
+
+  @Override
+  public boolean onStep(int step, Coordinator.Result result) throws IOException {
     boolean alone = scales.size() == 1;
-    Path folder = alone ? out : Files.createDirectories(OutFolder.ofStep(out, step));
-    History history = save(result, folder);
-    MachineLoads.lines(history, everyS).forEach(listener::onNote);
-    double scale = scales.get(step);
-    long unsaved = history.count(Count.REFUSED_PUTS) + history.count(Count.UNKNOWN_PUTS);
-    // Only the check can tell that a step was lossless, and that of such a step is short.
-    if (!check && (alone || unsaved > 0)) {
-      listener.onNote("The records are in " + folder + ", and have not been checked.");
-      if (!alone) {
-        addTrial(scale, history, false, List.of(unsaved + " first puts were not saved."));
-      }
-      return false;
+    Path folder = alone ? out : Files.createDirectories(OutFolder.ofStep(out, trials.size()));
+    Measurements run = result.run();
+    save(run, result.lostShares() == null, folder);
+    if (alone && result.lostShares() != null) {
+      throw new BenchException("the records can't be checked, as " + result.lostShares());
     }
-    Report report =
-        Reporter.of(history)
-            .with(new Report.Local(scale, null, List.of(), result.faults(), result.nodeDeaths()));
-    report.write(folder.resolve(OutFolder.REPORT));
-    ReportOutput.lines(report).forEach(listener::onNote);
-    if (!alone) {
-      addTrial(scale, history, report.lossless(), report.shortfalls());
+    StepSummary summary = StepSummary.of(scales.get(step), result);
+    if (check && run.completeShares().size() == run.plannedShares()) {
+      Report report =
+          Reporter.of(new History(run.shares(), run.nodeUsage()))
+              .with(
+                  new Report.Local(
+                      summary.scale(), null, List.of(), result.faults(), result.nodeDeaths()));
+      summary = deliver(summary, report, folder, lines);
+    } else {
+      summary.putCauses().forEach(sentence -> lines.accept("CAUSE " + sentence));
+      summary.shortfalls().forEach(sentence -> lines.accept("SHORTFALL " + sentence));
+      lines.accept("The records are in " + folder + ", and have not been checked.");
     }
-    if (alone ? !report.ok() : !report.violations().isEmpty()) {
-      status = 1;
-    }
-    return report.ok();
+    trials.add(summary);
+    // After each step, in case a later one can't be played.
+    return publish(Series.of(pipeline, trials), out, lines).trials().stream()
+        .allMatch(trial -> trial.violations() == 0);
   }
 
   /** The figures come first, since they take seconds, and the rest may take minutes. */
-  private History save(Coordinator.Result result, Path folder) throws IOException {
-    Measurements run = result.run();
+  private void save(Measurements run, boolean whole, Path folder) throws IOException {
     try {
       TimeReport time = TimeReport.of(run);
       time.write(folder.resolve(OutFolder.TIME));
-      TimeTable.lines(time).forEach(listener::onNote);
-      listener.onNote("");
+      TimeTable.lines(time).forEach(lines);
+      lines.accept("");
     } finally {
-      if (result.lostShares() == null) {
-        new History(run.shares(), run.nodeUsage()).write(folder);
+      if (whole) {
+        History history = new History(run.shares(), run.nodeUsage());
+        history.write(folder);
+        MachineLoads.lines(history, everyS).forEach(lines);
       } else {
         History.write(folder, run.shares(), run.nodeUsage());
       }
     }
-    if (result.lostShares() != null) {
-      throw new BenchException("the records can't be checked, as " + result.lostShares());
-    }
-    return new History(run.shares(), run.nodeUsage());
   }
 
-  /** The file is written after each step, in case a later one can't be played. */
-  private void addTrial(double scale, History history, boolean lossless, List<String> shortfalls)
+  /** Checks the saved steps of a run that had several, and returns the exit status. */
+  static int checkSteps(Path out, int everyS, Consumer<String> lines) throws IOException {
+    Series series = Series.read(out);
+    List<StepSummary> trials = new ArrayList<>();
+    for (StepSummary summary : series.trials()) {
+      Path folder = OutFolder.ofStep(out, trials.size());
+      try {
+        History history = History.read(List.of(folder));
+        MachineLoads.lines(history, everyS).forEach(lines);
+        trials.add(deliver(summary, Reporter.of(history), folder, lines));
+      } catch (BenchException e) {
+        lines.accept(folder + " is not checked: " + e.getMessage() + ".");
+        trials.add(summary);
+      }
+    }
+    return publish(Series.of(series.pipeline(), trials), out, lines).status();
+  }
+
+  private static StepSummary deliver(
+      StepSummary summary, Report report, Path folder, Consumer<String> lines) throws IOException {
+    report.write(folder.resolve(OutFolder.REPORT));
+    ReportOutput.lines(report).forEach(lines);
+    return summary.checkedBy(report);
+  }
+
+  private static Series publish(Series series, Path out, Consumer<String> lines)
       throws IOException {
-    double eventsPerS = Report.round(new Plan(history.leader().workload()).eventsPerS());
-    trials.add(new Report.Trial(scale, eventsPerS, lossless, shortfalls));
-    double losslessRate =
-        trials.stream()
-            .filter(Report.Trial::lossless)
-            .mapToDouble(Report.Trial::eventsPerS)
-            .reduce(0, Math::max);
-    status = losslessRate > 0 ? 0 : 1;
-    Report.writeJson(out.resolve(OutFolder.STEPS), new Steps(losslessRate, trials));
-    listener.onNote(
-        "STEP scale=" + scale + " lossless=" + lossless + " lossless_rate=" + losslessRate);
+    series.write(out);
+    series.lines().forEach(lines);
+    return series;
   }
 }

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -154,7 +155,9 @@ final class LocalRun implements AutoCloseable {
                         cluster.credentials(),
                         signals,
                         warmUp,
-                        cluster.folder().toString()))
+                        cluster.folder().toString(),
+                        Set.of(),
+                        1))
             .toList();
     BenchListener summing =
         new BenchListener() {

@@ -2,10 +2,13 @@ package org.evbuf.bench;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.evbuf.bench.farm.OutFolder;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.report.MachineLoads;
 import org.evbuf.bench.report.Reporter;
+import org.evbuf.bench.share.BenchListener;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +28,8 @@ final class MergeCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
-      description = "Records (*.share, *.usage), or folders to search for them.")
+      description =
+          "Records (*.share, *.usage), or folders to search for them. The folder of a farm's steps gets a report in each.")
   private List<Path> places;
 
   @Mixin private ReportOutput output;
@@ -42,6 +46,12 @@ final class MergeCommand implements Callable<Integer> {
     return ReportOutput.explainingFailures(
         spec.commandLine(),
         () -> {
+          if (places.size() == 1 && OutFolder.hasSteps(places.get(0))) {
+            return FarmVerdict.checkSteps(
+                places.get(0),
+                Objects.requireNonNullElse(everyS, 0),
+                BenchListener.printingTo(spec.commandLine().getOut())::onNote);
+          }
           output.checkWritable();
           History history = History.read(places);
           if (everyS != null) {

@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +52,7 @@ public final class FaultInjector implements AutoCloseable {
 
   private final List<String> applied = new CopyOnWriteArrayList<>();
   private final Map<Integer, Hit> hits = new ConcurrentHashMap<>();
+  private volatile CountDownLatch cut = new CountDownLatch(1);
   private RunClock clock = RunClock.startingAt(System.currentTimeMillis());
 
   public FaultInjector(
@@ -76,10 +79,21 @@ public final class FaultInjector implements AutoCloseable {
   /** Returns at once. It may be started again once it is done, and the dead then stay dead. */
   public void start(RunClock started) {
     clock = started;
+    cut = new CountDownLatch(1);
     hits.keySet().removeIf(number -> !workload.faults().get(number).standing());
     IntStream.range(0, workload.faults().size())
         .filter(number -> !workload.faults().get(number).standing())
         .forEach(number -> running.add(threads.submit(() -> inject(number))));
+  }
+
+  /** Begins no more faults, and ends those that aren't for good. */
+  public void cutShort() {
+    cut.countDown();
+  }
+
+  /** Returns false, and sooner, if the faults are cut short. */
+  private boolean sleepUntil(double timeS) throws InterruptedException {
+    return !cut.await(Trigger.micros(timeS) - clock.nowUs(), TimeUnit.MICROSECONDS);
   }
 
   /** Waits until every fault has been applied and, unless it is for good, undone. */
@@ -102,7 +116,9 @@ public final class FaultInjector implements AutoCloseable {
   private void inject(int number) {
     Fault fault = workload.faults().get(number);
     try {
-      clock.sleepUntil(Trigger.micros(Targets.chosenS(fault)));
+      if (!sleepUntil(Targets.chosenS(fault))) {
+        return;
+      }
       List<Victim> targets = choose(number);
       if (fault.kind() == Fault.Kind.ROLLBACK) {
         apply(number, Victim.Step.COPY_DISK, targets);
@@ -118,7 +134,7 @@ public final class FaultInjector implements AutoCloseable {
               groups,
               null);
       if (fault.forS() != null) {
-        clock.sleepUntil(Trigger.micros(fault.atS() + fault.forS()));
+        sleepUntil(fault.atS() + fault.forS());
         end(number, targets);
         hit = hit.over(clock.nowUs());
         note(fault, "is over for", targets);

@@ -52,7 +52,12 @@ public final class Agent {
         Executors.newCachedThreadPool(new DefaultThreadFactory("farm-call", true));
     try (SignalLink link = dial();
         Duty duty =
-            machine < farm.nodes() ? new NodeDuty(farm, machine, link) : new LoadDuty(farm, link)) {
+            new PipelineDuty(
+                farm,
+                machine,
+                machine < farm.nodes()
+                    ? new NodeDuty(farm, machine, link)
+                    : new LoadDuty(farm, link))) {
       Runtime.getRuntime().addShutdownHook(new Thread(duty::close, "farm-cleanup"));
       link.send(hello);
       String failure = obey(link, duty, threads);

@@ -1,5 +1,6 @@
 package org.evbuf.bench.farm;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,18 +9,19 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.evbuf.bench.cluster.ClusterWatch;
 import org.evbuf.bench.cluster.FaultInjector;
 import org.evbuf.bench.load.ClockGauge;
 import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.pipeline.PipelineLimit;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.Measurements;
 import org.evbuf.bench.record.ShareRecord;
@@ -41,11 +43,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   private static final Duration FORMING = Duration.ofMinutes(3);
+  private static final Duration CONNECTING = Duration.ofSeconds(90);
+  private static final Duration EMPTYING = Duration.ofSeconds(20);
   private static final int SEEDS_FOR_SHARES = 5;
 
   private final Farm farm;
   private final BenchListener listener;
   private final List<RemoteNode> nodes;
+  private final Loads loads;
+  private final Map<Machine, CompletableFuture<Signal.Done>> tests = new ConcurrentHashMap<>();
+  private final SignalRuns signals = new SignalRuns(Instant.now().getEpochSecond());
   private final Roster roster;
   private final Thread thread = Thread.currentThread();
   private final long beganNanos = System.nanoTime();
@@ -55,8 +62,11 @@ public final class Coordinator {
   private boolean over;
   private volatile @Nullable Playing playing;
 
-  /** Until the load begins, a share that fails ends the run. */
+  /** While the load goes, too few of its machines end the step, and not yet the run. */
   private volatile boolean begun;
+
+  /** Until then, more machines may come. */
+  private volatile boolean gathered;
 
   /** A cluster waits for all its nodes, so then none can be spared. */
   private volatile boolean forming;
@@ -65,33 +75,32 @@ public final class Coordinator {
    * The records, and what only the coordinator can tell.
    *
    * @param lostShares why some shares' records are missing or end early; null if none does
+   * @param playedS how long the readouts put
    */
   public record Result(
       Measurements run,
+      double playedS,
       @Nullable String lostShares,
       List<String> faults,
       List<String> nodeDeaths) {}
 
-  /** Takes each step's result, while the nodes are still up. */
+  /** Takes the results one at a time, while the nodes are still up. */
   public interface Judge {
-    /** Whether the next step is to be played. */
-    boolean passes(int step, Result result) throws IOException;
+    void onPipeline(PipelineLimit limit) throws IOException;
+
+    /** Returns whether more steps may be played. */
+    boolean onStep(int step, Result result) throws IOException;
   }
 
-  /** The formed cluster, and the machines that load it. */
-  private record Stage(
-      List<Machine> loads,
-      List<Integer> speeds,
-      List<Integer> living,
-      Admin admin,
-      ClusterWatch watch,
-      FaultInjector faults) {}
+  /** The formed cluster. */
+  private record Stage(Admin admin, ClusterWatch watch, FaultInjector faults) {}
 
   /** Listens for agents. The same thread must {@link #run} it. */
   public Coordinator(Farm farm, BenchListener listener) throws IOException {
     this.farm = farm;
     this.listener = listener;
     nodes = farm.hosts().subList(0, farm.nodes()).stream().map(RemoteNode::new).toList();
+    loads = new Loads(farm.hosts().size() - farm.nodes(), this::note);
     roster = new Roster(farm, new Events());
   }
 
@@ -137,53 +146,124 @@ public final class Coordinator {
   }
 
   private void play(Judge judge) throws IOException, InterruptedException {
-    List<Machine> loads = gather();
-    List<CompletableFuture<Signal.Done>> tests =
-        callAll(loads, load -> new Signal.Test(loads.size() == 1), Signal.Done.class);
-    List<Plan> plans = farm.steps().stream().map(Plan::new).toList();
-    List<Integer> living = check(loads, tests);
-    List<Integer> speeds =
-        Preflight.speeds(awaitAll(tests).stream().map(Signal.Done::value).toList(), living.size());
-    note(
-        "Every machine of the load reaches every node. Their shares are %d to %d%% of a usual one."
-            .formatted(Collections.min(speeds), Collections.max(speeds)));
+    gather();
+    check();
+    try (EvbufClient client = EvbufClient.connect(farm.operator());
+        ClusterWatch watch = new ClusterWatch(client.admin());
+        FaultInjector faults = new FaultInjector(farm.workload(), nodes, watch, this::onFault)) {
+      // Before the forming, so that its overload leaves no trace in the cluster.
+      if (!farm.pipeline().isZero()) {
+        List<Machine> machines = loads.machines();
+        judge.onPipeline(
+            new PipelineRun(farm, livingMachines(), machines, this::note)
+                .run(loads.speedsOf(machines, nodes.size()), () -> awaitWarm(client.admin())));
+      }
+      form(watch);
+      faults.beginStanding();
+      playSteps(new Stage(client.admin(), watch, faults), judge);
+    }
+  }
+
+  private List<Machine> livingMachines() {
+    return nodes.stream().flatMap(node -> node.machine().stream()).toList();
+  }
+
+  private List<Integer> living() {
+    return livingMachines().stream().map(machine -> machine.number).toList();
+  }
+
+  /** A node's warm-up takes all of its machine. */
+  private void awaitWarm(Admin admin) {
+    Instant giveUp = Instant.now().plus(FORMING);
+    for (Machine node : livingMachines()) {
+      RemoteNode remote = nodes.get(node.number);
+      while (remote.running()
+          && Instant.now().isBefore(giveUp)
+          && !thread.isInterrupted()
+          && admin
+              .describe(remote.address())
+              .handle((report, silent) -> report == null || report.gauges().warming())
+              .join()) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(250));
+      }
+    }
+    note("The nodes are warm.");
+  }
+
+  private void form(ClusterWatch watch) throws InterruptedException {
+    forming = true;
+    List<Integer> living = living();
     String seed =
         farm.seeds().stream()
             .filter(each -> living.contains(farm.hosts().indexOf(each)))
             .findFirst()
-            .orElseThrow();
-    try (EvbufClient client = EvbufClient.connect(farm.operator());
-        ClusterWatch watch = new ClusterWatch(client.admin());
-        FaultInjector faults = new FaultInjector(farm.workload(), nodes, watch, this::onFault)) {
-      forming = true;
-      Pass.insist(
-          "form the cluster", () -> watch.form(seed, living.size(), farm.workload().cluster()));
-      if (!watch.awaitReady(FORMING)) {
-        throw new BenchException("the cluster isn't ready after " + FORMING.toSeconds() + " s");
-      }
-      forming = false;
-      note("The cluster is formed and warm.");
-      faults.beginStanding();
-      Stage stage = new Stage(loads, speeds, living, client.admin(), watch, faults);
-      for (int step = 0; step < plans.size(); step++) {
-        if (!judge.passes(step, playStep(stage, step, plans.get(step)))) {
-          return;
+            .orElseThrow(() -> new BenchException("every seed is dead"));
+    Pass.insist(
+        "form the cluster", () -> watch.form(seed, living.size(), farm.workload().cluster()));
+    if (!watch.awaitReady(FORMING)) {
+      throw new BenchException("the cluster isn't ready after " + FORMING.toSeconds() + " s");
+    }
+    forming = false;
+    note("The cluster is formed and warm.");
+  }
+
+  /** A step is judged while the next one is prepared. */
+  private void playSteps(Stage stage, Judge judge) throws InterruptedException {
+    int last = farm.steps().size() - 1;
+    List<Machine> machines = connect(stage, 0);
+    for (int step = 0; ; ) {
+      Playing shares = new Playing(farm, step, machines, listener);
+      Result result = playStep(stage, step, shares);
+      loads.onPlayed(machines, result.run().shares());
+      int played = step;
+      FutureTask<Boolean> judged = new FutureTask<>(() -> judge.onStep(played, result));
+      new DefaultThreadFactory("farm-judge", true).newThread(judged).start();
+      step = !shares.givenUp() ? step + 1 : farm.lastInAnyCase() ? last : last + 1;
+      boolean goesOn = step <= last && loads.enough();
+      try {
+        if (goesOn) {
+          if (shares.wasCut()) {
+            empty(stage, farm.steps().get(played));
+          }
+          machines = connect(stage, step);
         }
+      } finally {
+        goesOn &= Machine.await(judged);
+      }
+      if (!goesOn) {
+        return;
       }
     }
   }
 
-  private Result playStep(Stage stage, int step, Plan plan) throws InterruptedException {
-    begun = false;
-    Pass.openRuns(plan, stage.admin);
+  /** What this leaves, the next step's workers delete unseen. */
+  private void empty(Stage stage, Workload cut) throws InterruptedException {
+    Instant giveUp = Instant.now().plus(EMPTYING);
+    for (Workload.Run run : cut.runs()) {
+      for (boolean done = false; !done && Instant.now().isBefore(giveUp); ) {
+        done =
+            Machine.await(
+                stage
+                    .admin
+                    .closeRun(run.run())
+                    .thenCompose(closed -> stage.admin.discardRun(run.run()))
+                    .handle((ledger, failed) -> failed == null));
+      }
+    }
+    boolean whole = stage.watch.awaitReady(EMPTYING);
+    note("The step's backlog is discarded" + (whole ? "." : ", but some group lacks a copy."));
+  }
+
+  private Result playStep(Stage stage, int step, Playing shares) throws InterruptedException {
     ClockGauge gauge = new ClockGauge(stage.admin, Pass.insist("fetch the map", stage.admin::map));
-    connect(stage, step);
-    Instant start = Instant.ofEpochSecond(ShareBench.soonestEpochS(farm.warmUp()));
-    Playing shares = new Playing(farm, stage.loads, listener);
+    RunClock gauged = gauge.clockStartingAt(System.currentTimeMillis());
+    Instant start = Instant.ofEpochSecond(ShareBench.soonestEpochS(isCold(step)));
     playing = shares;
     shares.startAt(start.getEpochSecond());
-    note("All readouts are connected. The run starts at " + start + ".");
-    RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
+    note(
+        "The run starts at %s, with %.0f events/s."
+            .formatted(start, new Plan(farm.steps().get(step)).eventsPerS()));
+    RunClock clock = gauged.movedTo(start.toEpochMilli());
     stage.faults.start(clock);
     clock.sleepUntil(-Pass.LEAD_MS * 1000);
     begun = true;
@@ -192,15 +272,17 @@ public final class Coordinator {
     if (records.isEmpty()) {
       throw new BenchException(String.valueOf(shares.failure()));
     }
-    List<Workload.Fault> faults = plan.workload().faults();
-    ClusterFigures cluster;
-    if (shares.failure() == null
-        && records.stream().allMatch(each -> each.ending() == ShareRecord.Ending.BY_ITSELF)) {
-      stage.faults.await();
-      cluster = stage.watch.settle(clock, faults, stage.faults.hits());
-    } else {
-      cluster = stage.watch.sumUp(clock, faults, stage.faults.hits(), Duration.ZERO);
+    note("The shares' records are in.");
+    boolean drained = shares.failure() == null && !shares.wasCut();
+    if (!drained) {
+      stage.faults.cutShort();
     }
+    stage.faults.await();
+    List<Workload.Fault> faults = farm.workload().faults();
+    ClusterFigures cluster =
+        drained
+            ? stage.watch.settle(clock, faults, stage.faults.hits())
+            : stage.watch.sumUp(clock, faults, stage.faults.hits(), Duration.ZERO);
     records.set(0, records.get(0).with(cluster));
     List<UsageLog> usage =
         awaitAll(nodes.stream().map(RemoteNode::usage).toList()).stream()
@@ -209,29 +291,33 @@ public final class Coordinator {
     note("The run is over.");
     return new Result(
         new Measurements(records, usage, cluster),
+        shares.playedS(),
         shares.failure(),
         List.copyOf(faultNotes),
         List.copyOf(deaths));
   }
 
-  /** Returns the load's machines. A node starts as soon as its agent has come. */
-  private List<Machine> gather() throws IOException, InterruptedException {
+  private boolean isCold(int step) {
+    return step == 0 && farm.warmUp();
+  }
+
+  /** A node starts, and a machine of the load is tested, as soon as its agent has come. */
+  private void gather() throws IOException, InterruptedException {
     List<Machine> joined = roster.gather();
-    List<Machine> loads = joined.stream().filter(machine -> !machine.node).toList();
+    gathered = true;
     List<String> absent =
         IntStream.range(farm.nodes(), farm.hosts().size())
-            .filter(number -> loads.stream().noneMatch(load -> load.number == number))
+            .filter(
+                number -> loads.machines().stream().noneMatch(machine -> machine.number == number))
             .mapToObj(farm::nameOf)
             .toList();
     Preflight.checkEnough(absent, farm.hosts().size() - farm.nodes());
     note(joined.size() + " of " + farm.hosts().size() + " machines have joined.");
     absent.forEach(name -> listener.onNote("The run goes on without " + name + "."));
-    return loads;
   }
 
-  /** Returns the nodes that take part, once every machine of the load has reached each of them. */
-  private List<Integer> check(List<Machine> loads, List<? extends Future<?>> tests)
-      throws InterruptedException {
+  /** Leaves the nodes that every machine of the load has reached. */
+  private void check() throws InterruptedException {
     Map<Integer, String> faulty = new TreeMap<>();
     for (int node = 0; node < nodes.size(); node++) {
       if (!nodes.get(node).awaitListening()) {
@@ -240,18 +326,22 @@ public final class Coordinator {
     }
     Preflight.checkNodes(faulty, nodes.size());
     note("The nodes listen.");
-    for (Future<?> test : tests) {
-      Machine.await(test);
-    }
-    List<Integer> listening = without(faulty.keySet());
-    List<Signal.Unreached> answers =
-        awaitAll(callAll(loads, load -> new Signal.Reach(listening), Signal.Unreached.class));
+    loads
+        .askAll(loads.machines(), load -> Objects.requireNonNull(tests.get(load)))
+        .forEach((load, speed) -> loads.onTested(load, speed.value()));
+    Signal reach = new Signal.Reach(living());
     Map<Integer, List<String>> unreached = new TreeMap<>();
-    for (int load = 0; load < loads.size(); load++) {
-      for (int node : answers.get(load).nodes()) {
-        unreached.computeIfAbsent(node, unused -> new ArrayList<>()).add(loads.get(load).name);
-      }
-    }
+    loads
+        .askAll(loads.machines(), load -> load.call(reach, Signal.Unreached.class))
+        .forEach(
+            (load, answer) ->
+                answer
+                    .nodes()
+                    .forEach(
+                        node ->
+                            unreached
+                                .computeIfAbsent(node, unused -> new ArrayList<>())
+                                .add(load.name)));
     unreached.forEach(
         (node, names) ->
             faulty.put(
@@ -263,51 +353,42 @@ public final class Coordinator {
           onFault("Before the start, " + reason + ".");
           nodes.get(node).dismiss(reason);
         });
-    return without(faulty.keySet());
+    note("Every machine of the load reaches every node.");
   }
 
-  private List<Integer> without(Set<Integer> faulty) {
-    return IntStream.range(0, nodes.size()).boxed().filter(node -> !faulty.contains(node)).toList();
-  }
-
-  private void connect(Stage stage, int step) throws InterruptedException {
-    List<Machine> loads = stage.loads;
-    SignalRuns runs = new SignalRuns(Instant.now().getEpochSecond());
-    awaitAll(
-        callAll(
-            loads,
-            load -> {
-              int share = loads.indexOf(load);
-              // Shares begin at different nodes, or thousands of clients would fetch the map from a
-              // few.
-              List<Integer> seeds = new ArrayList<>(stage.living);
-              Collections.rotate(seeds, -share * SEEDS_FOR_SHARES);
-              return new Signal.Connect(
-                  step,
-                  new Share(share, stage.speeds),
-                  List.copyOf(seeds.subList(0, Math.min(SEEDS_FOR_SHARES, seeds.size()))),
-                  runs);
-            },
-            Signal.Done.class));
-  }
-
-  /** A call that fails ends the run at once, whichever of them is being awaited. */
-  private <T extends Signal> List<CompletableFuture<T>> callAll(
-      List<Machine> loads, Function<Machine, Signal> signal, Class<T> answer) {
-    return loads.stream()
-        .map(
-            load ->
-                load.call(signal.apply(load), answer)
-                    .whenComplete(
-                        (done, failed) -> {
-                          if (failed != null) {
-                            abort(
-                                String.valueOf(
-                                    Objects.requireNonNullElse(failed.getCause(), failed)
-                                        .getMessage()));
-                          }
-                        }))
-        .toList();
+  /** Deals the shares, again if a machine fails meanwhile, and returns the machines. */
+  private List<Machine> connect(Stage stage, int step) throws InterruptedException {
+    begun = false;
+    Pass.openRuns(new Plan(farm.steps().get(step)), stage.admin);
+    while (true) {
+      List<Machine> machines = loads.machines();
+      List<Integer> speeds = loads.speedsOf(machines, nodes.size());
+      List<Integer> living = living();
+      loads.askAll(
+          machines,
+          load -> {
+            int share = machines.indexOf(load);
+            // Shares begin at different nodes, or thousands of clients would fetch the map from a
+            // few.
+            List<Integer> seeds = new ArrayList<>(living);
+            Collections.rotate(seeds, -share * SEEDS_FOR_SHARES);
+            Signal connect =
+                new Signal.Connect(
+                    step,
+                    isCold(step),
+                    new Share(share, speeds),
+                    List.copyOf(seeds.subList(0, Math.min(SEEDS_FOR_SHARES, seeds.size()))),
+                    signals);
+            return load.call(connect, Signal.Done.class)
+                .orTimeout(CONNECTING.toSeconds(), TimeUnit.SECONDS);
+          });
+      if (machines.equals(loads.machines())) {
+        note(
+            "All readouts are connected. The %d shares are %d to %d%% of a usual one."
+                .formatted(speeds.size(), Collections.min(speeds), Collections.max(speeds)));
+        return machines;
+      }
+    }
   }
 
   private static <T> List<T> awaitAll(List<CompletableFuture<T>> calls)
@@ -334,6 +415,10 @@ public final class Coordinator {
     public void onJoin(Machine machine) {
       if (machine.node) {
         nodes.get(machine.number).start(machine);
+      } else {
+        boolean alone = farm.hosts().size() == farm.nodes() + 1;
+        tests.put(machine, machine.call(new Signal.Test(alone), Signal.Done.class));
+        loads.add(machine);
       }
     }
 
@@ -350,8 +435,11 @@ public final class Coordinator {
         onDeath(machine, died.sentence());
       } else if (signal instanceof Signal.Failed failed && machine.node) {
         onDeath(machine, "The machine of " + machine.name + " is lost: " + failed.reason() + ".");
-      } else if (signal instanceof Signal.Failed failed && !begun) {
-        abort(machine.name + " failed: " + failed.reason());
+      } else if (signal instanceof Signal.Failed failed) {
+        String reason = machine.name + " failed: " + failed.reason();
+        if (!loads.leaveOut(machine, reason) && gathered && !begun) {
+          abort(reason);
+        }
       }
     }
 

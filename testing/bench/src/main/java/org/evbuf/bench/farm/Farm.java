@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the folder of all roles' files
  * @param patience how long the machines may take to be started
  * @param drainS how long after the workload's end the run is cut short; null for never
+ * @param pipeline how long the bare pipeline's steps may take; zero for none
+ * @param giveUpPercent of a step's puts: with more unsaved, it ends at once, and none follows
+ * @param lastInAnyCase whether the last step follows even then, and is played to its end
  */
 public record Farm(
     List<Workload> steps,
@@ -37,7 +40,10 @@ public record Farm(
     Path out,
     Duration patience,
     boolean warmUp,
-    @Nullable Integer drainS) {
+    @Nullable Integer drainS,
+    Duration pipeline,
+    double giveUpPercent,
+    boolean lastInAnyCase) {
   public Farm {
     hosts.forEach(Addresses::parse);
     int nodes = steps.get(0).cluster().nodes();
@@ -60,6 +66,11 @@ public record Farm(
   /** For what all steps have in common. */
   Workload workload() {
     return steps.get(0);
+  }
+
+  /** Whether it may end early, for the sake of other steps. */
+  boolean mayCut(int step) {
+    return steps.size() > 1 && !(lastInAnyCase && step == steps.size() - 1);
   }
 
   int nodes() {

@@ -6,11 +6,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.share.Progress;
 import org.evbuf.bench.share.ShareProcess;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Workload;
 import org.evbuf.protocol.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -96,21 +99,31 @@ final class LoadDuty implements Agent.Duty, BenchListener {
   }
 
   private void connect(Signal.Connect connect) throws IOException, InterruptedException {
-    if (connect.step() > 0) {
-      startJvm();
-    }
+    Workload workload = farm.steps().get(connect.step());
+    Set<Long> earlierRuns =
+        farm.steps().stream()
+            .limit(connect.step())
+            .flatMap(step -> step.runs().stream().map(Workload.Run::run))
+            .collect(Collectors.toSet());
+    double highestHz = farm.steps().stream().mapToDouble(LoadDuty::rateHz).max().orElseThrow();
     ShareProcess.Job own =
         new ShareProcess.Job(
-            farm.steps().get(connect.step()),
+            workload,
             connect.share(),
             connect.seeds().stream().map(farm.hosts()::get).toList(),
             farm.credentialsOf(Role.OPERATOR).toString(),
             connect.runs(),
-            farm.warmUp(),
-            farm.out().toAbsolutePath().toString());
+            connect.cold(),
+            farm.out().toAbsolutePath().toString(),
+            earlierRuns,
+            highestHz / rateHz(workload));
     job = own;
     share().assign(own);
     share().awaitConnected();
+  }
+
+  private static double rateHz(Workload workload) {
+    return workload.runs().get(0).rateHz();
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +13,7 @@ import org.evbuf.bench.cluster.LocalVictim;
 import org.evbuf.bench.cluster.NodeProcess;
 import org.evbuf.bench.cluster.NodeSetup;
 import org.evbuf.bench.cluster.ProcessCluster;
+import org.evbuf.bench.record.UsageLog;
 import org.evbuf.protocol.Role;
 
 /** Runs this machine's node, notes what it uses, and applies to it the faults that it is dealt. */
@@ -24,6 +26,7 @@ final class NodeDuty implements Agent.Duty {
   private final LocalVictim victim;
   private final ScheduledExecutorService sampler =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("farm-usage", true));
+  private volatile long askedEpochMs;
 
   NodeDuty(Farm farm, int number, SignalLink link) throws IOException {
     this.farm = farm;
@@ -53,9 +56,18 @@ final class NodeDuty implements Agent.Duty {
       return new Signal.Done(victim.apply(apply.fault(), apply.step()));
     } else if (call instanceof Signal.AskUsage) {
       node.sampleUsage();
-      return new Signal.NodeUsage(node.usage().toList());
+      return new Signal.NodeUsage(takeUsage());
     }
     return new Signal.Failed("a node's machine can't answer " + call);
+  }
+
+  private List<UsageLog> takeUsage() {
+    long fromMs = askedEpochMs;
+    askedEpochMs = System.currentTimeMillis();
+    return node.usage()
+        .map(log -> new UsageLog(log.address(), log.during(fromMs, Long.MAX_VALUE).toList()))
+        .filter(log -> !log.samples().isEmpty())
+        .toList();
   }
 
   @Override

@@ -30,6 +30,11 @@ public final class OutFolder {
     return folder.resolve("step-" + step);
   }
 
+  /** Whether a run with several steps has left records here. */
+  public static boolean hasSteps(Path folder) {
+    return Files.exists(folder.resolve(STEPS)) && Files.exists(ofStep(folder, 0).resolve(TIME));
+  }
+
   /** Removes an earlier run's files, and no others. */
   static void prepare(Path folder) throws IOException {
     for (int step = 0; Files.isDirectory(ofStep(folder, step)); step++) {

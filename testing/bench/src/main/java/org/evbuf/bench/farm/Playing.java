@@ -19,12 +19,13 @@ import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.share.Progress;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Trigger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The shares from their start until their records are in. A run that loses a few goes on for its
- * figures, since it may have been dear to begin.
+ * figures, since it may have been dear to begin, unless other steps can take its place.
  */
 final class Playing {
   private static final long STEP_MS = 100;
@@ -39,9 +40,17 @@ final class Playing {
   private final Map<Machine, CompletableFuture<Signal.Played>> playing = new LinkedHashMap<>();
   private final Map<Machine, Progress> progress = new HashMap<>();
   private final List<String> losses = new ArrayList<>();
+  private final boolean mayCut;
+  private final double mostUnsaved;
   private long cutUs = Long.MAX_VALUE;
+  private boolean givenUp;
 
-  Playing(Farm farm, List<Machine> loads, BenchListener listener) {
+  Playing(Farm farm, int step, List<Machine> loads, BenchListener listener) {
+    mayCut = farm.mayCut(step);
+    long puts =
+        new Plan(farm.steps().get(step))
+            .runs().stream().mapToLong(run -> (long) run.events() * run.subdetectors()).sum();
+    mostUnsaved = puts * farm.giveUpPercent() / 100;
     this.farm = farm;
     this.loads = loads;
     this.listener = listener;
@@ -72,6 +81,10 @@ final class Playing {
       TimeUnit.MILLISECONDS.sleep(STEP_MS);
       for (Machine load : List.copyOf(playing.keySet())) {
         collect(load, clock.nowUs(), files);
+      }
+      if (!wasCut() && mayCut && unsaved() > mostUnsaved) {
+        givenUp = true;
+        listener.onNote("The step is given up, with " + unsaved() + " puts unsaved.");
       }
       if (!wasCut() && clock.nowUs() >= latestEndUs() && !playing.isEmpty()) {
         cutUs = clock.nowUs();
@@ -122,7 +135,8 @@ final class Playing {
   }
 
   private long latestEndUs() {
-    if (!Preflight.canSpare(losses.size(), loads.size())) {
+    if (givenUp
+        || (mayCut ? !losses.isEmpty() : !Preflight.canSpare(losses.size(), loads.size()))) {
       return Long.MIN_VALUE;
     }
     long loadUs = Trigger.micros(farm.workload().seconds());
@@ -133,7 +147,23 @@ final class Playing {
     return losses.isEmpty() ? Long.MAX_VALUE : loadUs + 1000 * Clients.DEADLINE.toMillis();
   }
 
-  private boolean wasCut() {
+  private synchronized long unsaved() {
+    return progress.values().stream()
+        .mapToLong(told -> told.refusedPuts() + told.unknownPuts())
+        .sum();
+  }
+
+  /** Whether so many puts were unsaved that no higher rate is worth trying. */
+  boolean givenUp() {
+    return givenUp;
+  }
+
+  /** How long the readouts put. */
+  double playedS() {
+    return Math.min(farm.workload().seconds(), Math.max(1, cutUs / 1e6));
+  }
+
+  boolean wasCut() {
     return cutUs != Long.MAX_VALUE;
   }
 

@@ -2,7 +2,9 @@ package org.evbuf.bench.farm;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.evbuf.bench.record.Usage;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.protocol.ClusterMap;
 
@@ -47,7 +49,9 @@ final class Preflight {
     }
   }
 
-  /** What each machine's share goes by, from its test. The first also coordinates. */
+  /**
+   * What each machine's share goes by, from its test or its last step. The first also coordinates.
+   */
   static List<Integer> speeds(List<Long> tested, int nodes) {
     double median = tested.stream().sorted().toList().get(tested.size() / 2);
     double left = 1 - Math.min(1, nodes / NODES_FOR_HALF) / 2;
@@ -60,6 +64,19 @@ final class Preflight {
                         Math.min(FASTEST, MEDIAN * tested.get(share) / median)
                             * (share == 0 ? left : 1)))
         .toList();
+  }
+
+  /** A machine's speed by its samples: its processor's, times the part that its host granted. */
+  static OptionalLong speedIn(List<Usage> samples) {
+    long[] probesUs =
+        samples.stream().mapToLong(Usage::probeUs).filter(us -> us > 0).sorted().toArray();
+    if (probesUs.length < 2) {
+      return OptionalLong.empty();
+    }
+    Usage spent = samples.get(samples.size() - 1).since(samples.get(0));
+    double busyMs = 1.0 + spent.get(Usage.Count.MACHINE_BUSY_MS);
+    double granted = busyMs / (busyMs + spent.get(Usage.Count.MACHINE_STOLEN_MS));
+    return OptionalLong.of(Math.round(1e9 * granted / probesUs[probesUs.length / 2]));
   }
 
   static String some(List<String> names, String between) {

@@ -2,6 +2,7 @@ package org.evbuf.bench.farm;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,11 @@ final class RemoteNode implements Victim {
       lost = true;
     }
     return !lost;
+  }
+
+  /** Empty if it is lost. */
+  Optional<Machine> machine() {
+    return Optional.ofNullable(lost ? null : machine);
   }
 
   void onLost() {

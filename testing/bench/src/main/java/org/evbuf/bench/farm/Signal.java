@@ -3,6 +3,7 @@ package org.evbuf.bench.farm;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.evbuf.bench.cluster.Victim;
+import org.evbuf.bench.pipeline.Flowed;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.share.Progress;
 import org.evbuf.bench.share.SignalRuns;
@@ -38,6 +39,7 @@ sealed interface Signal {
   /** The node has ended by itself. */
   record Died(String sentence) implements Signal {}
 
+  /** For the samples since the last such call. */
   record AskUsage() implements Signal {}
 
   record NodeUsage(List<UsageLog> logs) implements Signal {}
@@ -50,8 +52,22 @@ sealed interface Signal {
 
   record Unreached(List<Integer> nodes) implements Signal {}
 
-  /** Done once the share's readouts have connected. */
-  record Connect(int step, Share share, List<Integer> seeds, SignalRuns runs) implements Signal {}
+  /** Done with the machine's number once its part of the bare pipeline listens. */
+  record StartPipeline() implements Signal {}
+
+  /** Done once it has reached those of these nodes that it needs. A node ignores the share. */
+  record ConnectPipeline(List<Integer> nodes, Share share) implements Signal {}
+
+  /** One step of the bare pipeline, for a machine of the load. */
+  record Flow(double eventsPerS, long lengthMs, long waitMs) implements Signal {}
+
+  record Flows(List<Flowed> flows) implements Signal {}
+
+  record ClosePipeline() implements Signal {}
+
+  /** Done once the share's readouts have connected. Only a cold share warms up. */
+  record Connect(int step, boolean cold, Share share, List<Integer> seeds, SignalRuns runs)
+      implements Signal {}
 
   record Start(long epochS) implements Signal {}
 

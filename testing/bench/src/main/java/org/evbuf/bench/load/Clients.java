@@ -3,9 +3,12 @@ package org.evbuf.bench.load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClientThreads;
@@ -27,8 +30,13 @@ public final class Clients implements AutoCloseable {
   private final ClientThreads readoutThreads = new ClientThreads(THREADS);
   private final ClientThreads otherThreads = new ClientThreads(THREADS);
   private final ClientOptions options;
-  private final Map<String, EvbufClient> byName = new HashMap<>();
+  private final Map<String, Client> byName = new HashMap<>();
+  private final List<Client> spare = new ArrayList<>();
   private final EvbufClient operator;
+  private double growth = 1;
+
+  /** Only a readout has a queue. */
+  private record Client(EvbufClient client, long queueBytes) {}
 
   public Clients(ClientOptions options) {
     this.options = options.withDeadline(DEADLINE);
@@ -53,21 +61,50 @@ public final class Clients implements AutoCloseable {
    * has outgrown its memory, which keeps an overload from exhausting the heap.
    */
   synchronized EvbufClient readout(int place, int readout, long memoryBytes) {
-    return byName.computeIfAbsent(
+    long queueBytes = MIN_QUEUE_BYTES + (long) (2 * growth * memoryBytes);
+    return take(
         "readout " + place + " " + readout,
-        unused ->
-            readoutThreads.connect(options.withQueueBytes(MIN_QUEUE_BYTES + 2 * memoryBytes)));
+        MIN_QUEUE_BYTES + 2 * memoryBytes,
+        () -> new Client(readoutThreads.connect(options.withQueueBytes(queueBytes)), queueBytes));
   }
 
   /** A worker, an archiver or a scanner. */
   synchronized EvbufClient named(String role, int number) {
-    return byName.computeIfAbsent(role + " " + number, unused -> otherThreads.connect(options));
+    return take(role + " " + number, 0, () -> new Client(otherThreads.connect(options), 0));
+  }
+
+  private EvbufClient take(String name, long queueBytes, Supplier<Client> fresh) {
+    return byName.computeIfAbsent(
+            name,
+            unused -> {
+              Client taken =
+                  spare.stream()
+                      .filter(each -> each.queueBytes >= queueBytes)
+                      .filter(each -> (each.queueBytes == 0) == (queueBytes == 0))
+                      .min(Comparator.comparingLong(Client::queueBytes))
+                      .orElseGet(fresh);
+              spare.remove(taken);
+              return taken;
+            })
+        .client;
+  }
+
+  /**
+   * Lets the next workload's clients be these, with their connections, whatever their numbers.
+   *
+   * @param laterFactor by how much the rate may yet rise after that one
+   */
+  public synchronized void handOn(double laterFactor) {
+    growth = laterFactor;
+    spare.addAll(byName.values());
+    byName.clear();
   }
 
   @Override
   public synchronized void close() {
     operator.close();
-    byName.values().forEach(EvbufClient::close);
+    handOn(1);
+    spare.forEach(each -> each.client.close());
     readoutThreads.close();
     otherThreads.close();
   }

@@ -26,17 +26,17 @@ public final class Load implements AutoCloseable {
   private final LoadContext context;
   private final Clients clients;
   private final Share share;
-  private final LongPredicate isWarmUp;
+  private final LongPredicate isSpent;
   private final List<Readout> readouts = new ArrayList<>();
   private final List<WholeGauge> gauges;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Thread> pacers = new ArrayList<>();
 
-  /** The events of runs that pass {@code isWarmUp} are deleted unseen. */
-  public Load(Plan plan, Share share, Clients clients, LongPredicate isWarmUp) {
+  /** The events of runs that pass {@code isSpent} are deleted unseen. */
+  public Load(Plan plan, Share share, Clients clients, LongPredicate isSpent) {
     this.clients = clients;
     this.share = share;
-    this.isWarmUp = isWarmUp;
+    this.isSpent = isSpent;
     context = new LoadContext(plan, share);
     gauges = context.runs.stream().map(run -> new WholeGauge(run.resolution())).toList();
     Assignment own = new Assignment(plan, share);
@@ -105,7 +105,7 @@ public final class Load implements AutoCloseable {
               workload.workers().slots(),
               startS,
               types,
-              isWarmUp));
+              isSpent));
     }
     for (int number : share.clientsOf(workload.archivers())) {
       addArchiver(clients.named("archiver", number), 0);
@@ -118,7 +118,7 @@ public final class Load implements AutoCloseable {
 
   private void addArchiver(EvbufClient client, double startS) {
     workers.add(
-        new Worker(context, client, Queue.KEPT, ARCHIVER_SLOTS, startS, List.of(), isWarmUp));
+        new Worker(context, client, Queue.KEPT, ARCHIVER_SLOTS, startS, List.of(), isSpent));
   }
 
   /** Throws if one of the load's threads has failed. */
@@ -151,6 +151,16 @@ public final class Load implements AutoCloseable {
         failure -> context.shortly(() -> closeRun(run, onClosed)));
   }
 
+  /** No readout makes another first put. */
+  public void stopPutting() {
+    pacers.forEach(Thread::interrupt);
+  }
+
+  /** Whether a first put that was made still lacks its answer. */
+  public boolean awaitsAnswers() {
+    return readouts.stream().anyMatch(readout -> readout.unanswered() > 0);
+  }
+
   public void stopClaiming() {
     workers.forEach(Worker::stop);
   }
@@ -170,7 +180,7 @@ public final class Load implements AutoCloseable {
 
   @Override
   public void close() {
-    pacers.forEach(Thread::interrupt);
+    stopPutting();
     stopClaiming();
     context.close();
     workers.forEach(Worker::abandon);

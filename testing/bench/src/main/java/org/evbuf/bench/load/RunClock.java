@@ -19,6 +19,11 @@ public record RunClock(long startEpochMs, long startNanos) {
     return new RunClock(startEpochMs - ms, startNanos - ms * 1_000_000);
   }
 
+  /** The same clock, with another time of the epoch as its start. */
+  public RunClock movedTo(long epochMs) {
+    return earlierBy(startEpochMs - epochMs);
+  }
+
   public long nowUs() {
     return timeUs(System.nanoTime());
   }

@@ -32,7 +32,7 @@ final class Worker implements WorkerLoop.Listener {
   private final LoadContext context;
   private final EvbufClient client;
   private final WorkOptions options;
-  private final LongPredicate isWarmUp;
+  private final LongPredicate isSpent;
   private final long startUs;
   private final Map<Claim, ClaimWork> holds = new ConcurrentHashMap<>();
   private @Nullable WorkerLoop loop;
@@ -45,11 +45,11 @@ final class Worker implements WorkerLoop.Listener {
       int slots,
       double startS,
       List<String> types,
-      LongPredicate isWarmUp) {
+      LongPredicate isSpent) {
     startUs = Trigger.micros(startS);
     this.context = context;
     this.client = client;
-    this.isWarmUp = isWarmUp;
+    this.isSpent = isSpent;
     Workload.Workers workers = context.plan.workload().workers();
     int firstRead = queue == Queue.KEPT ? 0 : workers.firstReadSubdetectors();
     options =
@@ -109,7 +109,7 @@ final class Worker implements WorkerLoop.Listener {
     if (log != null) {
       log.stray(claim.event(), "was claimed, though no readout has such an event");
     }
-    return log != null || isWarmUp.test(claim.run()) ? Verdict.DELETE : Verdict.NONE;
+    return log != null || isSpent.test(claim.run()) ? Verdict.DELETE : Verdict.NONE;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -146,11 +147,21 @@ public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
   /** Writes records as they are, though some may be missing. */
   public static void write(Path folder, List<ShareRecord> shares, List<UsageLog> nodeUsage)
       throws IOException {
-    for (ShareRecord share : shares) {
-      writeShare(folder, share);
+    try {
+      shares.parallelStream().forEach(share -> writeUnchecked(folder, share));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     for (int process = 0; process < nodeUsage.size(); process++) {
       writeUsage(folder, "process-" + process, nodeUsage.get(process));
+    }
+  }
+
+  private static void writeUnchecked(Path folder, ShareRecord share) {
+    try {
+      writeShare(folder, share);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -14,7 +14,7 @@ public final class Waits {
 
   private Waits() {}
 
-  static byte[] encode(Histogram waits) {
+  public static byte[] encode(Histogram waits) {
     ByteBuffer buffer = ByteBuffer.allocate(waits.getNeededByteBufferCapacity());
     return Arrays.copyOf(buffer.array(), waits.encodeIntoCompressedByteBuffer(buffer));
   }

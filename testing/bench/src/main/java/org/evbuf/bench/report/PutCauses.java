@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -12,8 +11,8 @@ import java.util.stream.Stream;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.Election;
 import org.evbuf.bench.record.HeldPuts;
-import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Holdup;
+import org.evbuf.bench.record.Measurements;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Usage;
 
@@ -76,9 +75,9 @@ public final class PutCauses {
         seen.elections().stream().collect(Collectors.groupingBy(each -> each.stages().group()));
   }
 
-  static List<Count> of(History history) {
-    return new PutCauses(Objects.requireNonNull(history.leader().cluster()).delays())
-        .count(history.shares().stream().flatMap(PutCauses::heldPutsOf).toList());
+  public static List<Count> of(Measurements run) {
+    return new PutCauses(run.cluster().delays())
+        .count(run.shares().stream().flatMap(PutCauses::heldPutsOf).toList());
   }
 
   /** A wait that either end may have caused is the share's if its machine was being robbed. */

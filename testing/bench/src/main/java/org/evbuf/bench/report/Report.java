@@ -175,6 +175,10 @@ public record Report(
     Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
   }
 
+  public static <T> T readJson(Path file, Class<T> type) throws IOException {
+    return JSON.readValue(file.toFile(), type);
+  }
+
   /** Null if the report in this file lacks it. */
   public static <T> @Nullable T readField(Path file, String name, Class<T> type)
       throws IOException {

@@ -161,18 +161,23 @@ public final class Reporter {
     if (!puts.unsavedPuts().isEmpty()) {
       losses.add("Some first puts were not saved: " + puts.unsavedPuts() + ".");
     }
-    if (puts.putMs().max() > workload.readoutMemoryMs()) {
+    losses.addAll(delays(plan, puts.putMs().max(), mostMemoryUsed(), flow.backlogAtEnd()));
+    return losses;
+  }
+
+  /** Those of the ways that have to do with time. */
+  public static List<String> delays(
+      Plan plan, double longestPutMs, double memoryUsed, long backlogAtEnd) {
+    Workload workload = plan.workload();
+    List<String> losses = new ArrayList<>();
+    if (longestPutMs > workload.readoutMemoryMs()) {
       losses.add(
-          "A put waited "
-              + puts.putMs().max()
-              + " ms, longer than "
-              + workload.readoutMemoryMs()
-              + ".");
+          "A put waited " + longestPutMs + " ms, longer than " + workload.readoutMemoryMs() + ".");
     }
-    if (mostMemoryUsed() > 1) {
+    if (memoryUsed > 1) {
       losses.add(
           "A readout had "
-              + puts.readoutMemoryUsed()
+              + Report.round(memoryUsed)
               + " times as many unacknowledged bytes as its memory holds.");
     }
     double lastRateHz =
@@ -180,11 +185,10 @@ public final class Reporter {
             .filter(run -> run.stopS() == workload.seconds())
             .mapToDouble(Workload.Run::rateHz)
             .sum();
-    if (flow.backlogAtEnd() >= MAX_BACKLOG_S * (lastRateHz > 0 ? lastRateHz : plan.eventsPerS())
-        && flow.backlogAtEnd() > 0) {
+    if (backlogAtEnd >= MAX_BACKLOG_S * (lastRateHz > 0 ? lastRateHz : plan.eventsPerS())
+        && backlogAtEnd > 0) {
       losses.add(
-          flow.backlogAtEnd()
-              + " events, 2 s of them or more, were ready and unclaimed at the end.");
+          backlogAtEnd + " events, 2 s of them or more, were ready and unclaimed at the end.");
     }
     return losses;
   }
@@ -224,7 +228,7 @@ public final class Reporter {
         .filter(each -> each.putMs().p99() >= NORMAL_P99_MS || each.unsaved() > 0)
         .forEach(each -> abnormal.set(each.second()));
     return new Report.Delays(
-        PutCauses.of(history),
+        PutCauses.of(Measurements.of(history)),
         SlowPuts.of(history),
         totals().map(totals -> totals.longestPutWaitUs() / 1000).toList(),
         Failovers.of(cluster, workload, putSeconds() - 1, second -> !abnormal.get(second)),

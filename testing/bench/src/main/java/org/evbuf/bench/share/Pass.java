@@ -71,6 +71,7 @@ public final class Pass implements AutoCloseable {
   /**
    * What the warm-up and the workload of one share have in common.
    *
+   * @param earlierRuns the benchmark's own, whose leftovers are deleted like the warm-up's
    * @param connecting gets the samples from around the first time that the readouts connect
    */
   public record Setting(
@@ -78,9 +79,10 @@ public final class Pass implements AutoCloseable {
       Clients clients,
       SignalRuns signals,
       BooleanSupplier cutShort,
+      Set<Long> earlierRuns,
       List<Usage> connecting) {
     public Setting(Share share, Clients clients, SignalRuns signals, BooleanSupplier cutShort) {
-      this(share, clients, signals, cutShort, new ArrayList<>());
+      this(share, clients, signals, cutShort, Set.of(), new ArrayList<>());
     }
   }
 
@@ -91,7 +93,12 @@ public final class Pass implements AutoCloseable {
     admin = setting.clients.admin();
 
     this.listener = listener;
-    load = new Load(plan, share, setting.clients, run -> run == setting.signals.warmUp());
+    load =
+        new Load(
+            plan,
+            share,
+            setting.clients,
+            run -> run == setting.signals.warmUp() || setting.earlierRuns.contains(run));
   }
 
   /** Makes a call until it works, unless it is refused for good or a minute has passed. */
@@ -233,6 +240,17 @@ public final class Pass implements AutoCloseable {
 
   void cutShort() {
     ending = load.answeredAll() ? ShareRecord.Ending.DRAIN_CUT : ShareRecord.Ending.LOAD_CUT;
+  }
+
+  /** After a cut, lets the puts that are out get their answers, so that the counts are whole. */
+  void awaitAnswers() throws InterruptedException {
+    load.stopPutting();
+    long giveUpUs = clock.nowUs() + Clients.DEADLINE.plusSeconds(1).toMillis() * 1000;
+    while (ending == ShareRecord.Ending.LOAD_CUT
+        && load.awaitsAnswers()
+        && clock.nowUs() < giveUpUs) {
+      TimeUnit.MICROSECONDS.sleep(STEP_US);
+    }
   }
 
   private boolean goesOn() {

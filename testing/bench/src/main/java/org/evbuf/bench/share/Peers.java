@@ -1,6 +1,7 @@
 package org.evbuf.bench.share;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.bench.workload.LoadLimitException;
 
@@ -14,6 +15,11 @@ public interface Peers {
 
   /** Whether share 0 has said so. The others ask about once a second. */
   CompletableFuture<Boolean> drained();
+
+  /** The runs of the benchmark's earlier steps on this cluster. */
+  default Set<Long> earlierRuns() {
+    return Set.of();
+  }
 
   /** Whether the share is to end at once, wherever it is. */
   default boolean cutShort() {

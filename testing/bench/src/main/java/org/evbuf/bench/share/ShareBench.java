@@ -3,6 +3,7 @@ package org.evbuf.bench.share;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -109,7 +110,7 @@ public record ShareBench(
     long epochS =
         Objects.requireNonNullElse(
             startEpochS, soonestEpochS(warmUp) + (share.count() == 1 ? 0 : NOTICE_S));
-    checkInTime(RunClock.startingAt(epochS * 1000));
+    checkInTime(RunClock.startingAt(epochS * 1000), 0);
     return new SignalRuns(epochS);
   }
 
@@ -144,7 +145,9 @@ public record ShareBench(
       throws IOException, InterruptedException {
     ClockGauge gauge =
         new ClockGauge(clients.admin(), Pass.insist("fetch the map", clients.admin()::map));
-    Pass.Setting setting = new Pass.Setting(share, clients, signals, peers::cutShort);
+    Pass.Setting setting =
+        new Pass.Setting(
+            share, clients, signals, peers::cutShort, peers.earlierRuns(), new ArrayList<>());
     try (Pass pass = new Pass(workload, setting, listener);
         Pass warming =
             new Pass(
@@ -153,17 +156,19 @@ public record ShareBench(
                 new BenchListener() {})) {
       if (share.leads()) {
         pass.openRuns();
-        warming.openRuns();
+        if (peers.earlierRuns().isEmpty()) {
+          warming.openRuns();
+        }
       }
       pass.connect();
-      Instant start = Instant.ofEpochSecond(peers.onConnected());
-
-      RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
-      ClockCheck before = gauge.check(clock);
+      // First, since a node that is slow to tell the time could make it miss the start.
+      RunClock gauged = gauge.clockStartingAt(System.currentTimeMillis());
+      ClockCheck before = gauge.check(gauged);
+      RunClock clock = gauged.movedTo(1000 * peers.onConnected());
       if (warmUp) {
         warmUp(warming, clock, listener);
       }
-      checkInTime(clock);
+      checkInTime(clock, workload.readoutMemoryMs());
       clock.sleepUntil(-Pass.LEAD_MS * 1000);
       beforeStart.accept(clock);
       pass.start(clock);
@@ -177,6 +182,7 @@ public record ShareBench(
         peers.onLimit(limit);
         pass.cutShort();
       }
+      pass.awaitAnswers();
       return pass.finish(
           () ->
               share.count() == 1
@@ -202,8 +208,8 @@ public record ShareBench(
     }
   }
 
-  private static void checkInTime(RunClock clock) {
-    if (clock.nowUs() > 0) {
+  private static void checkInTime(RunClock clock, long graceMs) {
+    if (clock.nowUs() > 1000 * graceMs) {
       throw new BenchException(
           "the start was " + clock.nowUs() / 1000 + " ms ago: choose a later --start-at");
     }

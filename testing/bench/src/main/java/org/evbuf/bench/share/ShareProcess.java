@@ -9,11 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
+import java.util.Set;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.evbuf.bench.cluster.Jvm;
 import org.evbuf.bench.cluster.Processes;
 import org.evbuf.bench.load.Clients;
@@ -27,18 +29,21 @@ import org.evbuf.bench.workload.Workload;
 /**
  * A share of the load in a process of its own. It speaks lines of JSON: it reads its {@link Job},
  * writes its first progress once it has connected, and then reads when to start. Share 0 writes a
- * word at the end of its drain, and the others read it. Other lines are notes. It exits when its
- * input closes.
+ * word at the end of its drain, and the others read it. Each writes another when its record is
+ * saved, and then awaits the next job, still warm and connected. Other lines are notes. It exits
+ * when its input closes.
  */
 public final class ShareProcess implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String DRAINED = "drained";
   private static final String CUT_SHORT = "cut short";
+  private static final String PLAYED = "played";
 
   private final Process process;
   private final BenchListener listener;
-  private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> connected = new CompletableFuture<>();
+  private volatile CompletableFuture<String> played = new CompletableFuture<>();
   private volatile Progress progress = Progress.NOT_STARTED;
   private volatile String lastError = "";
 
@@ -46,6 +51,7 @@ public final class ShareProcess implements AutoCloseable {
    * What a {@link ShareBench} needs, and the folder for its record.
    *
    * @param credentials the operator's file, or empty
+   * @param laterFactor by how much a later job's rate may be higher
    */
   public record Job(
       Workload workload,
@@ -54,7 +60,9 @@ public final class ShareProcess implements AutoCloseable {
       String credentials,
       SignalRuns signals,
       boolean warmUp,
-      String folder) {
+      String folder,
+      Set<Long> earlierRuns,
+      double laterFactor) {
     public ShareBench bench() throws IOException {
       return new ShareBench(
           workload, share, Clients.optionsFor(addresses, credentials), null, 0, warmUp);
@@ -79,7 +87,7 @@ public final class ShareProcess implements AutoCloseable {
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    BlockingQueue<String> input = new LinkedBlockingQueue<>();
+    BlockingDeque<String> input = new LinkedBlockingDeque<>();
     new DefaultThreadFactory("bench-parent", true)
         .newThread(
             () -> {
@@ -95,55 +103,90 @@ public final class ShareProcess implements AutoCloseable {
           failure.printStackTrace(System.out);
           Runtime.getRuntime().halt(1);
         });
-    Job job = JSON.readValue(input.take(), Job.class);
-    BenchListener output =
-        new BenchListener() {
-          @Override
-          public void onProgress(Progress progress) {
-            System.out.println(JSON.valueToTree(progress).toString());
-          }
-
-          @Override
-          public void onNote(String sentence) {
-            System.out.println(sentence);
-          }
-        };
-    Peers peers =
-        new Peers() {
-          @Override
-          public long onConnected() throws InterruptedException {
-            output.onProgress(Progress.NOT_STARTED);
-            return Long.parseLong(input.take());
-          }
-
-          @Override
-          public void onDrained() {
-            System.out.println(DRAINED);
-          }
-
-          @Override
-          public CompletableFuture<Boolean> drained() {
-            return CompletableFuture.completedFuture(input.contains(DRAINED));
-          }
-
-          @Override
-          public boolean cutShort() {
-            return input.contains(CUT_SHORT);
-          }
-
-          @Override
-          public void onLimit(LoadLimitException limit) {
-            System.out.println(limit);
-          }
-        };
-    ShareBench bench = job.bench();
-    try (Clients clients = new Clients(bench.cluster())) {
-      ShareRecord record = bench.play(clients, job.signals, peers, output, clock -> {});
-      History.writeShare(Path.of(job.folder), record);
-      if (record.ending() != ShareRecord.Ending.BY_ITSELF) {
-        // Closing would wait for the calls of each client in turn.
-        Runtime.getRuntime().halt(peers.cutShort() ? 0 : 1);
+    Job job = takeJob(input);
+    try (Clients clients = new Clients(job.bench().cluster())) {
+      while (true) {
+        clients.handOn(job.laterFactor);
+        new Parent(job, input).play(clients);
+        job = takeJob(input);
       }
+    }
+  }
+
+  private static Job takeJob(BlockingDeque<String> input) throws IOException, InterruptedException {
+    while (true) {
+      String line = input.take();
+      if (line.startsWith("{")) {
+        return JSON.readValue(line, Job.class);
+      }
+    }
+  }
+
+  /** The other end of the lines, during one job. */
+  private static final class Parent implements Peers, BenchListener {
+    private final Job job;
+    private final BlockingDeque<String> input;
+    private String failure = "";
+
+    Parent(Job job, BlockingDeque<String> input) {
+      this.job = job;
+      this.input = input;
+    }
+
+    void play(Clients clients) throws IOException, InterruptedException {
+      try {
+        ShareRecord record = job.bench().play(clients, job.signals, this, this, clock -> {});
+        History.writeShare(Path.of(job.folder), record);
+        System.out.println(PLAYED + failure);
+      } catch (CancellationException replaced) {
+        // The next job is waiting.
+      }
+    }
+
+    @Override
+    public void onProgress(Progress progress) {
+      System.out.println(JSON.valueToTree(progress).toString());
+    }
+
+    @Override
+    public void onNote(String sentence) {
+      System.out.println(sentence);
+    }
+
+    @Override
+    public long onConnected() throws InterruptedException {
+      onProgress(Progress.NOT_STARTED);
+      String line = input.take();
+      if (line.startsWith("{")) {
+        input.push(line);
+        throw new CancellationException();
+      }
+      return Long.parseLong(line);
+    }
+
+    @Override
+    public void onDrained() {
+      System.out.println(DRAINED);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> drained() {
+      return CompletableFuture.completedFuture(input.contains(DRAINED));
+    }
+
+    @Override
+    public Set<Long> earlierRuns() {
+      return job.earlierRuns;
+    }
+
+    @Override
+    public boolean cutShort() {
+      return input.contains(CUT_SHORT);
+    }
+
+    @Override
+    public void onLimit(LoadLimitException limit) {
+      failure = String.valueOf(limit.getMessage());
     }
   }
 
@@ -154,6 +197,8 @@ public final class ShareProcess implements AutoCloseable {
           progress = JSON.readValue(line, Progress.class);
           connected.complete(null);
           listener.onProgress(progress);
+        } else if (line.startsWith(PLAYED)) {
+          played.complete(line.substring(PLAYED.length()));
         } else if (line.equals(DRAINED)) {
           listener.onDrained();
         } else {
@@ -166,20 +211,19 @@ public final class ShareProcess implements AutoCloseable {
       close();
     }
     int status = Processes.exitOf(process).join().exitValue();
-    if (status == 0) {
-      ended.complete(null);
-    } else {
-      ended.completeExceptionally(
-          new BenchException("a share's process ended with status " + status + lastError));
-    }
+    ended.completeExceptionally(
+        new BenchException("a share's process ended with status " + status + lastError));
   }
 
-  /** Completes when the process has ended, and with a {@link BenchException} if it has failed. */
+  /** Completes, with a {@link BenchException}, when the process has ended. */
   public CompletableFuture<Void> ended() {
     return ended;
   }
 
+  /** It takes the place of one that has not been started. */
   public void assign(Job job) throws IOException {
+    connected = new CompletableFuture<>();
+    played = new CompletableFuture<>();
     tell(JSON.writeValueAsString(job));
   }
 
@@ -215,6 +259,7 @@ public final class ShareProcess implements AutoCloseable {
   public Progress progress() {
     try {
       ended.getNow(null);
+      checkMade(played.getNow(""));
     } catch (CompletionException e) {
       throw new BenchException(
           String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()), e);
@@ -222,9 +267,16 @@ public final class ShareProcess implements AutoCloseable {
     return progress;
   }
 
-  /** Waits until it has written its record. */
+  /** Waits until it has written its record. It does so even if it couldn't make its load. */
   public void await() throws InterruptedException {
-    await(ended);
+    await(CompletableFuture.anyOf(played, ended));
+    checkMade(played.getNow(""));
+  }
+
+  private static void checkMade(String failure) {
+    if (!failure.isEmpty()) {
+      throw new BenchException(failure);
+    }
   }
 
   private void await(CompletableFuture<?> step) throws InterruptedException {

@@ -2,9 +2,11 @@ package org.evbuf.bench.farm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.Map;
+import org.evbuf.bench.record.Usage;
 import org.junit.jupiter.api.Test;
 
 class PreflightTest {
@@ -28,6 +30,21 @@ class PreflightTest {
     Preflight.checkEnough(List.of("a", "b"), 20);
     assertThatThrownBy(() -> Preflight.checkEnough(List.of("a", "b"), 19))
         .hasMessageContaining("a, b");
+  }
+
+  @Test
+  void aMachineIsSlowerByWhatWasStolenAndByItsProcessor() {
+    long usual = speedOf(0, 100);
+    assertThat(speedOf(3000, 100)).isCloseTo(usual / 4, withinPercentage(1));
+    assertThat(speedOf(0, 200)).isCloseTo(usual / 2, withinPercentage(1));
+  }
+
+  private static long speedOf(long stolenMs, long probeUs) {
+    long[] counts = new long[Usage.Count.values().length];
+    Usage first = new Usage(0, counts.clone(), 0, 0, probeUs);
+    counts[Usage.Count.MACHINE_BUSY_MS.ordinal()] = 1000;
+    counts[Usage.Count.MACHINE_STOLEN_MS.ordinal()] = stolenMs;
+    return Preflight.speedIn(List.of(first, new Usage(1000, counts, 0, 0, probeUs))).orElseThrow();
   }
 
   @Test
