@@ -134,6 +134,12 @@ const Command& with_settings(Command& command, const RunChange& given) {
   return command;
 }
 
+const Command& with_ending(Command& command, const Ending& ending) {
+  if (ending.last_event) command.add("LAST-EVENT", *ending.last_event);
+  command.add("WAIT", ending.wait.count());
+  return command;
+}
+
 }  // namespace
 
 Options Options::from_environment() {
@@ -374,6 +380,16 @@ void Client::change_run(Run run, const RunChange& change) {
 }
 
 void Client::close_run(Run run) { link_->order(Command("EV.ORDER", "EV.CLOSE", run)); }
+
+void Client::end_run(Run run, const Ending& ending) {
+  Command command("EV.ORDER", "EV.CLOSE", run);
+  link_->order(with_ending(command, ending));
+}
+
+void Client::end_block(Run run, std::uint64_t block, const Ending& ending) {
+  Command command("EV.ORDER", "EV.CLOSEBLOCK", run, block);
+  link_->order(with_ending(command, ending));
+}
 
 void Client::hold_run(Run run, const std::string& stage) {
   link_->order(Command("EV.ORDER", "EV.HOLD", run, stage));

@@ -178,6 +178,21 @@ void a_block_is_closed_and_its_run_ends(evbuf::Client& client, evbuf::Run run) {
   CHECK(client.block_ledger(other, 1).state == "final");
 }
 
+void a_block_and_then_its_run_end_at_an_event(evbuf::Client& client, evbuf::Run run) {
+  const evbuf::Run other = run + 300;
+  evbuf::RunSettings settings;
+  settings.block_size = 10;
+  client.open_run_with(other, 2, settings);
+  client.end_block(other, 1, {13, std::chrono::minutes(10)});
+  client.end_run(other, {25, std::chrono::minutes(10)});
+  const auto outcomes =
+      client.put_many(other, {{13, 0, ""}, {14, 0, ""}, {25, 0, ""}, {26, 0, ""}});
+  CHECK(outcomes[0].ok() && outcomes[1].answer == evbuf::Answer::event_closed);
+  CHECK(outcomes[2].ok() && outcomes[3].answer == evbuf::Answer::run_closed);
+  client.close_run(other);
+  client.discard_run(other);
+}
+
 void a_keep_frees_what_its_stream_does_not_need(evbuf::Client& client, evbuf::Run run) {
   const evbuf::Run other = run + 300;
   evbuf::RunSettings settings;
@@ -336,6 +351,7 @@ int main() try {
                     each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
                     a_block_is_closed_and_its_run_ends, a_run_is_opened_changed_and_discarded,
                     a_keep_frees_what_its_stream_does_not_need, threads_get_their_own_answers,
+                    a_block_and_then_its_run_end_at_an_event,
                     a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);

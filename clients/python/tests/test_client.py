@@ -179,6 +179,19 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(kept.stream, "supernova")
         client.delete(kept)
 
+    def test_a_block_and_then_its_run_end_at_an_event(self) -> None:
+        run = next(RUNS)
+        self.client.open_run(run, 2, block_size=10)
+        self.addCleanup(self.client.discard_run, run)
+        self.addCleanup(self.client.close_run, run)
+        self.client.end_block(run, 1, 13, wait_ms=600_000)
+        self.client.end_run(run, 25, wait_ms=600_000)
+        outcomes = self.client.put_many(run, [(event, 0, b"") for event in (13, 14, 25, 26)])
+        self.assertEqual(
+            [outcome.answer for outcome in outcomes],
+            [Answer.SAVED, Answer.EVENT_CLOSED, Answer.SAVED, Answer.RUN_CLOSED],
+        )
+
     def test_a_block_is_closed_and_its_run_ends(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, block_size=10)

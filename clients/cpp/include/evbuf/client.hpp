@@ -133,6 +133,8 @@ class Client {
   // Changes the given settings of an open run.
   void change_run(Run run, const RunChange& change);
   void close_run(Run run);
+  // Returns once later events are shut out, and doesn't wait for the close.
+  void end_run(Run run, const Ending& ending);
   // Has a stage give out no more claims. By default that is every filter stage.
   void hold_run(Run run, const std::string& stage = {});
   void resume_run(Run run, const std::string& stage = {});
@@ -140,6 +142,7 @@ class Client {
   void keep_span(Run run, Event first, Event last, const std::string& stream);
   // Closes a block and all earlier ones for good. The run stays open.
   void close_block(Run run, std::uint64_t block);
+  void end_block(Run run, std::uint64_t block, const Ending& ending);
   BlockLedger block_ledger(Run run, std::uint64_t block);
   // Whether the run is closed, with nothing left for filters, or if `kept` for archivers.
   bool has_ended(Run run, bool kept = false);

@@ -32,4 +32,10 @@ struct RunSettings : RunChange {
   std::vector<std::string> types;  // Its trigger types, as in "calib=0-3,7".
 };
 
+// A close that lets late readouts finish.
+struct Ending {
+  std::optional<std::uint64_t> last_event;  // Later events are shut out at once.
+  std::chrono::milliseconds wait{30'000};   // The cluster closes the run or block after it.
+};
+
 }  // namespace evbuf

@@ -392,6 +392,16 @@ class Client:
     def close_run(self, run: int) -> None:
         self._link.order("EV.CLOSE", index(run))
 
+    def end_run(self, run: int, last_event: int | None = None, *, wait_ms: int = 30_000) -> None:
+        """Shuts out later events, and returns. The cluster closes the run after the wait."""
+        self._link.order("EV.CLOSE", index(run), *_ending(last_event, wait_ms))
+
+    def end_block(
+        self, run: int, block: int, last_event: int | None = None, *, wait_ms: int = 30_000
+    ) -> None:
+        """As `end_run`, for a block. Later blocks go on."""
+        self._link.order("EV.CLOSEBLOCK", index(run), index(block), *_ending(last_event, wait_ms))
+
     def hold_run(self, run: int, stage: str = "") -> None:
         """Has a stage give out no more claims. By default that is every filter stage."""
         self._link.order("EV.HOLD", index(run), stage)
@@ -461,6 +471,11 @@ def _selection(subdetectors: Iterable[int] | None) -> str:
     if subdetectors is None:
         return "ALL"
     return ",".join(str(index(each)) for each in subdetectors) or "NONE"
+
+
+def _ending(last_event: int | None, wait_ms: int) -> list[object]:
+    last = [] if last_event is None else ["LAST-EVENT", index(last_event)]
+    return [*last, "WAIT", index(wait_ms)]
 
 
 def _type_option(types: str | Iterable[str]) -> list[object]:

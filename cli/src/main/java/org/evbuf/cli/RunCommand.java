@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.PartialStream;
 import org.evbuf.protocol.Provenance;
@@ -54,8 +55,9 @@ final class RunCommand {
   record View(
       long run,
       RunRecord.State state,
-      @JsonUnwrapped @JsonIgnoreProperties("types") RunSettings settings,
+      @JsonUnwrapped @JsonIgnoreProperties({"types", "endings"}) RunSettings settings,
       List<Type> types,
+      List<End> endings,
       List<Gap> leftOut,
       String identity,
       @Nullable Replayed replayOf) {
@@ -65,6 +67,7 @@ final class RunCommand {
           record.state(),
           record.settings().withStandIns(record.judges().exist()),
           record.settings().types().all().stream().map(Type::of).toList(),
+          record.settings().endings().stream().map(End::of).toList(),
           record.leftOut().stream().map(Gap::of).toList(),
           Provenance.nameOf(record.provenance().identity()),
           record.provenance().replayed().map(Replayed::of).orElse(null));
@@ -94,6 +97,7 @@ final class RunCommand {
         text.append(", and are closed through block ")
             .append(Long.toUnsignedString(settings.blocks().closed() - 1));
       }
+      settings.endings().forEach(ending -> text.append('\n').append(ending));
       if (settings.headStartMs() > 0) {
         text.append("\nits events have a head start of ")
             .append(settings.headStartMs())
@@ -115,6 +119,15 @@ final class RunCommand {
   record Type(String name, String subdetectors) {
     static Type of(TriggerType type) {
       return new Type(type.name(), Spelling.ranges(type.subdetectors()));
+    }
+  }
+
+  record End(@Nullable BigInteger block, @Nullable BigInteger lastEvent, int waitMs) {
+    static End of(Ending ending) {
+      return new End(
+          ending.block().map(Values::unsigned).orElse(null),
+          ending.lastEvent() == Ending.ANY_EVENT ? null : Values.unsigned(ending.lastEvent()),
+          ending.waitMs());
     }
   }
 
@@ -386,8 +399,31 @@ final class RunCommand {
         description = "Close only this block and those before it. The run stays open.")
     @Nullable Long block;
 
+    @Option(
+        names = "--last-event",
+        paramLabel = "EVENT",
+        converter = Values.Event.class,
+        description = "Shut out later events now, and close only after the wait.")
+    @Nullable Long lastEvent;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "TIME",
+        converter = Values.Time.class,
+        description =
+            "How long late readouts may go on, up to 1h. The command returns at once. Default: 30s with --last-event, or else none.")
+    @Nullable Duration wait;
+
     @Override
     RunRecord change(EvbufClient client) {
+      if (lastEvent != null || wait != null) {
+        Ending ending =
+            new Ending(
+                Optional.ofNullable(block),
+                lastEvent == null ? Ending.ANY_EVENT : lastEvent,
+                (int) (wait == null ? Ending.DEFAULT_WAIT : wait).toMillis());
+        return client.admin().end(key.run, ending).join();
+      }
       return (block == null
               ? client.admin().closeRun(key.run)
               : client.admin().closeBlock(key.run, block))

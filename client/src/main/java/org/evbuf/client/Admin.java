@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.KeptSpan;
@@ -44,6 +45,14 @@ public interface Admin {
    * repeated.
    */
   CompletableFuture<RunRecord> closeBlock(long run, long block);
+
+  /**
+   * Ends a run or block at an event. Later events are shut out at once, and earlier ones may go on
+   * filling for the whole wait, which stands still while the cluster is busy. The cluster then
+   * closes it. This doesn't wait for that: it is answered as {@link #changeRun} is. A repeat may
+   * lengthen the wait, but not name another event.
+   */
+  CompletableFuture<RunRecord> end(long run, Ending ending);
 
   /** The run's block size, or 0. Any role may ask, and only the first call needs a node. */
   CompletableFuture<Long> blockSize(long run);

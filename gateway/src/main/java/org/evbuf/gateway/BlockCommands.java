@@ -1,6 +1,7 @@
 package org.evbuf.gateway;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Admin;
 import org.evbuf.protocol.Queue;
@@ -12,8 +13,9 @@ final class BlockCommands {
   static CompletableFuture<Result> close(Admin admin, Arguments arguments) {
     long run = arguments.run();
     long block = arguments.event("block");
-    arguments.end();
-    return admin.closeBlock(run, block).thenApply(closed -> Result.OK);
+    return arguments.remaining() > 0
+        ? RunCommands.end(admin, run, Optional.of(block), arguments)
+        : admin.closeBlock(run, block).thenApply(closed -> Result.OK);
   }
 
   static CompletableFuture<Result> ledger(Session session, Arguments arguments) {

@@ -2,8 +2,10 @@ package org.evbuf.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Admin;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
@@ -87,8 +89,24 @@ final class RunCommands {
 
   static CompletableFuture<Result> close(Admin admin, Arguments arguments) {
     long run = arguments.run();
-    arguments.end();
-    return admin.closeRun(run).thenApply(closed -> Result.OK);
+    return arguments.remaining() > 0
+        ? end(admin, run, Optional.empty(), arguments)
+        : admin.closeRun(run).thenApply(closed -> Result.OK);
+  }
+
+  static CompletableFuture<Result> end(
+      Admin admin, long run, Optional<Long> block, Arguments arguments) {
+    long lastEvent = Ending.ANY_EVENT;
+    int waitMs = (int) Ending.DEFAULT_WAIT.toMillis();
+    while (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      switch (keyword) {
+        case "LAST-EVENT" -> lastEvent = arguments.event(keyword);
+        case "WAIT" -> waitMs = arguments.count(keyword);
+        default -> throw arguments.unknownKeyword(keyword);
+      }
+    }
+    return admin.end(run, new Ending(block, lastEvent, waitMs)).thenApply(ending -> Result.OK);
   }
 
   static CompletableFuture<Result> change(Admin admin, Arguments arguments) {

@@ -148,8 +148,8 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           order("EV.HOLD run [stage]", (admin, words) -> RunCommands.hold(admin, words, true)),
           order("EV.RESUME run [stage]", (admin, words) -> RunCommands.hold(admin, words, false)),
           order("EV.KEEPSPAN run first-event last-event stream", RunCommands::keepSpan),
-          order("EV.CLOSE run", RunCommands::close),
-          order("EV.CLOSEBLOCK run block", BlockCommands::close),
+          order("EV.CLOSE run [LAST-EVENT event] [WAIT ms]", RunCommands::close),
+          order("EV.CLOSEBLOCK run block [LAST-EVENT event] [WAIT ms]", BlockCommands::close),
           of(
               "EV.BLOCK run block",
               new Request.CountBlock(0, 0, 0),

@@ -6,8 +6,10 @@ import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RefusalCounts;
@@ -62,6 +64,15 @@ final class FailedPuts {
           puts,
           text + ", as it is closed",
           "A closed run can't be opened again. Stop its readouts, or send them to an open run.");
+    }
+    Optional<Ending> ending =
+        map.run(run).flatMap(its -> its.settings().endingOf(Optional.empty()));
+    if (ending.isPresent()) {
+      return acute(
+          key,
+          puts,
+          text + " (" + ending.get() + ")",
+          "It takes no later event. Stop its readouts, or send them to an open run.");
     }
     String closedBlocks =
         facts.runs().stream()

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.RunRecord;
 
 /** What has changed between two maps, in sentences. Nodes and groups share one each. */
@@ -131,6 +132,11 @@ final class MapChanges {
                 Long.toUnsignedString(span.first()),
                 span.last() == -1 ? "" : " only to event " + Long.toUnsignedString(span.last())));
       }
+    }
+    Optional<Ending> ending = run.settings().endingOf(Optional.empty());
+    if (ending.isPresent()
+        && old.filter(was -> was.settings().endings().contains(ending.get())).isEmpty()) {
+      lines.add(name + " was told to close: " + ending.get());
     }
     if (run.state() != old.map(RunRecord::state).orElse(RunRecord.State.OPEN)) {
       lines.add(name + (run.state() == RunRecord.State.CLOSED ? " was closed" : " is closing"));

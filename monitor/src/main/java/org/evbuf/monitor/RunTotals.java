@@ -158,7 +158,8 @@ final class RunTotals {
             .toList(),
         record.settings().types().all().stream()
             .map(type -> typeOf(type, total.filtering().types()))
-            .toList());
+            .toList(),
+        record.settings().endings().stream().map(Object::toString).toList());
   }
 
   private static Summary.Type typeOf(TriggerType type, List<TypeBacklog> backlogs) {

@@ -166,7 +166,8 @@ public record Summary(
       List<PartialStream> partialStreams,
       @Nullable Blocks blocks,
       List<Backlog> backlogs,
-      List<Type> types) {}
+      List<Type> types,
+      List<String> endings) {}
 
   /**
    * One of a run's trigger types. The run's ledger counts its events.

@@ -81,7 +81,8 @@ final class FormerRunSettings {
           partialStreams,
           blocks,
           keptSpans,
-          TriggerTypes.NONE);
+          TriggerTypes.NONE,
+          List.of());
     }
   }
 
@@ -127,7 +128,8 @@ final class FormerRunSettings {
           partialStreams,
           blocks,
           keptSpans,
-          TriggerTypes.NONE);
+          TriggerTypes.NONE,
+          List.of());
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
@@ -28,6 +29,7 @@ import org.evbuf.protocol.wire.Usually;
  * @param headStartMs claims take its events as if they had waited this much longer
  * @param partialStreams a keep frees the fragments that none of its streams needs. Any other stream
  *     needs all
+ * @param endings the closes that are under way, in the order in which they will take effect
  * @param types if there are any, each event is of one, and has only that type's subdetectors
  */
 public record RunSettings(
@@ -47,7 +49,8 @@ public record RunSettings(
     @Usually("NO_PARTIAL_STREAMS") List<PartialStream> partialStreams,
     @Usually("NO_BLOCKS") Blocks blocks,
     @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans,
-    @Usually("NO_TYPES") TriggerTypes types) {
+    @Usually("NO_TYPES") TriggerTypes types,
+    @Usually("NO_ENDINGS") List<Ending> endings) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {
@@ -69,6 +72,7 @@ public record RunSettings(
   private static final Blocks NO_BLOCKS = Blocks.NONE;
   private static final List<KeptSpan> NO_KEPT_SPANS = List.of();
   private static final TriggerTypes NO_TYPES = TriggerTypes.NONE;
+  private static final List<Ending> NO_ENDINGS = List.of();
 
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
@@ -91,6 +95,10 @@ public record RunSettings(
     check("head start in ms", headStartMs, 0, Integer.MAX_VALUE);
     keptSpans = KeptSpan.joined(keptSpans);
     partialStreams = List.copyOf(partialStreams);
+    endings = List.copyOf(endings);
+    if (!blocks.exist() && endings.stream().anyMatch(ending -> ending.block().isPresent())) {
+      throw new IllegalArgumentException("a run without a block size can end no block");
+    }
     if (!partialStreams.isEmpty()) {
       PartialStream.check(partialStreams, subdetectors);
     }
@@ -129,7 +137,8 @@ public record RunSettings(
         NO_PARTIAL_STREAMS,
         NO_BLOCKS,
         NO_KEPT_SPANS,
-        NO_TYPES);
+        NO_TYPES,
+        NO_ENDINGS);
   }
 
   /** With a retry window that holds in full, and the defaults for the rest. */
@@ -280,8 +289,39 @@ public record RunSettings(
     return withBlocks(new Blocks(size, 0));
   }
 
+  /** The endings of its closed blocks are over. */
   public RunSettings withBlocks(Blocks wanted) {
-    return with(draft -> draft.blocks = wanted);
+    List<Ending> left =
+        endings.stream().filter(each -> each.block().filter(wanted::isClosed).isEmpty()).toList();
+    return withEndings(left).with(draft -> draft.blocks = wanted);
+  }
+
+  public RunSettings withEndings(List<Ending> wanted) {
+    return with(draft -> draft.endings = wanted.stream().sorted(Ending.ORDER).toList());
+  }
+
+  /** That of a block, or without one the run's own. */
+  public Optional<Ending> endingOf(Optional<Long> block) {
+    return endings.stream().filter(each -> each.block().equals(block)).findAny();
+  }
+
+  /** With this in the place of any other ending of its run or block. */
+  public RunSettings ending(Ending ending) {
+    Stream<Ending> others = endings.stream().filter(each -> !each.block().equals(ending.block()));
+    return withEndings(Stream.concat(others, Stream.of(ending)).toList());
+  }
+
+  /** Why an open run takes no more of the event, or else {@code NO}. */
+  public Incomplete closureOf(long event) {
+    if (blocks.shutOut(event)) {
+      return Incomplete.BLOCK_CLOSED;
+    }
+    for (int i = endings.size() - 1; i >= 0; i--) {
+      if (endings.get(i).shutsOut(event, blocks)) {
+        return endings.get(i).block().isEmpty() ? Incomplete.RUN_CLOSED : Incomplete.BLOCK_CLOSED;
+      }
+    }
+    return Incomplete.NO;
   }
 
   /** With these filter stages, in this order, and none of them held. */
@@ -347,6 +387,7 @@ public record RunSettings(
     List<KeptSpan> keptSpans = keptSpans();
     List<PartialStream> partialStreams = partialStreams();
     TriggerTypes types = types();
+    List<Ending> endings = endings();
 
     RunSettings settings() {
       return new RunSettings(
@@ -366,7 +407,8 @@ public record RunSettings(
           partialStreams,
           blocks,
           keptSpans,
-          types);
+          types,
+          endings);
     }
   }
 

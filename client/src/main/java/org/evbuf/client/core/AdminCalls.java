@@ -30,6 +30,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.HeldEvent;
@@ -109,6 +110,11 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<RunRecord> closeBlock(long run, long block) {
     return revise(run, new Request.CloseBlock(run, block));
+  }
+
+  @Override
+  public CompletableFuture<RunRecord> end(long run, Ending ending) {
+    return revise(run, new Request.End(run, ending));
   }
 
   @Override

@@ -94,6 +94,7 @@ function runOf(run, counted) {
     run.holds.stages.length && `held at ${run.holds.stages.join(", ")}`,
     run.holds.claimAfterMs && `claimed after ${number(run.holds.claimAfterMs / 1000)} s`,
     ...run.holds.keptSpans.map((span) => `keeps ${span}`),
+    ...run.endings,
     run.share && `${Math.floor(run.share.fillPermille / 10)}% of its ${run.share.percent}% share used`,
     run.headStartMs && `head start of ${number(run.headStartMs / 1000)} s`,
     ...run.partialStreams.map((stream) => `stream ${stream.name} needs ${stream.subdetectors}`),

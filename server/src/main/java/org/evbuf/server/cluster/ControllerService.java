@@ -21,6 +21,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.controller.AdminCommands;
+import org.evbuf.server.controller.EndingWaits;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.NodeLiveness;
@@ -75,6 +76,7 @@ public final class ControllerService {
   private @Nullable NodeLiveness liveness;
   private RecentOrders recentOrders = new RecentOrders(Long.MAX_VALUE);
   private BlockCensus blocks = new BlockCensus();
+  private EndingWaits endings = new EndingWaits();
   private long term;
   private long identityDraw;
   private boolean editing;
@@ -108,6 +110,7 @@ public final class ControllerService {
       liveness = new NodeLiveness(clockMs, () -> recorder.uptimeMs(replica()));
       recentOrders = new RecentOrders(clockMs.getAsLong());
       blocks = new BlockCensus();
+      endings = new EndingWaits();
       identityDraw = AdminCommands.drawIdentities(replica().random);
       editing = false;
     }
@@ -139,6 +142,12 @@ public final class ControllerService {
     NodeLiveness current = liveness();
     if (current != null) {
       current.tick();
+      List<Request.ToController> closes =
+          endings.tick(records().map(), clockMs.getAsLong(), recorder.clusterIsBusy());
+      if (waiting.isEmpty()) {
+        closes.forEach(
+            close -> waiting.add(new WaitingCommand(close, null, term, () -> true, reply -> {})));
+      }
     }
     editNext();
   }

@@ -150,6 +150,10 @@ public final class RunRecorder {
     return gossip.clusterUptimeMs();
   }
 
+  boolean clusterIsBusy() {
+    return gossip.signal().busy();
+  }
+
   /** Proposes an update now. The replica must be serving. */
   void update(ControllerReplica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LeftOuts;
@@ -131,11 +132,13 @@ public final class AdminCommands {
   /** Returns the answer, or null if that is the map. */
   public @Nullable Reply decide(Request.ToController request) {
     if (request instanceof Request.OpenRun open) {
-      return open(open.run(), open.settings());
+      return open(open.run(), open.settings().withEndings(List.of()));
     } else if (request instanceof Request.CloseRun close) {
       return withRun(close.run(), this::close);
     } else if (request instanceof Request.CloseBlock close) {
       return withRun(close.run(), run -> closeBlock(run, close.block()));
+    } else if (request instanceof Request.End end) {
+      return withRun(end.run(), run -> end(run, end.ending()));
     } else if (request instanceof Request.ChangeRun change) {
       return withRun(change.run(), run -> change(run, change.change()));
     } else if (request instanceof Request.BeginReplay replay) {
@@ -316,7 +319,7 @@ public final class AdminCommands {
 
   /** As a run is opened, and as the map packs closed runs, whose blocks are all closed anyway. */
   private static RunSettings withoutCloses(RunSettings settings) {
-    return settings.withBlockSize(settings.blocks().size());
+    return settings.withEndings(List.of()).withBlockSize(settings.blocks().size());
   }
 
   private Reply closeBlock(RunRecord run, long block) {
@@ -333,6 +336,45 @@ public final class AdminCommands {
             run.settings().withBlocks(blocks.closedThrough(block)),
             State.OPEN,
             run.leftOut());
+  }
+
+  private Reply end(RunRecord run, Ending ending) {
+    RunSettings settings = run.settings();
+    Blocks blocks = settings.blocks();
+    Optional<String> problem =
+        ending.block().flatMap(block -> problemWith(run, block, ending.lastEvent()));
+    Ending begun = settings.endingOf(ending.block()).orElse(null);
+    if (problem.isPresent()) {
+      return invalid(problem.get());
+    } else if (run.state() != State.OPEN || ending.block().filter(blocks::isClosed).isPresent()) {
+      return new Reply.Run(run);
+    } else if (begun != null && begun.lastEvent() != ending.lastEvent()) {
+      return invalid("in run %d, %s, and that can't be changed".formatted(run.run(), begun));
+    } else if (begun != null && begun.waitMs() >= ending.waitMs()) {
+      return new Reply.Run(run);
+    }
+    RunSettings changed = settings.ending(ending);
+    if (changed.endings().stream().flatMap(each -> each.block().stream()).count()
+        > Ending.MOST_BLOCKS) {
+      return invalid(
+          "%d blocks of run %d are ending, which is the most. Give shorter waits, or larger blocks"
+              .formatted(Ending.MOST_BLOCKS, run.run()));
+    }
+    MapLimit limit = ending.block().isEmpty() ? MapLimit.CLOSES : MapLimit.CHANGES;
+    return revise(limit, run, changed, State.OPEN, run.leftOut());
+  }
+
+  private static Optional<String> problemWith(RunRecord run, long block, long lastEvent) {
+    Blocks blocks = run.settings().blocks();
+    if (!blocks.has(block) || lastEvent == Ending.ANY_EVENT || blocks.of(lastEvent) == block) {
+      return blocks.problemWith(run.run(), block);
+    }
+    return Optional.of(
+        "event %s is in block %s, and not in block %s"
+            .formatted(
+                Long.toUnsignedString(lastEvent),
+                Long.toUnsignedString(blocks.of(lastEvent)),
+                Long.toUnsignedString(block)));
   }
 
   private Reply close(RunRecord run) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.MapEdit;
@@ -160,14 +161,18 @@ final class ForgottenRuns {
         .orElse(known);
   }
 
-  /** No order opens a block again, so a close that a group has was forgotten. */
+  /** No order undoes a close or an ending, so one that a group has was forgotten. */
   private static RunSettings withClosesOf(List<LoggedRun> logs, RunSettings known) {
     Blocks blocks = known.blocks();
+    RunSettings settings = known;
     for (LoggedRun logged : logs) {
+      for (Ending ending : logged.settings().endings()) {
+        settings = settings.endingOf(ending.block()).isEmpty() ? settings.ending(ending) : settings;
+      }
       long closed = logged.settings().blocks().closed();
       blocks = closed == 0 ? blocks : blocks.closedThrough(closed - 1);
     }
-    return known.withBlocks(blocks);
+    return settings.withBlocks(blocks);
   }
 
   /** No order ends a kept span, so one that a group has was forgotten. */

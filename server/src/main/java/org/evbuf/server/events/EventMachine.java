@@ -443,14 +443,12 @@ public final class EventMachine implements StateMachine {
     index.active.onChange();
     index.snapshot.touch(run);
     run.filling.all().forEach(this::readyIfComplete);
+    run.filling.all().stream()
+        .filter(event -> config.shutsOut(event.number))
+        .forEach(event -> makeReady(event, config.closureOf(event.number)));
     if (config.closed()) {
       index.rulings.dropClosed();
-      run.filling.all().forEach(event -> makeReady(event, Incomplete.RUN_CLOSED));
       index.retireIfDone(run);
-    } else {
-      run.filling.all().stream()
-          .filter(event -> config.shutsOut(event.number))
-          .forEach(event -> makeReady(event, Incomplete.BLOCK_CLOSED));
     }
   }
 

@@ -140,10 +140,11 @@ public final class Queries {
   }
 
   private static @Nullable Answer untracedAnswer(Run run, long event) {
-    if (run.config().closed()) {
-      return Answer.RUN_CLOSED;
-    }
-    return run.blocks().shutOut(event) ? Answer.EVENT_CLOSED : null;
+    return switch (run.config().closureOf(event)) {
+      case NO -> null;
+      case RUN_CLOSED -> Answer.RUN_CLOSED;
+      default -> Answer.EVENT_CLOSED;
+    };
   }
 
   /** Whether the run is known, and not yet retired. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.LoggedRun;
@@ -185,9 +186,13 @@ public record RunConfig(
     return anyDuties.isPresent();
   }
 
-  /** Whether the event's run or block is closed. */
+  /** Whether the event's run or block is closed, or ends before it. */
   boolean shutsOut(long event) {
-    return closed || settings.blocks().shutOut(event);
+    return closureOf(event) != Incomplete.NO;
+  }
+
+  Incomplete closureOf(long event) {
+    return closed ? Incomplete.RUN_CLOSED : settings.closureOf(event);
   }
 
   public Duties duties() {

@@ -295,10 +295,12 @@ public final class Timers {
     if (completed.size() >= step / 2) {
       return new Command.MarkEvents(run.number, completed, Incomplete.LEFT_OUT);
     }
+    List<Long> lacking = oldest(run, step, shutOut.and(event -> !leftOut.complete(event)));
+    Incomplete reason = config.closureOf(lacking.get(0));
     return new Command.MarkEvents(
         run.number,
-        oldest(run, step, shutOut.and(event -> !leftOut.complete(event))),
-        config.closed() ? Incomplete.RUN_CLOSED : Incomplete.BLOCK_CLOSED);
+        lacking.stream().filter(event -> config.closureOf(event) == reason).toList(),
+        reason);
   }
 
   /** Before a close, marks the events that lack only what was left out. */

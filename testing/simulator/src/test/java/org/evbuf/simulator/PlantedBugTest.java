@@ -61,6 +61,18 @@ class PlantedBugTest {
     ACKNOWLEDGING_BEFORE_FSYNC(new Patch("replica.StoredEntry", "sequence", "return 0L;")),
     LETTING_EVENTS_BEGIN_IN_A_CLOSED_BLOCK(
         new Patch("events.Queries", "untracedAnswer", "if (!$1.config().closed()) return null;")),
+    LETTING_A_LATER_EVENT_INTO_AN_ENDING_RUN(
+        new Patch(
+            "events.Queries",
+            "untracedAnswer",
+            "if (!$1.config().closed() && !$1.blocks().shutOut($2)) return null;")),
+    SHUTTING_THE_LAST_EVENT_OUT(
+        new Patch(
+            "events.RunConfig",
+            "closureOf",
+            "if ($1 != -1L && !settings().blocks().exist()) $1 = $1 + 1L;")),
+    CLOSING_WITHOUT_THE_WAIT(
+        new Patch("controller.EndingWaits", "isOver", "if ($2 != null) return true;")),
     LETTING_AN_EVENT_HAVE_TWO_TYPES(
         new Patch(
             "events.Queries",

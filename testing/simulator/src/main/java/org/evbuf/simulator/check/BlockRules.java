@@ -34,7 +34,7 @@ final class BlockRules {
   }
 
   boolean mayShutOut(long event) {
-    return sent.shutOut(event);
+    return sent.shutOut(event) || run.endings.blockMayShutOut(event);
   }
 
   boolean shutOut(long event) {
@@ -46,7 +46,10 @@ final class BlockRules {
     long first = sent.firstEvent(block);
     boolean closed = shutOut(first) || run.knownClosedAt < sentAt;
     return (ledger, answeredAt) -> {
-      require(ledger.closed() ? mayShutOut(first) || run.closeSent : !closed, "the state", ledger);
+      require(
+          ledger.closed() ? mayShutOut(first) || run.mayShutOut(first) : !closed,
+          "the state",
+          ledger);
       checkEvents(run.events(first, sent.lastEvent(block)), sentAt, ledger);
       Seen before = lastSeen.put(block, new Seen(ledger, answeredAt));
       if (before != null && before.at < sentAt && before.ledger.closed()) {

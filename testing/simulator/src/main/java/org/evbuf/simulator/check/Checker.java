@@ -25,6 +25,7 @@ import org.evbuf.client.Span;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
@@ -131,7 +132,9 @@ public final class Checker {
   }
 
   public Runnable open(long run, RunSettings settings) {
-    RunHistory history = runs.computeIfAbsent(run, r -> new RunHistory(r, settings, rules));
+    EndingRules endings = new EndingRules(settings.blocks().size(), clock, timeline::nowMs);
+    RunHistory history =
+        runs.computeIfAbsent(run, r -> new RunHistory(r, settings, rules, endings));
     return () -> history.knownOpenAt = Math.min(history.knownOpenAt, ++moment);
   }
 
@@ -139,6 +142,10 @@ public final class Checker {
     RunHistory history = run(run);
     history.closeSent = true;
     return () -> history.knownClosedAt = Math.min(history.knownClosedAt, ++moment);
+  }
+
+  public Runnable end(long run, Ending ending) {
+    return run(run).endings.onSent(ending);
   }
 
   public Runnable change(long run, RunChange change) {
@@ -232,7 +239,9 @@ public final class Checker {
     history.firstSentUs = Math.min(history.firstSentUs, timeline.nowUs());
     long sentAt = ++moment;
     boolean tooLate =
-        (run.knownClosedAt < sentAt || run.blocks.shutOut(key.event()))
+        (run.knownClosedAt < sentAt
+                || run.blocks.shutOut(key.event())
+                || run.endings.shutOut(key.event()))
             && !history.storedByAnotherCall(value);
     return answer -> {
       switch (answer) {
@@ -277,7 +286,7 @@ public final class Checker {
     }
     // A closed and drained run keeps only the span of its events, so it can't tell its gaps.
     require(
-        answer == Answer.EVENT_CLOSED || run.closeSent,
+        answer == Answer.EVENT_CLOSED || run.mayShutOut(key.event()),
         SAVED_ONCE_ACKNOWLEDGED,
         "%s got %s too soon",
         key,
@@ -588,7 +597,10 @@ public final class Checker {
     return ended -> {
       if (ended) {
         require(
-            history.closeSent, Violation.Rule.EVERY_EVENT_FINISHES, "run %d ended unclosed", run);
+            history.closeSent || history.endings.runMayBeClosed(),
+            Violation.Rule.EVERY_EVENT_FINISHES,
+            "run %d ended unclosed",
+            run);
         history.knownEndedAt.putIfAbsent(queue, ++moment);
       }
     };

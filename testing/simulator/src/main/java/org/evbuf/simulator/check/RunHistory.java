@@ -28,6 +28,7 @@ final class RunHistory {
   final RunSettings settings;
   final StageOrders orders;
   final BlockRules blocks;
+  final EndingRules endings;
   long shareLastFullMs = LONG_AGO_MS;
   boolean salvaged;
   boolean closeSent;
@@ -48,7 +49,8 @@ final class RunHistory {
   private final List<Mark> marks = new ArrayList<>();
   private final List<Integer> everLeftOut = new ArrayList<>();
 
-  RunHistory(long run, RunSettings settings, Rules rules) {
+  RunHistory(long run, RunSettings settings, Rules rules, EndingRules endings) {
+    this.endings = endings;
     this.rules = rules;
     this.run = run;
     this.settings = settings;
@@ -106,7 +108,7 @@ final class RunHistory {
       case NO -> !lacks;
       case LEFT_OUT -> lacks && grant.missing().length == 0;
       case MARKED -> lacks && marked(grant.event());
-      case RUN_CLOSED -> lacks && closeSent;
+      case RUN_CLOSED -> lacks && mayShutOut(grant.event());
       case BLOCK_CLOSED -> lacks && blocks.mayShutOut(grant.event());
       case TIMED_OUT ->
           lacks && incompleteAfterMs != Checker.NEVER && mayHaveFilledFor.test(incompleteAfterMs);
@@ -118,6 +120,11 @@ final class RunHistory {
       case SALVAGED -> salvaged;
       case REPLAYED -> false;
     };
+  }
+
+  /** Whether the run may be closed, or have ended before the event. */
+  boolean mayShutOut(long event) {
+    return closeSent || endings.runMayShutOut(event);
   }
 
   private boolean marked(long event) {

@@ -26,6 +26,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
@@ -263,6 +264,12 @@ public final class CheckedClient {
     Runnable closed = checker.closeBlock(run, block);
     return admin("close " + run + " block " + block, admin -> admin.closeBlock(run, block))
         .onValue(record -> closed.run());
+  }
+
+  public Pending<RunRecord> end(long run, Ending ending) {
+    Runnable ended = checker.end(run, ending);
+    return admin("end " + run + ": " + ending, admin -> admin.end(run, ending))
+        .onValue(record -> ended.run());
   }
 
   public Pending<BlockLedger> blockLedger(long run, long block) {

@@ -10,6 +10,7 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Blocks;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Queue;
@@ -33,6 +34,7 @@ final class Operator {
   private final boolean usesStages;
   private final boolean usesTypes;
   private final Set<Long> heldRuns = new HashSet<>();
+  private final Set<List<Long>> endedBlocks = new HashSet<>();
   private final List<Run> opened = new ArrayList<>();
   private final List<Run> taking = new ArrayList<>();
   private CheckedClient holdsClient;
@@ -111,19 +113,21 @@ final class Operator {
     Key key = run.recentKey(random);
     Blocks blocks = run.settings.blocks();
     if (blocks.exist() && run.rises()) {
-      long block = blocks.of(run.recentKey(random).event());
-      insist(
-          () -> client.closeBlock(run.number, block), () -> client.blockLedger(run.number, block));
+      closeBlock(run, run.recentKey(random).event());
     }
     if (random.chance(0.25) && runsMade < MOST_RUNS) {
       boolean unwanted = random.chance(0.5);
-      close(
-          run,
+      Runnable onClosed =
           () -> {
             if (unwanted) {
               discard(run);
             }
-          });
+          };
+      if (random.chance(0.5)) {
+        end(run, Ending.ofRun(key.event(), drawWait()), onClosed);
+      } else {
+        close(run, onClosed);
+      }
       client.host().program().afterMs(random.spread(1, 1_000), () -> taking.remove(run));
       open();
     } else if (random.chance(0.3)) {
@@ -139,6 +143,36 @@ final class Operator {
               .withMaxFillPercent(random.oneOf(100, 100, 30, 5))
               .withQuarantineAfter(random.between(3, 5)));
     }
+  }
+
+  private void closeBlock(Run run, long event) {
+    long block = run.settings.blocks().of(event);
+    Runnable count = () -> client.blockLedger(run.number, block);
+    if (random.chance(0.5) && endedBlocks.add(List.of(run.number, block))) {
+      Ending ending = Ending.ofBlock(block, event, drawWait());
+      insist(() -> client.end(run.number, ending), count);
+    } else {
+      insist(() -> client.closeBlock(run.number, block), count);
+    }
+  }
+
+  private Duration drawWait() {
+    return Duration.ofMillis(random.oneOf(0, 500, 2_000, 5_000));
+  }
+
+  /** A plain close follows, mostly after the cluster's own, to learn when the run is closed. */
+  private void end(Run run, Ending ending, Runnable onClosed) {
+    insist(
+        () -> client.end(run.number, ending),
+        () -> {
+          callsUnderWay++;
+          client
+              .host()
+              .program()
+              .afterMs(
+                  random.between(ending.waitMs() / 2, ending.waitMs() + 2_000),
+                  () -> retry(() -> client.closeRun(run.number), onClosed));
+        });
   }
 
   private void holdOrKeep(Run run) {

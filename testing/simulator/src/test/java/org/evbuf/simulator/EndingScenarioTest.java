@@ -1,0 +1,148 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.RUN;
+import static org.evbuf.simulator.Scenario.bytes;
+
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** A run or block that ends at an event. */
+class EndingScenarioTest {
+  private static final Duration WAIT = Duration.ofSeconds(5);
+  private static final int BLOCK = 100;
+
+  private Scenario scenario;
+
+  @Test
+  void aLateReadoutFinishesTheEarlierEventsAndThenTheRunCloses() {
+    scenario = new Scenario(3, RunSettings.of(2));
+    scenario.save(10);
+    scenario.save(11);
+    assertThat(end(Ending.ofRun(10, WAIT))).isEqualTo(Answer.OK);
+
+    assertThat(put(12, 0)).isEqualTo(Answer.RUN_CLOSED);
+    assertThat(put(11, 1)).isEqualTo(Answer.EVENT_CLOSED);
+    Claim later = scenario.claimOne();
+    assertThat(later.event()).isEqualTo(11);
+    assertThat(later.grant().incomplete()).isEqualTo(Incomplete.RUN_CLOSED);
+    scenario.pass(4_000);
+    assertThat(put(10, 1)).isEqualTo(Answer.SAVED);
+    assertThat(put(9, 1)).isEqualTo(Answer.SAVED);
+
+    scenario.pass(3_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+    assertThat(put(8, 0)).isEqualTo(Answer.RUN_CLOSED);
+    scenario.drain();
+  }
+
+  @Test
+  void aBlockEndsWhileTheNextGoesOnAndWaitsForEarlierOnes() {
+    scenario = new Scenario(3, RunSettings.of(2).withBlockSize(BLOCK));
+    assertThat(end(Ending.ofBlock(0, 50, WAIT))).isEqualTo(Answer.OK);
+    assertThat(end(Ending.ofBlock(1, Ending.ANY_EVENT, Duration.ZERO))).isEqualTo(Answer.OK);
+    scenario.pass(3_000);
+
+    assertThat(put(51, 0)).isEqualTo(Answer.EVENT_CLOSED);
+    LongStream.of(50, 199, 200).forEach(scenario::save);
+
+    scenario.pass(3_000);
+    assertThat(record().settings().blocks().closed()).isEqualTo(2);
+    assertThat(record().settings().endings()).isEmpty();
+    assertThat(put(50, 1)).isEqualTo(Answer.EVENT_CLOSED);
+    assertThat(put(200, 1)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void aRepeatMayLengthenTheWaitButNotMoveTheEnd() {
+    scenario = new Scenario(3, RunSettings.of(2));
+    assertThat(end(Ending.ofRun(10, WAIT))).isEqualTo(Answer.OK);
+    assertThat(end(Ending.ofRun(10, WAIT.multipliedBy(2)))).isEqualTo(Answer.OK);
+    assertThat(end(Ending.ofRun(10, Duration.ZERO))).isEqualTo(Answer.OK);
+    assertThat(end(Ending.ofRun(11, WAIT))).isEqualTo(Answer.INVALID);
+
+    scenario.pass(8_000);
+    scenario.save(10);
+    assertThat(put(11, 0)).isEqualTo(Answer.RUN_CLOSED);
+  }
+
+  @Test
+  void onlyAFewBlocksEndAtOnceAndEachAtItsOwnEvent() {
+    scenario = new Scenario(3, RunSettings.of(2).withBlockSize(BLOCK));
+    assertThat(end(Ending.ofBlock(1, 99, WAIT))).isEqualTo(Answer.INVALID);
+    for (long block = 0; block <= Ending.MOST_BLOCKS; block++) {
+      assertThat(end(Ending.ofBlock(block, Ending.ANY_EVENT, Ending.LONGEST_WAIT)))
+          .isEqualTo(block < Ending.MOST_BLOCKS ? Answer.OK : Answer.INVALID);
+    }
+    assertThat(end(Ending.ofRun(7, WAIT))).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void theCloseOutlivesTheControllersOwner() {
+    scenario = new Scenario(5, RunSettings.of(2));
+    assertThat(end(Ending.ofRun(10, WAIT))).isEqualTo(Answer.OK);
+    scenario.pass(2_000);
+    SimNode owner = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    owner.kill();
+    scenario.pass(3_000);
+    scenario.save(10);
+
+    scenario.pass(8_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  void theWaitStandsStillInAFullBuffer() {
+    scenario = new Scenario(3, RunSettings.of(1));
+    long event = 0;
+    for (int refusals = 0; refusals < 10; ) {
+      if (scenario.put(event, 0, new byte[7_000]) == Answer.SAVED) {
+        event++;
+      } else {
+        refusals++;
+        scenario.pass(1_000);
+      }
+    }
+    assertThat(end(Ending.ofRun(event, WAIT))).isEqualTo(Answer.OK);
+    scenario.pass(15_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.OPEN);
+
+    scenario.drain();
+    scenario.pass(15_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  void aRangeThatNoGroupWasGivenIsShutOutOnlyAfterTheLastEvent() {
+    JudgedSlot slot = new JudgedSlot();
+    scenario = slot.scenario;
+    long last = slot.event(50);
+    assertThat(end(Ending.ofRun(last, WAIT))).isEqualTo(Answer.OK);
+
+    assertThat(put(last + 1, 0)).isEqualTo(Answer.RUN_CLOSED);
+    assertThat(put(slot.event(90), 0)).isEqualTo(Answer.RUN_CLOSED);
+    scenario.save(last);
+    assertThat(put(last + 1, 0)).isEqualTo(Answer.RUN_CLOSED);
+  }
+
+  private Answer end(Ending ending) {
+    return scenario.simulation.await(scenario.simulation.operator().end(RUN, ending)).answer();
+  }
+
+  private Answer put(long event, int subdetector) {
+    return scenario.put(event, subdetector, bytes("late"));
+  }
+
+  private RunRecord record() {
+    return scenario.cluster.map().run(RUN).orElseThrow();
+  }
+}
