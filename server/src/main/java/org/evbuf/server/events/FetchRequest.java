@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Limits;
 import org.evbuf.server.events.Payloads.Wanted;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,10 @@ final class FetchRequest {
     return run == null ? null : new Wanted(run.number, ByteBufUtil.getBytes(table));
   }
 
+  /** An answer has no more fragments than a batch, so more keys would be work in vain. */
   private boolean takes(Event event, long limitBytes) {
-    return bytes < limitBytes && (run == null || event.run == run);
+    return bytes < limitBytes
+        && table.readableBytes() < Limits.MAX_BATCH_FRAGMENTS * FragmentTable.ROW_BYTES
+        && (run == null || event.run == run);
   }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Random;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.IncrementalSnapshot;
@@ -38,12 +39,7 @@ class AdoptionTest {
             new RunConfig(RUN, RunSettings.of(1).withRangeWidth(64), 1, 0, 1, false, List.of())),
         0);
     for (int nth = 0; nth < EVENTS; nth++) {
-      long event = nth * 7L % EVENTS;
-      ByteBuf table = Unpooled.buffer();
-      FragmentTable.addRow(table, event, 0, LENGTH, event);
-      apply(
-          Machines.putOf(RUN, ByteBufUtil.getBytes(table)),
-          nth % 2 == 0 ? EventMachine.NO_VALUES : newPosition());
+      put(nth * 7L % EVENTS, nth % 2 == 0 ? EventMachine.NO_VALUES : newPosition());
     }
   }
 
@@ -124,6 +120,22 @@ class AdoptionTest {
       assertThat(each.releasePayloads(Integer.MAX_VALUE)).isTrue();
       assertThat(countedEvents(each)).isZero();
     }
+  }
+
+  @Test
+  void aRequestForSmallPayloadsHasNoMoreKeysThanItsAnswerCan() {
+    for (long event = EVENTS; event < EVENTS + 2 * Limits.MAX_BATCH_FRAGMENTS; event++) {
+      put(event, EventMachine.NO_VALUES);
+    }
+
+    assertThat(new FragmentTable(own.nextWanted(false, 0, 1 << 20).table()).count())
+        .isEqualTo(Limits.MAX_BATCH_FRAGMENTS);
+  }
+
+  private void put(long event, long position) {
+    ByteBuf table = Unpooled.buffer();
+    FragmentTable.addRow(table, event, 0, LENGTH, event);
+    apply(Machines.putOf(RUN, ByteBufUtil.getBytes(table)), position);
   }
 
   private static long countedEvents(EventMachine machine) {
