@@ -81,6 +81,10 @@ class PlantedBugTest {
     IGNORING_A_CHOICE_OF_TYPES(
         new Patch("events.RunTypes", "isAmong", "if ($2 != null) return true;")),
     SENDING_A_STATE_OF_TWO_MOMENTS(
+        new Catcher(
+            StateSlicesScenarioTest.class,
+            "itGetsTheStateOfOneInstantWhileEventsChange",
+            "differs from its peers"),
         new Patch("store.IncrementalSnapshot", "touch", "if (dueAfterCut.holds($1)) return;")),
     MISCOUNTING_A_BLOCK(new Patch("events.BlockTally", "add", "if ($1.isKept()) return;")),
     CUTTING_OFF_A_DAMAGED_TAIL(
