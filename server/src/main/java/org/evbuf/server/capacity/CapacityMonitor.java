@@ -114,7 +114,7 @@ public final class CapacityMonitor {
         || onDiskBytes > space.capacityBytes() / 3;
   }
 
-  /** Looks at every replica and segment. */
+  /** Looks at every replica, and at the runs and segments that have changed. */
   public void survey() {
     Footprint index = new Footprint(cachedMap.heapBytes(), 0, 0, 0);
     space.reserve.recount();
@@ -132,6 +132,7 @@ public final class CapacityMonitor {
     long largestBytes = 0;
 
     for (EventReplica replica : replicas.ofEvents()) {
+      replica.queries().checkTotals();
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       keptBytes += replica.queries().keptBytes();

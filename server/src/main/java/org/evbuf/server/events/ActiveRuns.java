@@ -1,31 +1,83 @@
 package org.evbuf.server.events;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group's runs that are not retired. Every open run is among them, though most may have no event
- * here, so what each tick does goes only through those that are in use.
+ * A group's runs that are not retired, and their sums. There may be thousands, of which few change
+ * at a time. So each is <em>counted</em> into running totals, and taken out again as it changes.
+ * The one that changed last is left out, and is asked directly.
  */
 final class ActiveRuns {
+  /** What a run was when it was counted. */
+  static final class Counted {
+    private final Run run;
+    private final long[] figures;
+    private final Footprint footprint;
+    private final long timerMs;
+
+    private Counted(Run run) {
+      this.run = run;
+      figures = RunFigure.allOf(run);
+      footprint = Footprint.of(run);
+      timerMs = run.nextTimerMs();
+    }
+
+    private boolean isCurrent() {
+      Counted now = new Counted(run);
+      return Arrays.equals(figures, now.figures)
+          && footprint.equals(now.footprint)
+          && timerMs == now.timerMs;
+    }
+  }
+
   private final List<Run> all = new ArrayList<>();
   private @Nullable List<Run> inUse;
 
-  /** Of the others, which can't change unnoticed. It is current while {@link #inUse} is. */
-  private Footprint idle = Footprint.NONE;
-
-  /** Likewise current, and of all the runs. */
+  /** Current while {@link #inUse} is, and of all the runs. */
   private int mostFilterStages;
+
+  private final List<Run> uncounted = new ArrayList<>();
+  private @Nullable Run changedLast;
+  private final long[] totals = new long[RunFigure.count()];
+  private Footprint totalFootprint = Footprint.NONE;
+  private final NavigableSet<Counted> byTimer =
+      new TreeSet<>(
+          Comparator.<Counted>comparingLong(each -> each.timerMs)
+              .thenComparingLong(each -> each.run.number));
+  private int checked;
 
   void add(Run run) {
     all.add(run);
+    run.among = this;
+    uncounted.add(run);
+    changedLast = run;
     onChange();
   }
 
   void remove(Run run) {
+    uncount(run);
+    uncounted.remove(run);
     all.remove(run);
+    run.among = null;
     onChange();
+  }
+
+  void uncount(Run run) {
+    changedLast = run;
+    Counted counted = run.counted;
+    if (counted != null) {
+      run.counted = null;
+      uncounted.add(run);
+      byTimer.remove(counted);
+      addToTotals(counted, -1);
+    }
   }
 
   /** Call it when a run gets its first event, loses its last, or has new settings. */
@@ -41,13 +93,10 @@ final class ActiveRuns {
   List<Run> inUse() {
     if (inUse == null) {
       inUse = new ArrayList<>();
-      idle = Footprint.NONE;
       mostFilterStages = 1;
       for (Run run : all) {
         mostFilterStages = Math.max(mostFilterStages, run.stages().filters());
-        if (isIdle(run)) {
-          idle = idle.plus(Footprint.of(run));
-        } else {
+        if (!run.isIdle()) {
           inUse.add(run);
         }
       }
@@ -55,22 +104,65 @@ final class ActiveRuns {
     return inUse;
   }
 
-  /** Of the events and what is remembered of them, without the runs themselves. */
-  Footprint footprint() {
-    List<Run> runs = inUse();
-    Footprint total = idle;
-    for (Run run : runs) {
-      total = total.plus(Footprint.of(run));
-    }
-    return total;
-  }
-
   int mostFilterStages() {
     var unused = inUse();
     return mostFilterStages;
   }
 
-  private static boolean isIdle(Run run) {
-    return run.events.isEmpty() && !RetryWindow.mayMerge(run);
+  long sum(RunFigure figure) {
+    Run changing = countAllButOne();
+    return totals[figure.place()] + (changing == null ? 0 : figure.value().applyAsLong(changing));
+  }
+
+  /** Of the events and what is remembered of them, without the runs themselves. */
+  Footprint footprint() {
+    Run changing = countAllButOne();
+    return changing == null ? totalFootprint : totalFootprint.plus(Footprint.of(changing));
+  }
+
+  /** At least those whose {@link Run#nextTimerMs} has come. */
+  List<Run> withTimersDue(long nowMs) {
+    List<Run> due = new ArrayList<>();
+    Run changing = countAllButOne();
+    if (changing != null) {
+      due.add(changing);
+    }
+    for (Counted counted : byTimer) {
+      if (counted.timerMs > nowMs) {
+        break;
+      }
+      due.add(counted.run);
+    }
+    return due;
+  }
+
+  /** Checks what one run was counted as, each in its turn. */
+  void checkNext() {
+    checked = checked + 1 < all.size() ? checked + 1 : 0;
+    Counted counted = all.isEmpty() ? null : all.get(checked).counted;
+    Invariant.check(
+        counted == null || counted.isCurrent(), "a run has changed without being counted again");
+  }
+
+  /** Returns the run that is left out, if any. */
+  private @Nullable Run countAllButOne() {
+    if (uncounted.size() > 1) {
+      for (Run run : uncounted) {
+        if (!run.equals(changedLast)) {
+          run.counted = new Counted(run);
+          byTimer.add(run.counted);
+          addToTotals(run.counted, 1);
+        }
+      }
+      uncounted.removeIf(run -> run.counted != null);
+    }
+    return uncounted.isEmpty() ? null : uncounted.get(0);
+  }
+
+  private void addToTotals(Counted counted, int sign) {
+    for (int place = 0; place < totals.length; place++) {
+      totals[place] += sign * counted.figures[place];
+    }
+    totalFootprint = totalFootprint.plus(sign, counted.footprint);
   }
 }

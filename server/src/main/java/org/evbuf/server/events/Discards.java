@@ -22,6 +22,7 @@ final class Discards {
     }
     Invariant.check(run.config().closed(), "a discard of a run that isn't closed");
     index.snapshot.touch(run);
+    run.onChange();
     run.discarding = true;
     // Each replica has its own order of leases, and the order of deletes is part of the state.
     List<Event> leased =

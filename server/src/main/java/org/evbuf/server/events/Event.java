@@ -388,11 +388,13 @@ final class Event extends Item {
     }
     setPosition(subdetector, position);
     fragments++;
+    run.onChange();
     run.payloadBytes += length;
     run.fillingBytes += state == EventState.FILLING ? length : 0;
   }
 
   void drop(int subdetector) {
+    run.onChange();
     run.fillingBytes -= state == EventState.FILLING ? length(subdetector) : 0;
     run.keptBytes -= isKept() ? length(subdetector) : 0;
     setLength(subdetector, ABSENT);

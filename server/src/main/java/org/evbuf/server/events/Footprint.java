@@ -98,10 +98,14 @@ public record Footprint(
   }
 
   public Footprint plus(Footprint other) {
+    return plus(1, other);
+  }
+
+  Footprint plus(int sign, Footprint other) {
     return new Footprint(
-        heldBytes + other.heldBytes,
-        goneBytes + other.goneBytes,
-        snapshotBytes + other.snapshotBytes,
-        goneSnapshotBytes + other.goneSnapshotBytes);
+        heldBytes + sign * other.heldBytes,
+        goneBytes + sign * other.goneBytes,
+        snapshotBytes + sign * other.snapshotBytes,
+        goneSnapshotBytes + sign * other.goneSnapshotBytes);
   }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
@@ -390,39 +389,31 @@ public final class Queries {
   }
 
   public long heldEvents() {
-    long events = 0;
-    for (Run run : index.active.inUse()) {
-      events += run.events.heldCount();
-    }
-    return events;
+    return index.active.sum(RunFigure.HELD_EVENTS);
   }
 
   public long fillingEvents() {
-    return sumOfRuns(run -> run.filling.size);
+    return index.active.sum(RunFigure.FILLING_EVENTS);
   }
 
   /** How many events are built, and under no hold. */
   public long unheldEvents() {
-    return sumOfRuns(Run::unheldEvents);
+    return index.active.sum(RunFigure.UNHELD_EVENTS);
   }
 
   /** About how much payload those have, which the farm can free unaided. */
   public long builtBytes() {
-    return sumOfRuns(
-        run ->
-            (run.payloadBytes - run.fillingBytes)
-                * run.unheldEvents()
-                / Math.max(1, run.events.heldCount() - run.filling.size));
+    return index.active.sum(RunFigure.BUILT_BYTES);
   }
 
   /** The payloads that archivers will free. */
   public long keptBytes() {
-    return sumOfRuns(run -> run.keptBytes);
+    return index.active.sum(RunFigure.KEPT_BYTES);
   }
 
   /** What the numbers of finished events take, of the runs that have events or many numbers. */
   public long finishedBytes() {
-    return sumOfRuns(Run::finishedBytes);
+    return index.active.sum(RunFigure.FINISHED_BYTES);
   }
 
   /** What the ledgers of blocks take, beyond what a group always keeps. */
@@ -430,12 +421,9 @@ public final class Queries {
     return index.blocks.excessBytes();
   }
 
-  private long sumOfRuns(ToLongFunction<Run> part) {
-    long sum = 0;
-    for (Run run : index.active.inUse()) {
-      sum += part.applyAsLong(run);
-    }
-    return sum;
+  /** Checks a part of the running totals behind these figures. Call it with each survey. */
+  public void checkTotals() {
+    index.active.checkNext();
   }
 
   /** Hears what a run takes of its share, and how much of that its deleted events do. */
@@ -448,6 +436,9 @@ public final class Queries {
    * the finished numbers and tallies that a group may always keep.
    */
   public void forEachRunWithShare(ShareListener listener) {
+    if (index.active.sum(RunFigure.WITH_SHARE) == 0) {
+      return;
+    }
     for (Run run : index.blocks.excessBytes() > 0 ? index.active.all() : index.active.inUse()) {
       if (run.config().settings().hasShare()) {
         Footprint taken = Footprint.of(run);

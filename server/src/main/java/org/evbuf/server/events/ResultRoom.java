@@ -155,11 +155,7 @@ public final class ResultRoom {
   }
 
   private long lentBytes(int stage) {
-    long bytes = 0;
-    for (Run run : index.active.inUse()) {
-      bytes += run.results.owedBytes(stage);
-    }
-    return bytes;
+    return index.active.sum(RunFigure.OWED_BYTES.get(stage));
   }
 
   /** What a replica must set aside, beside its index: all that the reserves haven't lent. */

@@ -34,7 +34,8 @@ final class RetryWindow {
   /** The time is on the clock of {@link Event#sinceMs}. */
   void addDue(long nowMs, long budgetBytes, List<Command> commands) {
     long shedThroughOrder = shedThroughOrder(nowMs, budgetBytes);
-    for (Run run : index.active.inUse()) {
+    for (Run run :
+        shedThroughOrder > 0 ? index.active.inUse() : index.active.withTimersDue(nowMs)) {
       forget(run, nowMs, mayShrink(run) ? shedThroughOrder : 0, commands);
     }
   }
@@ -50,7 +51,7 @@ final class RetryWindow {
    */
   void addMerges(int fillPermille, List<Command> commands) {
     boolean fillANode = fillPermille >= MERGE_PERMILLE && !roomForNumbers;
-    for (Run run : index.active.inUse()) {
+    for (Run run : index.active.withTimersDue(Long.MIN_VALUE)) {
       if (mayMerge(run) && (fillANode || fillItsShare(run))) {
         run.shares().forEach(share -> merge(share, commands));
       }

@@ -13,6 +13,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Stages;
 import org.evbuf.protocol.TriggerTypes;
 import org.evbuf.protocol.wire.Codec;
@@ -285,10 +286,42 @@ final class Run extends Item {
   /** The events that were quarantined last, which may have gone since. */
   List<Event> lastQuarantined = List.of();
 
+  /** Null unless it is active. Only that sets these two. */
+  @Nullable ActiveRuns among;
+
+  ActiveRuns.@Nullable Counted counted;
+
   Run(long number, IncrementalSnapshot snapshot) {
     this.number = number;
     own = new Share(this, number, snapshot);
     guests = new Share(this, ~number, snapshot);
+  }
+
+  /** A {@link RunFigure}, its {@link Footprint} or its {@link #nextTimerMs} changes. */
+  void onChange() {
+    if (among != null) {
+      among.uncount(this);
+    }
+  }
+
+  boolean isIdle() {
+    return events.isEmpty() && !RetryWindow.mayMerge(this);
+  }
+
+  /** In log time: its owner's {@link Timers} have nothing to do for it before then. */
+  long nextTimerMs() {
+    RunSettings settings = config().settings();
+    boolean mayBeSwept = events.heldCount() > 0 && (discarding || !settings.keptSpans().isEmpty());
+    boolean mayBeMarked =
+        filling.size > 0 && (config().leftOutInMap() || settings.fullAfterMs() > 0);
+    if (mayBeSwept || mayBeMarked || RetryWindow.mayMerge(this)) {
+      return Long.MIN_VALUE;
+    }
+    return Math.min(
+        filling.first == null || settings.incompleteAfterMs() == 0
+            ? Long.MAX_VALUE
+            : filling.first.sinceMs + settings.incompleteAfterMs(),
+        gone.first == null ? Long.MAX_VALUE : gone.first.sinceMs + settings.retryWindowMs());
   }
 
   List<Share> shares() {
@@ -324,6 +357,7 @@ final class Run extends Item {
   }
 
   void setConfig(RunConfig newConfig) {
+    onChange();
     config = newConfig;
     configBytes = null;
     stages = newConfig.settings().stages();
@@ -516,6 +550,7 @@ final class Run extends Item {
   }
 
   void count(Event event, int change) {
+    onChange();
     counts.add(event, change);
     types.count(event, change);
     if (event.isSetAside() && event.state == EventState.CLAIMED) {

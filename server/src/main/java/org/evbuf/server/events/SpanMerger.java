@@ -64,6 +64,7 @@ final class SpanMerger {
 
   /** Applies the entry, but for spans in which an event has begun since it was proposed. */
   static void merge(Share share, List<Ordinals> spans) {
+    share.run.onChange();
     share.finished.merge(withoutLiveEvents(share, spans, span -> span));
   }
 

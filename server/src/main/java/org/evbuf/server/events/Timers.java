@@ -176,7 +176,7 @@ public final class Timers {
   /** The runs take turns, and together change a few steps' worth of events. */
   private void addSteps(long nowMs, List<Command> commands) {
     double steps = 0;
-    List<Run> runs = index.active.inUse();
+    List<Run> runs = index.active.withTimersDue(nowMs);
     for (int visited = 0; visited < runs.size() && steps < MAX_STEPS; visited++) {
       nextRun = (nextRun + 1) % runs.size();
       Run run = runs.get(nextRun);

@@ -1,9 +1,11 @@
 package org.evbuf.server.store;
 
+import static org.evbuf.server.store.Garbage.THIN;
+import static org.evbuf.server.store.Garbage.WORTHWHILE;
+
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
@@ -19,12 +21,6 @@ import java.util.stream.IntStream;
 public final class Space {
   /** More than the headers that go with an entry in a segment of its own. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
-
-  /** A segment is worth emptying under pressure if this share of it is garbage. */
-  private static final double WORTHWHILE = 0.3;
-
-  /** The share for a node whose lack of room keeps the trigger paused, or begun events waiting. */
-  private static final double THIN = 0.05;
 
   /** With space to spare, it must be nearly all garbage. */
   private static final double CHEAP = 0.85;
@@ -60,14 +56,9 @@ public final class Space {
 
   private final Store store;
   private final Segments segments;
+  private final Garbage garbage;
   private final long segmentBytes;
   private long cleanBytes;
-
-  // Closed segments with nothing live, and the garbage of those that are worth emptying.
-  private long deadBytes;
-  private long garbageBytes;
-  private long deadIndexBytes;
-  private boolean hasGarbage;
 
   /** The {@link Store#indexWrittenBytes} that the checkpoint under way won't pass. */
   private long checkpointEndBytes;
@@ -88,6 +79,7 @@ public final class Space {
     this.store = store;
     segments = store.segments();
     segmentBytes = store.sizes().segmentBytes();
+    garbage = new Garbage(segments, segmentBytes);
   }
 
   /**
@@ -119,33 +111,13 @@ public final class Space {
   }
 
   /**
-   * Looks at the segments again, once the {@link #reserve} has been recounted. The next checkpoint
-   * will leave {@code cleanBytes} of the index alone.
+   * Counts the segments that have changed, once the {@link #reserve} has been recounted. The next
+   * checkpoint will leave {@code cleanBytes} of the index alone.
    */
   public void survey(long cleanBytes) {
     this.cleanBytes = cleanBytes;
     surveyedWrittenBytes = store.activity().writtenBytes();
-    deadBytes = 0;
-    garbageBytes = 0;
-    deadIndexBytes = 0;
-    hasGarbage = false;
-    for (int slot = 0; slot < segments.count(); slot++) {
-      Segment segment = segments.get(slot);
-      if (segment.state != Segment.State.CLOSED) {
-        continue;
-      }
-      if (segment.holdsIndex) {
-        deadIndexBytes += segment.liveBytes == 0 ? segmentBytes : 0;
-        hasGarbage |= segment.liveBytes > 0 && garbage(segment) >= WORTHWHILE;
-      } else if (segment.liveBytes == 0) {
-        deadBytes += segmentBytes;
-      } else if (garbage(segment) >= WORTHWHILE) {
-        hasGarbage = true;
-        // Large survivors may leave as much unused as was garbage beside them.
-        long freedBytes = Math.max(0, segmentBytes - segment.liveBytes - segment.endBytes);
-        garbageBytes += Math.min(freedBytes, gainBytes(segment));
-      }
-    }
+    garbage.update();
   }
 
   /**
@@ -153,11 +125,12 @@ public final class Space {
    * because the old copies that it would leave take room that is needed.
    */
   public boolean planCheckpoint() {
-    wroteEverything = oldCopiesInTheWayBytes() + withWaste(dirtyBytes()) > deadIndexBytes;
+    wroteEverything =
+        oldCopiesInTheWayBytes() + withWaste(dirtyBytes()) > garbage.total().deadIndexBytes();
     checkpointEndBytes =
         store.indexWrittenBytes()
             + withWaste(wroteEverything ? reserve.presentBytes() : dirtyBytes());
-    freeingBytes = wroteEverything ? segments.indexBytes() : deadIndexBytes;
+    freeingBytes = wroteEverything ? segments.indexBytes() : garbage.total().deadIndexBytes();
     reserve.onCut();
     return wroteEverything;
   }
@@ -355,12 +328,15 @@ public final class Space {
 
   /** The headroom once a checkpoint has freed what it can. */
   private long headroomSoonBytes() {
-    return budgetBytes() - APPEND_SEGMENTS * segmentBytes + deadBytes + shrunkBytes();
+    return budgetBytes()
+        - APPEND_SEGMENTS * segmentBytes
+        + garbage.total().deadBytes()
+        + shrunkBytes();
   }
 
   /** How much is left for fragments that complete events, once the garbage has been collected. */
   public long roomForCompletingBytes() {
-    return headroomSoonBytes() + garbageBytes;
+    return headroomSoonBytes() + garbage.total().gainBytes();
   }
 
   /**
@@ -478,7 +454,8 @@ public final class Space {
 
   /** Whether a checkpoint now would free space that is about to be needed. */
   public boolean wantsCheckpoint() {
-    long gainBytes = deadBytes + (shrunkBytes() > segmentBytes / 4 ? shrunkBytes() : 0);
+    long gainBytes =
+        garbage.total().deadBytes() + (shrunkBytes() > segmentBytes / 4 ? shrunkBytes() : 0);
     return (gainBytes > 0
             && headroomBytes() - wantedBytes() < Math.max(4 * gainBytes, segmentBytes))
         || (!wroteEverything && oldCopiesInTheWayBytes() > segmentBytes / 4);
@@ -495,13 +472,7 @@ public final class Space {
 
   /** Whether emptying all segments with a little garbage would free more than it takes. */
   private boolean thinGarbageFreesASegment() {
-    LongSummaryStatistics liveBytes =
-        segments
-            .closed()
-            .filter(each -> !each.holdsIndex && each.liveBytes > 0 && garbage(each) >= THIN)
-            .mapToLong(each -> each.liveBytes)
-            .summaryStatistics();
-    return liveBytes.getCount() * segmentBytes > takenByCopiesBytes(liveBytes.getSum());
+    return garbage.total().thinBytes() > takenByCopiesBytes(garbage.total().thinLiveBytes());
   }
 
   /**
@@ -513,11 +484,11 @@ public final class Space {
     BitSet slots = new BitSet();
     double left = shareLeft(wantedBytes());
     boolean starved =
-        deadBytes == 0
+        garbage.total().deadBytes() == 0
             && (!fitsAppend(0)
                 || roomForBegunBytes() <= 0
                 || (resting && thinGarbageFreesASegment()));
-    if (left > 0.4 || (!hasGarbage && !starved)) {
+    if (left > 0.4 || (garbage.total().worthwhile() == 0 && !starved)) {
       return slots;
     }
     boolean pressed = left < 0.1 || resting;
@@ -526,14 +497,15 @@ public final class Space {
             Math.max(spareBytes() / 2, 2 * segmentBytes), Math.min(lastReserveBytes(), 64 << 20));
     long gainBytes = 0;
     List<Segment> sparsestFirst =
-        segments
-            .closed()
-            .filter(segment -> segment.liveBytes > 0)
+        garbage
+            .sparse()
+            .filter(segment -> segment.state == Segment.State.CLOSED && segment.liveBytes > 0)
             .filter(
                 segment ->
                     pressed
-                        ? garbage(segment) >= (starved && !segment.holdsIndex ? THIN : WORTHWHILE)
-                        : garbage(segment) >= CHEAP && segment.memory == null)
+                        ? garbage.shareOf(segment)
+                            >= (starved && !segment.holdsIndex ? THIN : WORTHWHILE)
+                        : garbage.shareOf(segment) >= CHEAP && segment.memory == null)
             .sorted(Comparator.comparingInt(segment -> segment.liveBytes))
             .toList();
     for (Segment segment : sparsestFirst) {
@@ -542,7 +514,7 @@ public final class Space {
         break;
       }
       slots.set(segment.slot);
-      gainBytes += gainBytes(segment);
+      gainBytes += garbage.gainBytes(segment);
     }
     return gainBytes > PASS_COST_BYTES ? slots : new BitSet();
   }
@@ -558,7 +530,7 @@ public final class Space {
   private boolean worthUnpinning(Segment segment) {
     return segment.state == Segment.State.CLOSED
         && segment.pinnedBytes > 0
-        && gainBytes(segment) >= THIN * segmentBytes;
+        && garbage.gainBytes(segment) >= THIN * segmentBytes;
   }
 
   public int pinnedBytes(int slot) {
@@ -568,22 +540,5 @@ public final class Space {
   /** Whether a slot's damaged copies may be replaced. That frees more, as copying forward does. */
   public boolean fitsUnpinning(int slot) {
     return pinnedBytes(slot) <= store.copyRoomBytes() || spareBytes() > segmentBytes;
-  }
-
-  /** The share that emptying it would gain. */
-  private double garbage(Segment segment) {
-    return segment.pinnedBytes > 0 ? 0 : gainBytes(segment) / (double) segmentBytes;
-  }
-
-  /**
-   * Copying large records would only leave another unused end. So the end counts only if the
-   * survivors are worth moving however badly they pack, or they might be copied round and round.
-   */
-  private long gainBytes(Segment segment) {
-    long deletedBytes = (long) segment.usedBytes - segment.liveBytes;
-    long withEndBytes = segmentBytes - segment.liveBytes - segment.wasteBytes;
-    return segment.holdsIndex || withEndBytes < WORTHWHILE * segmentBytes
-        ? deletedBytes
-        : Math.max(deletedBytes, withEndBytes);
   }
 }

@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -8,8 +9,8 @@ import java.util.List;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ActiveRunsTest extends GroupFixture {
   @Test
@@ -24,18 +25,15 @@ class ActiveRunsTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/runs-with-events-slow-every-tick.md",
-      withExceptions = AssertionError.class)
   void norDoRunsWhoseEventsOnlyWait() {
     put(0, 0);
-    long aloneNs = cpuOfTicksNs(50_000) / 100;
+    long aloneNs = cpuOfTicksNs(50_000);
     for (long run = RUN + 1; run <= 2_048; run++) {
       propose(new Command.Configure(new RunConfig(run, SETTINGS, 1, 0, 1, false, List.of())));
       propose(Machines.putOf(run, fragment(0, 0, "").table()));
     }
 
-    assertThat(cpuOfTicksNs(500)).isLessThan(10 * aloneNs);
+    assertThat(cpuOfTicksNs(50_000)).isLessThan(10 * aloneNs);
   }
 
   @Test
@@ -56,6 +54,34 @@ class ActiveRunsTest extends GroupFixture {
 
     put(1, 0);
     assertThat(machine.queries().heldEvents()).isOne();
+  }
+
+  @Test
+  void theTimerOfAQuietRunComesOnTimeAmongThousands() {
+    for (long run = RUN + 1; run <= 2_048; run++) {
+      RunSettings settings =
+          run == 1_000 ? SETTINGS.withIncompleteAfterMs(5_000) : SETTINGS.withIncompleteAfterMs(0);
+      propose(new Command.Configure(new RunConfig(run, settings, 1, 0, 1, false, List.of())));
+      propose(Machines.putOf(run, fragment(0, 0, "").table()));
+    }
+
+    assertThat(msUntil(() -> machine.queries().fillingEvents() == 2_046)).isBetween(5_000L, 5_200L);
+    assertThat(machine.queries().ledger(1_000).ready()).isOne();
+  }
+
+  @Test
+  void aChangeThatWasNotCountedIsFound() {
+    put(0, 0);
+    propose(new Command.Configure(new RunConfig(2, SETTINGS, 1, 0, 1, false, List.of())));
+    assertThat(machine.queries().keptBytes()).isZero();
+    machine.index.runs.get(RUN).keptBytes++;
+
+    assertThatThrownBy(
+            () -> {
+              machine.queries().checkTotals();
+              machine.queries().checkTotals();
+            })
+        .hasMessageContaining("without being counted");
   }
 
   private long heldBytes() {
