@@ -133,6 +133,76 @@
           </execution>
         </executions>
       </plugin>
+      <!-- The Debian package is the tarball without the journal. -->
+      <plugin>
+        <groupId>org.vafer</groupId>
+        <artifactId>jdeb</artifactId>
+        <version>1.14</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>jdeb</goal>
+            </goals>
+            <configuration>
+              <deb>${project.build.directory}/evbuf_${project.version}_all.deb</deb>
+              <controlDir>${project.basedir}/src/main/deb/control</controlDir>
+              <attach>false</attach>
+              <dataSet>
+                <data>
+                  <type>archive</type>
+                  <src>${project.build.directory}/evbuf-${project.version}.tar.gz</src>
+                  <excludes>*/journal/**</excludes>
+                  <mapper>
+                    <type>perm</type>
+                    <strip>1</strip>
+                    <prefix>/usr/lib/evbuf/release</prefix>
+                    <uid>0</uid>
+                    <gid>0</gid>
+                    <user>root</user>
+                    <group>root</group>
+                  </mapper>
+                </data>
+                <data>
+                  <type>file</type>
+                  <src>${project.basedir}/src/main/deb/relink</src>
+                  <mapper>
+                    <type>perm</type>
+                    <prefix>/usr/lib/evbuf</prefix>
+                    <filemode>755</filemode>
+                  </mapper>
+                </data>
+                <data>
+                  <type>file</type>
+                  <src>${project.basedir}/src/main/deb/evbuf.conf</src>
+                  <dst>/usr/lib/sysusers.d/evbuf.conf</dst>
+                </data>
+                <data>
+                  <type>directory</type>
+                  <src>${project.basedir}/src/main/dist/share</src>
+                  <includes>*.service</includes>
+                  <mapper>
+                    <type>perm</type>
+                    <prefix>/usr/lib/systemd/system</prefix>
+                  </mapper>
+                </data>
+                <data>
+                  <type>template</type>
+                  <paths>
+                    <path>/etc/evbuf</path>
+                    <path>/usr/bin</path>
+                  </paths>
+                </data>
+                <data>
+                  <type>link</type>
+                  <linkName>/usr/bin/evbuf</linkName>
+                  <linkTarget>../../opt/evbuf/bin/evbuf</linkTarget>
+                </data>
+              </dataSet>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- The tests named *IT unpack the tarball and drive its command line. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
@@ -151,6 +221,7 @@
             <fork>0${surefire.forkNumber}</fork>
             <maven>${maven.home}/bin/mvn</maven>
             <mavenCache>${settings.localRepository}</mavenCache>
+            <deb>${project.build.directory}/evbuf_${project.version}_all.deb</deb>
             <tarball>${project.build.directory}/evbuf-${project.version}.tar.gz</tarball>
           </systemPropertyVariables>
         </configuration>
