@@ -35,7 +35,7 @@ final class DigestFindings {
                 groups.size(),
                 "the state of %s differs from the owner's in %s, so a failover may change answers"
                     .formatted(named("node", names), named("group", groups)),
-                "This is a bug in evbuf, or bad memory. If an upgrade is under way, go back. Then drain the node that differs from the rest of its group, which may be the owner. Keep its folder for the bug report.")
+                "This is a bug in evbuf, or bad memory. If an upgrade is under way, go back. Then start the odd node on an empty folder, and keep its old one. That is the owner, if all of a group's other replicas differ from it.")
             .about(names));
   }
 }

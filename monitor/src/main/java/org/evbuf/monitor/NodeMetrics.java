@@ -204,7 +204,7 @@ final class NodeMetrics extends Metrics {
         count(report, owned.and(replica -> replica.copies() < usualCopies)));
     gauge(
         "differing_replicas",
-        "Replicas whose state has differed from their owner's since the node started.",
+        "Replicas whose state has differed from their present owner's.",
         count(report, NodeReport.Replica::differs));
   }
 

@@ -189,7 +189,7 @@ public record NodeReport(
    * @param awaited the nodes without which it can't end its wait after a restart
    * @param damagedBytes the part of what it lacks of which it keeps a copy that has failed a read
    * @param unreadable if it is the owner: a few events with a fragment that no voter can read
-   * @param differs since the node started, its state has differed from an owner's at the same entry
+   * @param differs its state has differed from the present owner's at the same entry
    */
   public record Replica(
       int group,

@@ -145,11 +145,13 @@ public sealed interface Command {
   /**
    * A step of a {@link StateComparison}. It changes no state.
    *
+   * @param ownerSinceMs tells one owner from another
    * @param lastDigest what the owner took at the entry of log time {@code lastTakenMs}
    * @param from where the slice of held events begins that all replicas take next
    */
   @Tag(25)
-  record Compare(long lastTakenMs, long lastDigest, Key from, int events) implements Command {}
+  record Compare(long ownerSinceMs, long lastTakenMs, long lastDigest, Key from, int events)
+      implements Command {}
 
   /** Comes before an owner's other commands, and replaces the group's outages. */
   @Tag(24)

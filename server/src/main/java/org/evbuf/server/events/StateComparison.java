@@ -25,6 +25,7 @@ public final class StateComparison {
 
   private long takenMs;
   private long digest;
+  private long lastOwnerSinceMs;
   private boolean differs;
 
   /** Where the next slice begins, or else the last run that was gone through. */
@@ -36,7 +37,10 @@ public final class StateComparison {
     this.index = index;
   }
 
-  /** Whether this state has ever differed from an owner's. */
+  /**
+   * Whether this state has differed from the present owner's. So if the owner is the odd one, all
+   * others say so, and otherwise only the odd one.
+   */
   public boolean differs() {
     return differs;
   }
@@ -50,7 +54,7 @@ public final class StateComparison {
     Command.Key from = runGoesOn ? next : new Command.Key(runAfter(next.run()), 0);
     Run run = index.runs.active(from.run());
     int events = run == null ? 0 : run.fewerIfWide(SLICE_EVENTS);
-    return Optional.of(new Command.Compare(takenMs, digest, from, events));
+    return Optional.of(new Command.Compare(ownerSinceMs, takenMs, digest, from, events));
   }
 
   private long runAfter(long last) {
@@ -62,6 +66,8 @@ public final class StateComparison {
   }
 
   void apply(Command.Compare command) {
+    differs &= command.ownerSinceMs() == lastOwnerSinceMs;
+    lastOwnerSinceMs = command.ownerSinceMs();
     differs |= command.lastTakenMs() == takenMs && command.lastDigest() != digest;
     takenMs = index.counters.timeMs;
     digest = digestOfGroup();

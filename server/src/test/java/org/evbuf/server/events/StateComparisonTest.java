@@ -61,6 +61,19 @@ class StateComparisonTest {
   }
 
   @Test
+  void aNewOwnerIsComparedAfresh() {
+    follower.event(0).renewals++;
+    secondsUntilItDiffers();
+    follower.event(0).renewals--;
+    busySecond();
+    assertThat(follower.machine.comparison.differs()).isTrue();
+
+    owner.changeOwner(0);
+    busySecond();
+    assertThat(follower.machine.comparison.differs()).isFalse();
+  }
+
+  @Test
   void theSlicesGoRound() {
     assertThat(LongStream.range(0, 6).map(second -> busySecond().from().event()))
         .containsExactly(0L, 64L, 128L, 192L, 0L, 64L);
