@@ -31,6 +31,9 @@ final class NextRelease {
   /** At the new level, a group's tokens count in these steps. */
   static final int TOKEN_STEP = 16;
 
+  /** Its record has a value that the older level has no form for. */
+  static final long NEWER_RUN = 666;
+
   private final Path folder;
 
   private NextRelease(Path folder) {
@@ -44,6 +47,8 @@ final class NextRelease {
         "server/events/Counters",
         "claims\\+\\+;",
         "claims += level >= %d ? %d - claims %% %2$d : 1;".formatted(LEVEL, TOKEN_STEP));
+    next.addComponent(
+        "protocol/RunRecord", "RunRecord", false, "run == %d ? 7 : 0".formatted(NEWER_RUN));
     next.addComponent("protocol/Call", "Call");
     next.addComponent("protocol/Response", "Response");
     next.addComponent("protocol/ClusterMap", "ClusterMap");
@@ -86,8 +91,13 @@ final class NextRelease {
         sourceOf(name), find(name, regex).replaceFirst(Matcher.quoteReplacement(text)));
   }
 
-  /** The code goes on making the record without it, so it always has one value. */
   private void addComponent(String name, String record) throws IOException {
+    addComponent(name, record, true, "7");
+  }
+
+  /** The code goes on making the record without it, so its value is this expression. */
+  private void addComponent(String name, String record, boolean droppable, String value)
+      throws IOException {
     String declaration = "record " + record + "\\(([^{]*)\\)([^{]*)\\{";
     Matcher found = find(name, declaration);
     String parameters = found.group(1).replaceAll("@\\w+\\([^)]*\\)", "");
@@ -96,12 +106,14 @@ final class NextRelease {
             .map(parameter -> parameter.replaceAll("(?s).*\\s", ""))
             .collect(joining(", "));
     String added =
-        "@org.evbuf.protocol.wire.Since(value = %d, droppable = true) long added".formatted(LEVEL);
+        "@org.evbuf.protocol.wire.Since(value = %d, droppable = %b) long added"
+            .formatted(LEVEL, droppable);
     replace(
         name,
         declaration,
-        "record %s(%s, %s)%s{ public %1$s(%s) { this(%s, 7L); }"
-            .formatted(record, found.group(1), added, found.group(2), parameters, arguments));
+        "record %s(%s, %s)%s{ public %1$s(%s) { this(%s, %s); }"
+            .formatted(
+                record, found.group(1), added, found.group(2), parameters, arguments, value));
   }
 
   private Path install() throws IOException, InterruptedException {

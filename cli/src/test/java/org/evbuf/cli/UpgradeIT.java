@@ -2,6 +2,7 @@ package org.evbuf.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.wire.Release;
@@ -89,6 +92,7 @@ class UpgradeIT {
       assertThat(shell.evbuf("status").out()).doesNotContain("differs");
     }
     aNewNodeMarksItsFile(next);
+    aRunOfTheNewLevelCostsAnOlderClientOnlyThatRun(next);
     everyGroupAppliesTheNewRule();
   }
 
@@ -103,7 +107,7 @@ class UpgradeIT {
 
       servers.install(own, 0, 1, 2);
       shell.evbuf("cluster upgrade").ok();
-      assertThat(shell.evbuf("status").out()).contains(Release.OWN.name() + " on 4 nodes");
+      assertThat(shell.evbuf("cluster upgrade").ok().out()).contains("runs " + Release.OWN);
       load.finishAndCheck();
     }
   }
@@ -166,6 +170,28 @@ class UpgradeIT {
     assertThat(releases.at("/nodes/0/at")).hasSize(5);
     joined.process().destroyForcibly().waitFor();
     node(own, "new", 3).finish().exits(Exit.FAILED, "the data has format " + NextRelease.LEVEL);
+  }
+
+  private void aRunOfTheNewLevelCostsAnOlderClientOnlyThatRun(Path next) throws Exception {
+    long run = NextRelease.NEWER_RUN;
+    try (EvbufClient following = servers.connect()) {
+      following.admin().map().join();
+      String evbuf = next.resolve("bin/evbuf").toString();
+      shell.run(evbuf, "run", "open", String.valueOf(run), "--subdetectors", "2").ok();
+      try (EvbufClient newcomer = servers.connect()) {
+        for (EvbufClient client : List.of(following, newcomer)) {
+          PutResult put = client.put(run, 1, 0, new byte[1]).join();
+          assertThat(put.answer()).isEqualTo(Answer.INVALID);
+          assertThat(put.message()).contains("needs level " + NextRelease.LEVEL);
+          assertThat(client.admin().ledger(Load.RUN).join().begun()).isPositive();
+        }
+      }
+      shell.run(evbuf, "put", String.valueOf(run), "1", "0", "-").ok();
+      shell.evbuf("status").ok();
+      assertThatThrownBy(() -> following.admin().salvage(servers.address(0), 0).join())
+          .as("a salvage would install the map without that run")
+          .hasMessageContaining("this client lacks level");
+    }
   }
 
   /** The client is new, so it is sent the whole map at its own level. */

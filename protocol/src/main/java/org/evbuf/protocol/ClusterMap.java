@@ -90,6 +90,20 @@ public record ClusterMap(
         Math.max(nextLevel, newNextLevel));
   }
 
+  public ClusterMap withRuns(List<RunRecord> others) {
+    return new ClusterMap(
+        clusterId, version, shape, nodes, groups, groupLists, others, lineage, level, nextLevel);
+  }
+
+  /** Why it lacks the run. A node hides those from a client that its level has no form for. */
+  public String whyNoRun(long run) {
+    String unopened = "run " + run + " has not been opened";
+    return level <= Release.OWN.highestLevel()
+        ? unopened
+        : "%s, or needs level %d, which this client's %s lacks"
+            .formatted(unopened, level, Release.OWN);
+  }
+
   /** Whether it is newer than another map of its cluster. */
   public boolean supersedes(ClusterMap other) {
     return lineage.id() == other.lineage.id()

@@ -42,6 +42,10 @@ public record MapEdit(
         new ArrayList<>());
   }
 
+  public MapEdit withRuns(List<RunRecord> others) {
+    return new MapEdit(baseVersion, nodes, removedNodes, groups, groupLists, others, raises);
+  }
+
   public boolean isEmpty() {
     return nodes.isEmpty()
         && removedNodes.isEmpty()

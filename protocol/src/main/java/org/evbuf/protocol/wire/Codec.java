@@ -114,6 +114,15 @@ public final class Codec<T> {
     return (unit ? 1 : 0) + writerOf(value).layout.size(value);
   }
 
+  /** Whether this level has a form for the value. */
+  public boolean canWrite(T value) {
+    try {
+      return size(value) >= 0;
+    } catch (LevelException newer) {
+      return false;
+    }
+  }
+
   private Codec<T> writerOf(T value) {
     int own = leveled ? ((Leveled) value).level() : level;
     if (own > level) {

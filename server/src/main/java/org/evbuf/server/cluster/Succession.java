@@ -15,6 +15,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
@@ -118,7 +119,11 @@ public final class Succession {
       caller.accept(Refusals.invalid("the order's map can't be read: " + e.getMessage()));
       return;
     }
-    Reply refusal = refusalToSalvageWith(newest, request.voteless());
+    // An older client's map may lack runs, and parts of the other records.
+    Reply refusal =
+        Codec.levelOf(request.newestMap()[0]) < newest.level()
+            ? Refusals.invalid("this client lacks level " + newest.level() + ". Upgrade it")
+            : refusalToSalvageWith(newest, request.voteless());
     if (refusal != null) {
       caller.accept(refusal);
     } else {

@@ -6,6 +6,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.LevelException;
@@ -15,6 +16,8 @@ import org.evbuf.protocol.wire.Release;
  * Sends replies at a link's level, which is below the cluster's for a client of an older release.
  */
 public final class OlderClients {
+  private static final Codec<RunRecord> RUN = Codec.of(RunRecord.class);
+
   private OlderClients() {}
 
   /** If that level has no form for the reply, the client is told to try again once upgraded. */
@@ -29,17 +32,26 @@ public final class OlderClients {
 
   /** These replies hold units that are encoded already. */
   private static Reply lowered(Reply reply, int level) {
-    if (reply instanceof Reply.Map map) {
-      return new Reply.Map(lowered(ClusterMap.CODEC, map.encoded(), level));
+    if (reply instanceof Reply.Map map && Codec.levelOf(map.encoded()[0]) > level) {
+      ClusterMap whole = ClusterMap.CODEC.decode(map.encoded());
+      return new Reply.Map(
+          ClusterMap.CODEC.at(level).encode(whole.withRuns(runsOf(level, whole.runs()))));
     } else if (reply instanceof Reply.MapEdits news) {
-      List<byte[]> edits = news.edits();
-      return new Reply.MapEdits(
-          edits.stream().map(edit -> lowered(MapEdit.CODEC, edit, level)).toList());
+      return new Reply.MapEdits(news.edits().stream().map(edit -> lowered(edit, level)).toList());
     }
     return reply;
   }
 
-  private static <T> byte[] lowered(Codec<T> codec, byte[] unit, int level) {
-    return Codec.levelOf(unit[0]) <= level ? unit : codec.at(level).encode(codec.decode(unit));
+  private static byte[] lowered(byte[] encoded, int level) {
+    if (Codec.levelOf(encoded[0]) <= level) {
+      return encoded;
+    }
+    MapEdit edit = MapEdit.CODEC.decode(encoded);
+    return MapEdit.CODEC.at(level).encode(edit.withRuns(runsOf(level, edit.runs())));
+  }
+
+  /** A run that needs a higher level costs the client only that run. */
+  private static List<RunRecord> runsOf(int level, List<RunRecord> runs) {
+    return runs.stream().filter(RUN.at(level)::canWrite).toList();
   }
 }

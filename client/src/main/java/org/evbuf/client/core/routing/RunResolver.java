@@ -133,7 +133,7 @@ public final class RunResolver implements DeadlineTimer.Task {
           for (Lookup lookup : covered) {
             if (mapIndex.placementOf(lookup.run) == null && maps.isEndorsed()) {
               lookup.result.completeExceptionally(
-                  ClientContext.invalid("run " + lookup.run + " has not been opened"));
+                  ClientContext.invalid(mapIndex.map.whyNoRun(lookup.run)));
             }
           }
           if (maps.isEndorsed()) {
