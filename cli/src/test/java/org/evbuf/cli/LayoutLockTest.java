@@ -25,12 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A level is frozen once {@code src/test/resources/levels} has its lock file, and its layouts may
- * not change from then on. To freeze one, copy the file that this test leaves in {@code
- * target/levels}.
+ * not change from then on. {@code tools/freeze} writes it.
  */
 // The samples are versions of the same types, which only reflection uses.
 @SuppressWarnings({"SameNameButDifferent", "UnusedNestedClass"})
 class LayoutLockTest {
+  static final Path LOCKS = Path.of("src/test/resources/levels");
+
   private static final Release FIRST = new Release("1.0", 14, 14);
   private static final Release SECOND = new Release("2.0", 14, 15);
 
@@ -41,11 +42,13 @@ class LayoutLockTest {
     List<Codec<?>> codecs = codecsOfTheProduct();
     int level = Release.OWN.highestLevel();
     List<String> present = LayoutListing.of(codecs, level);
-    Files.write(lockOf(Files.createDirectories(Path.of("target/levels")), level), present);
+    if (Boolean.getBoolean("freeze") && !Files.exists(lockOf(LOCKS, level))) {
+      Files.write(lockOf(Files.createDirectories(LOCKS), level), present);
+    }
 
     assertThat(present)
         .contains("unit protocol.Call", "unit server.events.Stamped", "protocol.Answer 001 SAVED");
-    check(Path.of("src/test/resources/levels"), Release.OWN, at -> LayoutListing.of(codecs, at));
+    check(LOCKS, Release.OWN, at -> LayoutListing.of(codecs, at));
   }
 
   private static List<Codec<?>> codecsOfTheProduct() throws IllegalAccessException {

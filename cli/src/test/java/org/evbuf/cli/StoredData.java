@@ -1,5 +1,7 @@
 package org.evbuf.cli;
 
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,6 +18,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.FileDisk;
@@ -24,11 +27,12 @@ import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.store.StoreSizes;
 
 /**
- * Writes the sample of stored data that {@link StoredDataTest} opens. Run it only to add the sample
- * of a new format, never to replace an old one. Its argument is the folder for the compressed
- * files.
+ * Writes the sample of stored data that {@link StoredDataTest} opens. That happens once for each
+ * format, as its level is frozen.
  */
-public final class StoredData {
+final class StoredData {
+  static final String SAMPLES = "src/test/resources";
+
   static final long OPEN_RUN = 1;
   static final long CLOSED_RUN = 2;
   static final long FORGETFUL_RUN = 3;
@@ -73,7 +77,7 @@ public final class StoredData {
 
   /** Makes a data folder of a compressed sample. */
   static Path unpack(String resource, Path folder) throws IOException {
-    try (InputStream in = new GZIPInputStream(StoredData.class.getResourceAsStream(resource))) {
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(Path.of(SAMPLES + resource)))) {
       Files.copy(in, DataFolder.fileIn(Files.createDirectories(folder)));
     }
     return folder;
@@ -85,7 +89,9 @@ public final class StoredData {
     }
   }
 
-  public static void main(String[] args) throws IOException, InterruptedException {
+  /** Beside the compressed files goes the live claim's token. */
+  static void write(Path sample) throws IOException, InterruptedException {
+    long token;
     Path folder = Files.createTempDirectory("evbuf-sample");
     try (Node node =
             Node.start(
@@ -94,16 +100,19 @@ public final class StoredData {
                     .withZone("a"));
         EvbufClient client = EvbufClient.connect(node.address())) {
       client.admin().form(node.address(), new ClusterMap.Shape(1, 1, 2)).join();
-      fill(client);
+      client.admin().finalizeLevel(Release.OWN.highestLevel()).join();
+      await().until(() -> node.map().level() == Release.OWN.highestLevel());
+      token = fill(client);
       Thread.sleep(12_000);
       put(client, OPEN_RUN, IN_THE_TAIL, 3);
     }
+    Files.writeString(Files.createDirectories(sample).resolve("token"), token + "\n");
     try (var files = Files.list(folder)) {
       for (Path file : files.toList()) {
         if (Files.size(file) > 0) {
           try (OutputStream out =
               new GZIPOutputStream(
-                  Files.newOutputStream(Path.of(args[0], file.getFileName() + ".gz")))) {
+                  Files.newOutputStream(sample.resolve(file.getFileName() + ".gz")))) {
             Files.copy(file, out);
           }
         }
@@ -113,7 +122,7 @@ public final class StoredData {
     Files.delete(folder);
   }
 
-  private static void fill(EvbufClient client) {
+  private static long fill(EvbufClient client) {
     client.admin().openRun(BLOCKS_RUN, RunSettings.of(3).withBlockSize(100)).join();
     putAndClaim(client, BLOCKS_RUN, DELETED).delete().join();
     putAndClaim(client, BLOCKS_RUN, KEPT).keep("muons").join();
@@ -131,14 +140,14 @@ public final class StoredData {
     client.admin().closeRun(CLOSED_RUN).join();
     putAndClaim(client, OPEN_RUN, DELETED).delete().join();
     putAndClaim(client, OPEN_RUN, KEPT).keep("muons").join();
-    System.out.println(
-        "The live claim's token is " + putAndClaim(client, OPEN_RUN, CLAIMED).grant().token());
+    long token = putAndClaim(client, OPEN_RUN, CLAIMED).grant().token();
     put(client, OPEN_RUN, MARKED, 2);
     client.admin().markIncomplete(OPEN_RUN, MARKED, MARKED).join();
     put(client, OPEN_RUN, FILLING, 2);
     put(client, OPEN_RUN, READY, 3);
     client.admin().expect(OPEN_RUN, 2, 9000, false).join();
     client.admin().expect(OPEN_RUN, 2, 9001, true).join();
+    return token;
   }
 
   private static Claim putAndClaim(EvbufClient client, long run, long event) {

@@ -17,6 +17,7 @@ import static org.evbuf.cli.StoredData.sparseEvents;
 import static org.evbuf.cli.StoredData.value;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,9 +29,11 @@ import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.store.Superblock;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,7 +84,23 @@ class StoredDataTest {
             .containsEntry("streams", Map.of("muons", 1L));
       }
     }
-    assertThat(StoredData.inspect(folder).formatVersion()).isEqualTo(Superblock.FORMAT_VERSION);
+    assertThat(StoredData.inspect(folder).formatVersion())
+        .isEqualTo(Math.max(format, Superblock.FORMAT_VERSION));
+  }
+
+  /** From 14 on a format is a level, and {@code tools/freeze} writes its sample. */
+  @Test
+  void eachFrozenLevelOpensWhole(@TempDir Path folder) throws IOException, InterruptedException {
+    for (int level = Release.FIRST_LEVEL; level <= Release.OWN.highestLevel(); level++) {
+      Path sample = Path.of(StoredData.SAMPLES, "format-" + level);
+      if (Boolean.getBoolean("freeze") && !Files.exists(sample)) {
+        StoredData.write(sample);
+      }
+      if (Files.exists(sample) || Files.exists(LayoutLockTest.LOCKS.resolve(level + ".lock"))) {
+        long token = Long.parseLong(Files.readString(sample.resolve("token")).strip());
+        opensWhole(level, token, folder.resolve(sample.getFileName()));
+      }
+    }
   }
 
   private static void checkSparseEvents(EvbufClient client) {

@@ -52,10 +52,17 @@ public final class Trial {
   private Trial() {}
 
   public static Result run(long seed, @Nullable Consumer<String> trace) {
+    return run(seed, trace, simulation -> {});
+  }
+
+  /** {@code watcher} gets the simulation before its first step. */
+  public static Result run(
+      long seed, @Nullable Consumer<String> trace, Consumer<Simulation> watcher) {
     SeededRandom random = new SeededRandom(seed);
     Simulation simulation =
         new Simulation(random.generator().nextLong(), Layout.draw(random), trace);
     simulation.timeline().trace("%s", simulation.cluster().layout());
+    watcher.accept(simulation);
     int holdersLost;
     try {
       holdersLost = play(simulation, random);
