@@ -1,8 +1,10 @@
 package org.evbuf.server.events;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Queue;
@@ -22,6 +24,11 @@ final class EventQueue {
   /** Every run that has events waiting. Runs whose lists have emptied leave it now and then. */
   private final List<Run> runs = new ArrayList<>();
 
+  private final Set<Run> listed = new HashSet<>();
+
+  /** How many were left when they last did. */
+  private int waitingRuns;
+
   EventQueue(Queue queue, ResultRoom resultRoom, Counters counters) {
     this.counters = counters;
     this.queue = queue;
@@ -32,8 +39,13 @@ final class EventQueue {
   EventList joinedBy(Event event) {
     Run run = event.run;
     EventList list = (event.isSetAside() ? run.aside : run.waiting).of(event.stage, event.type);
-    if (list.size == 0 && !runs.contains(run)) {
-      runs.removeIf(other -> other.waitingLists().allMatch(each -> each.size == 0));
+    if (list.size == 0 && listed.add(run)) {
+      if (runs.size() >= 2 * waitingRuns) {
+        listed.removeIf(
+            other -> !other.equals(run) && other.waitingLists().allMatch(each -> each.size == 0));
+        runs.retainAll(listed);
+        waitingRuns = runs.size();
+      }
       runs.add(run);
     }
     return list;

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ActiveRunsTest extends GroupFixture {
   @Test
@@ -34,6 +36,36 @@ class ActiveRunsTest extends GroupFixture {
     }
 
     assertThat(cpuOfTicksNs(50_000)).isLessThan(10 * aloneNs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/runs-with-events-slow-every-tick.md",
+      withExceptions = AssertionError.class)
+  void norDoTheyAddToAClaim() {
+    fill(0);
+    long aloneNs = cpuOfNs(100_000, () -> machine.index.ready.first(Optional.empty())) / 100;
+    fillRuns(RUN + 1, 2_048);
+
+    assertThat(cpuOfNs(1_000, () -> machine.index.ready.first(Optional.empty())))
+        .isLessThan(10 * aloneNs);
+  }
+
+  @Test
+  void aRunsFirstReadyEventCostsNoMoreAmongThousandsOfRuns() {
+    long firstNs = cpuOfNs(1, () -> fillRuns(RUN + 1, 500));
+    fillRuns(501, 7_500);
+
+    assertThat(cpuOfNs(1, () -> fillRuns(7_501, 8_000))).isLessThan(8 * firstNs);
+    assertThat(machine.index.ready.size(Optional.empty())).isEqualTo(7_999);
+  }
+
+  private void fillRuns(long first, long last) {
+    for (long run = first; run <= last; run++) {
+      propose(new Command.Configure(new RunConfig(run, SETTINGS, 1, 0, 1, false, List.of())));
+      propose(Machines.putOf(run, fragment(0, 0, "").table()));
+      propose(Machines.putOf(run, fragment(0, 1, "").table()));
+    }
   }
 
   @Test
@@ -89,12 +121,20 @@ class ActiveRunsTest extends GroupFixture {
   }
 
   private long cpuOfTicksNs(int ticks) {
+    return cpuOfNs(
+        ticks,
+        () -> {
+          timers.due(Long.MAX_VALUE, 1000);
+          machine.queries().heldEvents();
+          machine.queries().unheldEvents();
+        });
+  }
+
+  private static long cpuOfNs(int times, Runnable work) {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNs = threads.getCurrentThreadCpuTime();
-    for (int tick = 0; tick < ticks; tick++) {
-      timers.due(Long.MAX_VALUE, 1000);
-      machine.queries().heldEvents();
-      machine.queries().unheldEvents();
+    for (int time = 0; time < times; time++) {
+      work.run();
     }
     return threads.getCurrentThreadCpuTime() - startNs;
   }
