@@ -74,3 +74,15 @@ Another model, which wrote none of them, read their difference from 6a3173a6.
 | `OverloadModelTest` | As strict. Its model's calm load is lower only for slower nodes than these cases have |
 | `SignalsLeadScenarioTest`, `SilentReadoutScenarioTest` | Stricter: one has a new case, and one that was expected to fail must now pass. `StuckPutsScenarioTest` has not changed |
 | `Checker.claimOfAnyRun`, `HeadStartRule` | Stricter than above: only a pass in the claim's own group excuses it. The checker still takes the node's word that it had no time to spare |
+
+## A third reading
+
+A further model, which wrote none of them, read the changes that the second readers had made, and those of `OverloadScenarioTest`. It ran none of their old forms, and changed no test.
+
+| Test | Verdict |
+|---|---|
+| `OverloadScenarioTest` | Weaker, both times after a failure. Whole events fell from 97% to 88 and 80, and doubt rose from none to 1%, which is four times the most that was seen. The product doesn't meet the old limits: [that is an open bug](bugs/onset-of-an-overload-splits-events.md), and two cases that are expected to fail hold its aims. Hashed numbers and lagging readouts are checked again, where they had been expected to fail |
+| `RecoveryIT.aRollingRestart...`, `Load` | Stricter in that each put must be saved while the node is down, and as strict on a put's time. **Weaker in two ways.** The busy signal and shedding go by a put's deadline, so with the patient one a restart can no longer be seen to start them. And a claim or delete may now take far longer than 5 s |
+| `AdmissionTest` | Stricter: it only gained checks, and a saturated node where a case had none |
+| `RetryWindowTest` | As strict on every answer. A put that is never answered now hangs it, where it used to fail at once |
+| `VolumesTest` | As strict. `filesThatWentBeneathAVolumeAreNoMarker` now writes the older form of the list, since the new one is refused before any marker is sought. The case that came back covers that refusal |

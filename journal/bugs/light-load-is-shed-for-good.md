@@ -20,6 +20,10 @@ That costs up to 0.2 s and a round trip. So every batch was now too old, and was
 | 2,000 | All | 3,999 |
 | 6,000 | All | 2,514, and 1,299 in doubt |
 
+Two whole audits, side by side on the same cores, then passed with no stall over 2.1 s. So few runs prove little.
+
+The third failed run had another cause, which stays. Its stall of 6.7 s had no `FULL`: votes took up to 1.7 s, on a disk that other work kept busy, and a healthy owner lost its group meanwhile.
+
 **Wrong guesses.** A lag of all readouts at once doesn't start it, as the busy signal falls in the gap. Nor does a readout whose events others have begun.
 
 **Test.** `LightLoadScenarioTest`.
