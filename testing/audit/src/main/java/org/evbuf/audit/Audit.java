@@ -19,6 +19,7 @@ import org.evbuf.audit.cluster.ExternalFaults;
 import org.evbuf.audit.cluster.Fault;
 import org.evbuf.audit.cluster.FaultScheduler;
 import org.evbuf.audit.cluster.Gauges;
+import org.evbuf.audit.cluster.Rollout;
 import org.evbuf.audit.cluster.Shape;
 import org.evbuf.audit.cluster.Stalled;
 import org.evbuf.audit.cluster.Testbed;
@@ -118,11 +119,16 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
       throws IOException, InterruptedException, Stalled {
     FaultScheduler scheduler = new FaultScheduler(bed, modes.contains(Mode.HARSH));
     List<Fault> round = new ArrayList<>(faults);
-    for (int i = 0; i < round.size() || bed.history().nowUs() < seconds * 1_000_000L; i++) {
+    Rollout rollout = new Rollout(bed, shape.upgradeTo());
+    for (int i = 0;
+        i < round.size() || !rollout.isOver() || bed.history().nowUs() < seconds * 1_000_000L;
+        i++) {
       if (i % round.size() == 0) {
         Collections.shuffle(round, random);
       }
+      rollout.step();
       scheduler.inflict(round.get(i % round.size()));
+      rollout.requireEqualStates();
       gauges.sample(bed.cluster());
       if (features != null) {
         features.afterFault();

@@ -81,6 +81,13 @@ public final class Main implements Callable<Integer> {
       description = "With --connect: the folder from `evbuf credentials`.")
   @Nullable Path credentials;
 
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "DIR",
+      description =
+          "Between the faults, roll to this unpacked release, back, there again, and finalize.")
+  @Nullable Path upgradeTo;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -121,16 +128,24 @@ public final class Main implements Callable<Integer> {
   }
 
   private Shape shape() {
+    if (upgradeTo != null && (soak || !external.isEmpty())) {
+      throw new IllegalArgumentException("--upgrade-to goes with neither --soak nor --connect");
+    } else if (upgradeTo != null && !Files.isDirectory(upgradeTo.resolve("lib"))) {
+      throw new IllegalArgumentException(
+          "--upgrade-to needs an unpacked release, not " + upgradeTo);
+    }
     if (!external.isEmpty()) {
       if (seconds <= 0 || seeds.size() > 1 || soak) {
         throw new IllegalArgumentException("--connect needs --seconds, one seed and no --soak");
       }
-      return new Shape(external.size(), replicas, capacity, external, credentials);
+      return new Shape(external.size(), replicas, capacity, external, credentials, null);
     }
     if (credentials != null) {
       throw new IllegalArgumentException("--credentials needs --connect");
     }
-    Shape shape = new Shape(nodes == null ? replicas + 1 : nodes, replicas, capacity);
+    Shape shape =
+        new Shape(
+            nodes == null ? replicas + 1 : nodes, replicas, capacity, List.of(), null, upgradeTo);
     if (faults.contains(Fault.DESTROY_WHEN_FULL) && !shape.hasSpareNode()) {
       throw new IllegalArgumentException("DESTROY_WHEN_FULL needs more nodes than replicas");
     }

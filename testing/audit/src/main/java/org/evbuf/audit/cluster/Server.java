@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's or the gateway's process, through all its restarts. */
 final class Server {
+  static final String OWN_JARS = System.getProperty("java.class.path");
+
   private final List<String> command;
   private final Path log;
   private volatile @Nullable Process process;
@@ -26,7 +28,7 @@ final class Server {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    command.addAll(List.of("-cp", OWN_JARS, mainClass));
     command.addAll(arguments);
     return command;
   }
@@ -45,6 +47,11 @@ final class Server {
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().keySet().removeIf(name -> name.startsWith("EVBUF_"));
     return builder;
+  }
+
+  /** From its next start on. */
+  void useJars(String classPath) {
+    command.set(command.indexOf("-cp") + 1, classPath);
   }
 
   /** Does nothing if it runs. */

@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param capacity of each node, as the command line takes it
  * @param external the nodes' addresses if someone else runs them, or else none
  * @param credentials the folder with those of external nodes
+ * @param upgradeTo an unpacked release for the nodes to roll to
  */
 public record Shape(
-    int nodes, int replicas, String capacity, List<String> external, @Nullable Path credentials) {
+    int nodes,
+    int replicas,
+    String capacity,
+    List<String> external,
+    @Nullable Path credentials,
+    @Nullable Path upgradeTo) {
   public Shape {
     if (replicas != 3 && replicas != 5) {
       throw new IllegalArgumentException("--replicas must be 3 or 5, not " + replicas);
@@ -25,7 +31,7 @@ public record Shape(
 
   /** Of nodes that the audit starts. */
   public Shape(int nodes, int replicas, String capacity) {
-    this(nodes, replicas, capacity, List.of(), null);
+    this(nodes, replicas, capacity, List.of(), null, null);
   }
 
   /** How many nodes may fail at once without breaking a promise. */
