@@ -38,6 +38,8 @@ final class LinkedServers implements AutoCloseable {
       started.add(start(server));
     }
     shell.evbuf("cluster init --wait 2m --nodes " + (COUNT + 1)).ok();
+    // A new cluster has its release's lower level, which the next one may lack.
+    shell.evbuf("cluster finalize").ok();
   }
 
   void install(Path release, int... servers) throws IOException {
