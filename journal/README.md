@@ -72,7 +72,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Keeping the puts that a replica drops](dropped-puts.md): also the echo, and why a replica is not set aside where roll calls can't tell.
 - [Trigger types](trigger-types.md): where a put has its type, an event's cells, and a queue for each type.
 - [Telling a repeat from a conflict](fingerprints.md): keyed fingerprints, labels, and the layouts of a put's row and an event's record.
-- [Levels](levels.md): one number for wire, disk and rules, and what is left for rolling upgrades.
+- [Levels](levels.md): one number for wire, disk and rules.
+- [Rolling upgrades](rolling-upgrades.md): digests, the order to restart, golden bytes and the Debian package.
 - [A run's identity](run-identity.md): telling two runs of one number apart.
 - [Elections and handovers on slow disks](slow-syncs.md): timeouts that allow for syncs.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.

@@ -27,16 +27,11 @@ A group's digest hashed a run's settings as a record, and so an enum's identity,
 
 ## Left to do
 
-To freeze level 14:
-
-1. Run `LayoutLockTest`, and copy `cli/target/levels/14.lock` to `cli/src/test/resources/levels`.
-2. Add golden bytes for what the lock can't see: each `Item.write`, each `Packer`, `FragmentTable`, and the frame and marker files. Add the sample of stored data of format 14.
-
-These change no byte of level 14, so they may come with the first change that needs them:
+[Rolling upgrades](rolling-upgrades.md) has what was built on this. The rest changes no byte of level 14, and no older program needs it. So each may come with the first change that does:
 
 - **Values inside a unit's bytes** are written at the release's lowest level, and throw if they hold more. They are a `Packer`'s lists, which include the map's runs and their settings, the records in items, `Membership`, `RollCall` and a transfer's `RaftState`. Each needs the level passed in.
-- **A run that needs a higher level** makes the whole map unfit for an older client, which is then told to upgrade. It should lose only that run. The lowered map is also encoded anew for each client.
+- **A run that needs a higher level** is hidden from an older client's map. But owners would still give its events to an older worker, and serve a client that knew the run before a change made it need that level. The lowered map is also encoded anew for each client.
 - **A call that needs a higher level** than its link throws `LevelException` in the client. It should be refused by name.
-- **Before a release stops writing a level,** it must refuse to start on a file that was never finalized. Today it would mark the file, and so finalize the cluster.
+- **Before a release stops writing a level,** it must refuse to start on a file that was never finalized. Today it would mark the file, and so finalize the cluster. `cluster upgrade` already refuses to go to such a release.
 
-Not built: `evbuf cluster upgrade`; replicas that compare digests while they run; rewriting old items; seeds and an audit with two releases; and a check that the previous release's jar applies the same logs to the same digests.
+Not built: rewriting old items, and simulator seeds with two releases.
