@@ -8,6 +8,7 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -295,18 +296,15 @@ final class Layouts {
     @Override
     public void write(ByteBuf out, Object value, Splicer splicer) {
       long[] longs = (long[]) value;
-      out.writeInt(longs.length);
-      for (long each : longs) {
-        out.writeLong(each);
-      }
+      ByteBuffer bytes = ByteBuffer.allocate(8 * longs.length);
+      bytes.asLongBuffer().put(longs);
+      out.writeInt(longs.length).writeBytes(bytes.array());
     }
 
     @Override
     public Object read(ByteBuf in) {
       long[] longs = new long[count(in, 8)];
-      for (int i = 0; i < longs.length; i++) {
-        longs[i] = in.readLong();
-      }
+      in.readSlice(8 * longs.length).nioBuffer().asLongBuffer().get(longs);
       return longs;
     }
   }

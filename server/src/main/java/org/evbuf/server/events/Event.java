@@ -379,14 +379,14 @@ final class Event extends Item {
   }
 
   void add(FragmentTable rows, int row, long position) {
-    int subdetector = rows.subdetector(row);
+    int place = placeOf(rows.subdetector(row));
     int length = rows.length(row);
-    setLength(subdetector, length);
-    LONG.set(cells, hashAt(placeOf(subdetector)), rows.hash(row));
+    INT.set(cells, place * ROW_BYTES, length);
+    LONG.set(cells, hashAt(place), rows.hash(row));
     if (fingerprinted) {
-      LONG.set(cells, afterLength(placeOf(subdetector)), rows.fingerprint(row));
+      LONG.set(cells, afterLength(place), rows.fingerprint(row));
     }
-    setPosition(subdetector, position);
+    LONG.set(cells, positionAt(place), position);
     fragments++;
     run.onChange();
     run.payloadBytes += length;
