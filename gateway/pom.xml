@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-monitor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.evbuf</groupId>
       <artifactId>evbuf-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -371,6 +371,13 @@ void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& se
   for (const std::string& name : settings.held) command.add("HELD", name);
   if (settings.claim_after) command.add("CLAIM-AFTER", settings.claim_after->count());
   if (settings.full_after) command.add("FULL-AFTER", settings.full_after->count());
+  for (const std::string& name : settings.names) command.add("NAME", name);
+  for (const auto& [key, value] : settings.labels) {
+    if (key.find('=') != std::string::npos) {
+      throw Refused({Answer::invalid, "a label's key has no '=': " + key});
+    }
+    command.add("LABEL", key + "=" + value);
+  }
   link_->order(with_settings(command, settings));
 }
 
@@ -473,6 +480,57 @@ RunSummary Client::summary(Run run) {
           count("event-spacing"),
           count("unclosed"),
           writers};
+}
+
+std::map<Run, std::string> Client::runs() {
+  std::map<Run, std::string> states;
+  for (Run from = 0;;) {
+    const Reply page = link_->call(Command("EV.RUNS", "FROM", from));
+    for (std::size_t i = 0; i < page->elements; i++) {
+      from = static_cast<Run>(at(at(*page, i), 0).integer);
+      states.emplace(from, text_of(at(at(*page, i), 1)));
+    }
+    if (page->elements == 0 || ++from == 0) return states;
+  }
+}
+
+RunInfo Client::run_info(Run run) {
+  const Reply reply = link_->call(Command("EV.RUN", run));
+  auto count = [&](std::string_view name) { return field(*reply, name).integer; };
+  auto small = [&](std::string_view name) { return static_cast<unsigned>(count(name)); };
+  auto span = [&](std::string_view name) { return std::chrono::milliseconds(count(name)); };
+  auto texts = [&](std::string_view name) {
+    std::vector<std::string> all;
+    const Item& array = field(*reply, name);
+    for (std::size_t i = 0; i < array.elements; i++) all.emplace_back(text_of(at(array, i)));
+    return all;
+  };
+  RunSettings settings;
+  settings.incomplete_after = span("incomplete-after-ms");
+  settings.quarantine_after = small("quarantine-after");
+  settings.max_stopped_percent = small("max-stopped-percent");
+  settings.max_fill_percent = small("max-fill-percent");
+  settings.event_spacing = count("event-spacing");
+  settings.full_after = span("full-after-ms");
+  settings.stages = texts("stages");
+  settings.held = texts("held");
+  settings.claim_after = span("claim-after-ms");
+  settings.head_start = span("head-start-ms");
+  settings.block_size = count("block-size");
+  settings.partial_streams = texts("streams");
+  settings.types = texts("types");
+  settings.names = texts("names");
+  const std::vector<std::string> pairs = texts("labels");
+  for (std::size_t i = 0; i + 1 < pairs.size(); i += 2) settings.labels[pairs[i]] = pairs[i + 1];
+  return {std::string(text_of(field(*reply, "state"))),
+          std::string(text_of(field(*reply, "identity"))), small("subdetectors"),
+          std::move(settings), texts("endings")};
+}
+
+Status Client::status() {
+  const Reply reply = link_->call(Command("EV.STATUS"));
+  auto text = [&](std::string_view name) { return std::string(text_of(field(*reply, name))); };
+  return {text("state"), text("sentence"), text("json")};
 }
 
 Ledger Client::ledger(Run run, Event first, Event last) {

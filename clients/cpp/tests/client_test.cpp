@@ -193,6 +193,22 @@ void a_block_and_then_its_run_end_at_an_event(evbuf::Client& client, evbuf::Run 
   client.discard_run(other);
 }
 
+void run_control_sees_runs_with_their_names_and_the_status(evbuf::Client& client, evbuf::Run run) {
+  const evbuf::Run other = run + 300;
+  evbuf::RunSettings settings;
+  settings.names = {"ecal", "µ, end cap"};
+  settings.labels = {{"key", "007"}, {"cut", "a=b"}};
+  settings.types = {"all=0-1"};
+  client.open_run_with(other, 2, settings);
+  const evbuf::RunInfo info = client.run_info(other);
+  CHECK(info.settings.names == settings.names && info.settings.labels == settings.labels);
+  CHECK(info.state == "OPEN" && info.subdetectors == 2 && info.settings.types == settings.types);
+  client.open_run_with(other, 2, info.settings);
+  CHECK(client.status().json.find("\"key\":\"007\"") != std::string::npos);
+  client.close_run(other);
+  CHECK(client.runs().at(other) == "CLOSED" && client.runs().at(run) == "OPEN");
+}
+
 void a_keep_frees_what_its_stream_does_not_need(evbuf::Client& client, evbuf::Run run) {
   const evbuf::Run other = run + 300;
   evbuf::RunSettings settings;
@@ -352,6 +368,7 @@ int main() try {
                     a_block_is_closed_and_its_run_ends, a_run_is_opened_changed_and_discarded,
                     a_keep_frees_what_its_stream_does_not_need, threads_get_their_own_answers,
                     a_block_and_then_its_run_end_at_an_event,
+                    run_control_sees_runs_with_their_names_and_the_status,
                     a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);

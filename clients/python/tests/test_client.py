@@ -192,6 +192,18 @@ class ClientTest(unittest.TestCase):
             [Answer.SAVED, Answer.EVENT_CLOSED, Answer.SAVED, Answer.RUN_CLOSED],
         )
 
+    def test_run_control_sees_runs_with_their_names_and_the_status(self) -> None:
+        run, names, labels = next(RUNS), ["ecal", "µ, end cap"], {"key": "007", "cut": "a=b"}
+        self.client.open_run(run, 2, names=names, labels=labels, types=["all=0-1"], block_size=10)
+        self.addCleanup(self.client.close_run, run)
+        info = self.client.run_info(run)
+        self.assertEqual((info.state, info.names, info.labels), ("OPEN", names, labels))
+        self.assertEqual((info.types, info.block_size), (["all=0-1"], 10))
+        self.assertEqual(self.client.runs()[run], "OPEN")
+        shown = {each["run"]: each["labels"] for each in self.client.status()["facts"]["runs"]}
+        self.assertEqual(shown[run], labels)
+        self.assertRaisesRegex(RefusedError, "not been opened", self.client.run_info, 2**32 - 1)
+
     def test_a_block_is_closed_and_its_run_ends(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, block_size=10)

@@ -149,6 +149,10 @@ class Client {
   // Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay.
   std::int64_t discard_run(Run run);
   RunSummary summary(Run run);
+  // Every run that was ever opened, with its state.
+  std::map<Run, std::string> runs();
+  RunInfo run_info(Run run);
+  Status status();
 
   // Counts a span's events, both ends included.
   Ledger ledger(Run run, Event first = 0, Event last = ~Event{0});

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +31,16 @@ struct RunSettings : RunChange {
   // The streams that need only some subdetectors, as in "calib=0-3,7" or "tla=none".
   std::vector<std::string> partial_streams;
   std::vector<std::string> types;  // Its trigger types, as in "calib=0-3,7".
+  std::vector<std::string> names;  // One for each subdetector from 0 on, or none.
+  std::map<std::string, std::string> labels;
+};
+
+struct RunInfo {
+  std::string state;  // "OPEN", "CLOSING" or "CLOSED"
+  std::string identity;
+  unsigned subdetectors;
+  RunSettings settings;
+  std::vector<std::string> endings;  // The closes that are under way, in words.
 };
 
 // A close that lets late readouts finish.

@@ -203,6 +203,13 @@ struct RunSummary {
   std::vector<UnclosedWriter> unclosed_writers;  // The latest of them.
 };
 
+// Whether data is flowing and, if not, why.
+struct Status {
+  std::string state;  // "FLOWING", "IDLE", "DEGRADED", "STOPPED" or "UNKNOWN"
+  std::string sentence;
+  std::string json;  // All that `evbuf status --json` prints.
+};
+
 // Who has claimed an event.
 struct Holder {
   std::int64_t worker;

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import json
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -22,6 +23,7 @@ from evbuf._values import (
     Holder,
     Ledger,
     Outcome,
+    RunInfo,
     RunSummary,
     Sample,
     TypeLedger,
@@ -347,10 +349,15 @@ class Client:
         block_size: int = 0,
         partial_streams: Iterable[str] = (),
         types: Iterable[str] = (),
+        names: Iterable[str] = (),
+        labels: Mapping[str, str] | None = None,
         quarantine_after: int | None = None,
         max_stopped_percent: int | None = None,
     ) -> None:
-        """`event_spacing` is how far apart its event numbers are, on average."""
+        """`event_spacing` is how far apart its event numbers are, on average.
+
+        `names` has one for each subdetector from 0 on, or none.
+        """
         settings = _run_settings(
             incomplete_after_ms, quarantine_after, max_stopped_percent, max_fill_percent
         )
@@ -360,10 +367,16 @@ class Client:
             settings += ["STREAM", stream]
         for each in [types] if isinstance(types, str) else types:  # As in "calib=0-3,7".
             settings += ["TYPE", each]
+        for name in [names] if isinstance(names, str) else names:
+            settings += ["NAME", name]
+        for key, value in (labels or {}).items():
+            if "=" in key:
+                raise ValueError(f"a label's key has no '=': {key!r}")
+            settings += ["LABEL", f"{key}={value}"]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
-        if names := stages if isinstance(stages, str) else ",".join(stages):
-            settings += ["STAGES", names]
+        if listed := stages if isinstance(stages, str) else ",".join(stages):
+            settings += ["STAGES", listed]
         if held:  # Every filter stage, or the one named.
             settings += ["HELD", held if isinstance(held, str) else "*"]
         if claim_after_ms:
@@ -440,6 +453,25 @@ class Client:
         fields[b"unclosed-writers"] = list(map(_unclosed_writer, fields[b"unclosed-writers"]))
         return RunSummary(*(fields[name.replace("_", "-").encode()] for name in RunSummary._fields))
 
+    def runs(self) -> dict[int, str]:
+        """Every run that was ever opened, with its state."""
+        states: dict[int, str] = {}
+        start = 0
+        while start < 2**32 and (page := self._link.call("EV.RUNS", "FROM", start)):
+            states.update(_decoded(page))
+            start = page[-1][0] + 1
+        return states
+
+    def run_info(self, run: int) -> RunInfo:
+        fields = _mapping(_decoded(self._link.call("EV.RUN", index(run))))
+        fields |= {"labels": _mapping(fields["labels"]), "partial-streams": fields["streams"]}
+        return RunInfo(*(fields[name.replace("_", "-")] for name in RunInfo._fields))
+
+    def status(self) -> dict[str, Any]:
+        """As `evbuf status --json`, with the `state` and a `sentence` on whether data flows."""
+        status: dict[str, Any] = json.loads(_mapping(self._link.call("EV.STATUS"))[b"json"])
+        return status
+
     def ledger(self, run: int, first_event: int = 0, last_event: int = 2**64 - 1) -> Ledger:
         """Counts a span's events, both ends included."""
         span = (index(first_event), index(last_event))
@@ -511,6 +543,12 @@ def _claim_on(link: Link, count: int, wait_ms: int, options: list[object]) -> li
 def _mapping(reply: Any) -> dict[Any, Any]:
     """In a map, names and values alternate."""
     return dict(zip(reply[::2], reply[1::2], strict=True))
+
+
+def _decoded(reply: Any) -> Any:
+    if isinstance(reply, list):
+        return [_decoded(each) for each in reply]
+    return reply if isinstance(reply, int) else reply.decode()
 
 
 def _run_settings(

@@ -253,6 +253,34 @@ class RunSummary(NamedTuple):
     """The latest of them."""
 
 
+class RunInfo(NamedTuple):
+    """A run's record. Its state is "OPEN", "CLOSING" or "CLOSED"."""
+
+    run: int
+    state: str
+    identity: str
+    subdetectors: int
+    names: list[str]
+    labels: dict[str, str]
+    types: list[str]
+    partial_streams: list[str]
+    stages: list[str]
+    held: list[str]
+    endings: list[str]
+    """The closes that are under way, in words."""
+    event_spacing: int
+    range_width: int
+    block_size: int
+    incomplete_after_ms: int
+    full_after_ms: int
+    retry_window_ms: int
+    claim_after_ms: int
+    head_start_ms: int
+    quarantine_after: int
+    max_fill_percent: int
+    max_stopped_percent: int
+
+
 class Holder(NamedTuple):
     """Who has claimed an event."""
 

@@ -254,6 +254,7 @@ public final class Archiver {
     Optional<BlockFiles.Block> block;
     try {
       block = files.blockOf(claim.grant());
+      event.setDescription(files.descriptionOf(claim.grant()));
     } catch (CompletionException failure) {
       LOG.warn("Can't look run {} up, and will try again: {}", claim.run(), failure.getMessage());
       writer.track(claim.giveBack());

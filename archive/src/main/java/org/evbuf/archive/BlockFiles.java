@@ -19,7 +19,9 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Provenance;
 import org.evbuf.protocol.RunRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class BlockFiles implements AutoCloseable {
   private final ArchiveFolder folder;
   private final BlockNotes notes;
   private final Map<Long, Blocks> blocksByRun = new HashMap<>();
+  private final Map<Provenance.Source, Description> descriptions = new HashMap<>();
   private @Nullable String origin;
   private final HangWatch watch;
   private boolean passFailed;
@@ -79,9 +82,25 @@ final class BlockFiles implements AutoCloseable {
     return Optional.of(new Block(blocks.of(event.event()), origin));
   }
 
+  /** Its run's, with the same terms as {@link #blockOf}. */
+  Description descriptionOf(Grant event) {
+    return descriptions.computeIfAbsent(
+        new Provenance.Source(event.run(), event.runIdentity()),
+        run -> {
+          ClusterMap known = admin.knownMap().join();
+          boolean current =
+              known
+                  .run(run.run())
+                  .filter(its -> its.provenance().identity() == run.identity())
+                  .isPresent();
+          return Description.in(current ? known : admin.map().join(), run.run(), run.identity());
+        });
+  }
+
   /** After a salvage, a run's number may be opened again with other blocks. */
   void forgetRuns() {
     blocksByRun.clear();
+    descriptions.clear();
     origin = null;
   }
 
@@ -134,7 +153,8 @@ final class BlockFiles implements AutoCloseable {
           watch.begin("A manifest of run " + block.run(), 0);
           writeIfFinal(
               block,
-              new BlockNotes.LedgerOrigin(FileNote.originOf(map), run.provenance().identity()));
+              new BlockNotes.LedgerOrigin(
+                  FileNote.originOf(map), run.provenance().identity(), run.description()));
         }
       }
     } catch (IOException | RuntimeException | Error failure) {

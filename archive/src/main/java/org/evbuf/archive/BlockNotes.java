@@ -24,6 +24,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Provenance;
 
 /**
@@ -50,7 +51,7 @@ final class BlockNotes {
    *
    * @param origin see {@link FileNote#originOf}
    */
-  record LedgerOrigin(String origin, long runIdentity) {
+  record LedgerOrigin(String origin, long runIdentity, Description description) {
     /** What ends the name of the file's manifest: nothing if the ledger counts its events. */
     private String suffixFor(FileNote file) {
       long its = Provenance.identityNamed(file.runIdentity());
@@ -161,9 +162,10 @@ final class BlockNotes {
     List<Path> names = new ArrayList<>();
     for (Map.Entry<String, List<FileNote>> part : bySuffix.entrySet()) {
       Optional<BlockLedger> own = ledger.filter(any -> part.getKey().isEmpty());
+      Description description = part.getKey().isEmpty() ? origin.description : Description.NONE;
       names.add(
           deliver(
-              Manifest.of(sealed.run, sealed.block, own, part.getValue()),
+              Manifest.of(sealed.run, sealed.block, own, description, part.getValue()),
               sealed.seal + part.getKey()));
     }
     return names;

@@ -13,6 +13,7 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Grant;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Event implements Row {
   private volatile long lastReadNanos = System.nanoTime();
   private volatile OptionalLong contentHash = OptionalLong.empty();
   private Optional<BlockFiles.Block> block = Optional.empty();
+  private Description description = Description.NONE;
   private final List<Batch.Key> files;
   private int filesEnded;
   private int filesStored;
@@ -70,6 +72,7 @@ final class Event implements Row {
   Event unread() {
     Event bare = new Event(claim, new FragmentPage(List.of(), true), pageFrom);
     bare.setBlock(block);
+    bare.setDescription(description);
     return bare;
   }
 
@@ -85,6 +88,15 @@ final class Event implements Row {
 
   void setBlock(Optional<BlockFiles.Block> its) {
     block = its;
+  }
+
+  void setDescription(Description its) {
+    description = its;
+  }
+
+  @Override
+  public Description description() {
+    return description;
   }
 
   /** Nothing if its run has no blocks. */

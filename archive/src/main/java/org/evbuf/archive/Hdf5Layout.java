@@ -1,5 +1,7 @@
 package org.evbuf.archive;
 
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Provenance;
 
@@ -47,6 +50,14 @@ final class Hdf5Layout {
 
   /** Files of 0.16.0 and earlier lack this attribute. */
   static final String RUN_IDENTITY = "run_identity";
+
+  // Only the files of a run with names have this dataset, and those of one with labels this
+  // attribute.
+  static final String NAMES = "subdetector_names";
+  static final String LABELS = "labels";
+
+  private static final ObjectWriter ASCII_JSON =
+      Manifest.JSON.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
   private final Hdf5Writer file;
   private final List<? extends Row> events;
@@ -89,6 +100,7 @@ final class Hdf5Layout {
     if (typed) {
       layout.writeTexts(TYPES, Grant::type);
     }
+    layout.write(rows.get(0).description());
     for (Map.Entry<String, byte[]> column : flags.entrySet()) {
       file.write(column.getValue());
       file.endDataset(column.getKey(), Byte.BYTES, rows.size());
@@ -139,14 +151,27 @@ final class Hdf5Layout {
     writeColumn("result_crc32", Integer.BYTES, grant -> crc32Of(grant.result()));
   }
 
-  /** A row of text for each event, filled up with zeros. */
-  private void writeTexts(String name, Function<Grant, String> field) throws IOException {
-    List<String> rows = events.stream().map(Row::grant).map(field).toList();
-    int width = rows.stream().mapToInt(String::length).reduce(1, Math::max);
-    for (String row : rows) {
-      file.write(Arrays.copyOf(row.getBytes(StandardCharsets.US_ASCII), width));
+  private void write(Description description) throws IOException {
+    if (!description.labels().isEmpty()) {
+      file.textAttribute(LABELS, ASCII_JSON.writeValueAsString(description.labels()));
     }
-    file.endDataset(name, Byte.BYTES, events.size(), width);
+    if (!description.names().isEmpty()) {
+      writeTexts(NAMES, description.names());
+    }
+  }
+
+  private void writeTexts(String name, Function<Grant, String> field) throws IOException {
+    writeTexts(name, events.stream().map(Row::grant).map(field).toList());
+  }
+
+  /** A row for each, filled up with zeros. */
+  private void writeTexts(String name, List<String> texts) throws IOException {
+    List<byte[]> rows = texts.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
+    int width = rows.stream().mapToInt(row -> row.length).reduce(1, Math::max);
+    for (byte[] row : rows) {
+      file.write(Arrays.copyOf(row, width));
+    }
+    file.endDataset(name, Byte.BYTES, rows.size(), width);
   }
 
   private void endBytes(String name, long bytes) throws IOException {

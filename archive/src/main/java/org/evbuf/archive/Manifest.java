@@ -1,5 +1,8 @@
 package org.evbuf.archive;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Description;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
@@ -30,6 +34,8 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
 record Manifest(
     long run,
     @JsonProperty("run_identity") @Nullable String runIdentity,
+    @JsonInclude(NON_EMPTY) @Nullable Map<String, String> labels,
+    @JsonInclude(NON_EMPTY) @JsonProperty("subdetector_names") @Nullable List<String> names,
     BigInteger block,
     boolean complete,
     Map<String, Object> ledger,
@@ -40,7 +46,12 @@ record Manifest(
   record Listed(String path, String stream, long events, long bytes, String sha256) {}
 
   /** The notes are of one run, and there is at least one. */
-  static Manifest of(long run, long block, Optional<BlockLedger> ledger, List<FileNote> notes) {
+  static Manifest of(
+      long run,
+      long block,
+      Optional<BlockLedger> ledger,
+      Description description,
+      List<FileNote> notes) {
     Map<String, Roaring64Bitmap> events = new TreeMap<>();
     for (FileNote note : notes) {
       note.events()
@@ -56,6 +67,8 @@ record Manifest(
     return new Manifest(
         run,
         notes.get(0).runIdentity(),
+        description.labels(),
+        description.names(),
         new BigInteger(Long.toUnsignedString(block)),
         ledger
             .filter(known -> known.isFinal() && !known.salvaged())

@@ -1,6 +1,7 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Grant;
 
 /** An event, as a file's row. */
@@ -16,6 +17,11 @@ interface Row {
   Grant grant();
 
   long payloadBytes();
+
+  /** Its run's. A dump has none, as a stopped node may have no map that knows the run. */
+  default Description description() {
+    return Description.NONE;
+  }
 
   /** It fails unless the sink got every fragment. */
   void writeTo(Sink sink) throws IOException;

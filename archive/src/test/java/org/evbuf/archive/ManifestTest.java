@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockLedger;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.EventSpans;
 import org.evbuf.protocol.Provenance;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A manifest says no more than is so, and follows its files. */
 class ManifestTest {
   private static final BlockNotes.LedgerOrigin HERE =
-      new BlockNotes.LedgerOrigin("here", Provenance.NO_IDENTITY);
+      new BlockNotes.LedgerOrigin("here", Provenance.NO_IDENTITY, Description.NONE);
 
   @TempDir Path out;
   @TempDir Path tape;
@@ -62,7 +63,7 @@ class ManifestTest {
     List<FileNote> notes =
         List.of(new FileNote("run-7/muons/1.h5", "muons", 1, "", List.of(1L), null, "none"));
     assertThat(List.of(ledger(true, false), ledger(true, true), ledger(false, false)))
-        .map(ledger -> Manifest.of(7, 0, ledger, notes).complete())
+        .map(ledger -> Manifest.of(7, 0, ledger, Description.NONE, notes).complete())
         .containsExactly(true, false, false);
   }
 
@@ -75,7 +76,7 @@ class ManifestTest {
         notes.turnIntoManifests(
             notes.pending().get(0),
             ledger(true, false),
-            new BlockNotes.LedgerOrigin("new", Provenance.NO_IDENTITY));
+            new BlockNotes.LedgerOrigin("new", Provenance.NO_IDENTITY, Description.NONE));
     assertThat(names).hasSize(1);
     Manifest manifest = Manifest.read(folder.resolve(names.get(0)));
     assertThat(manifest.complete()).isFalse();
@@ -93,7 +94,9 @@ class ManifestTest {
     Map<String, Boolean> complete = new HashMap<>();
     for (Path name :
         notes.turnIntoManifests(
-            notes.pending().get(0), ledger(true, false), new BlockNotes.LedgerOrigin("here", 1))) {
+            notes.pending().get(0),
+            ledger(true, false),
+            new BlockNotes.LedgerOrigin("here", 1, Description.NONE))) {
       Manifest manifest = Manifest.read(folder.resolve(name));
       assertThat(manifest.files()).hasSize(1);
       assertThat(folder.resolve(name)).content().contains("run_identity");

@@ -3,12 +3,17 @@ package org.evbuf.cli;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.PartialStream;
@@ -57,6 +62,8 @@ final class RunCommand {
       RunRecord.State state,
       @JsonUnwrapped @JsonIgnoreProperties({"types", "endings"}) RunSettings settings,
       List<Type> types,
+      List<String> names,
+      Map<String, String> labels,
       List<End> endings,
       List<Gap> leftOut,
       String identity,
@@ -67,6 +74,8 @@ final class RunCommand {
           record.state(),
           record.settings().withStandIns(record.judges().exist()),
           record.settings().types().all().stream().map(Type::of).toList(),
+          record.description().names(),
+          record.description().labels(),
           record.settings().endings().stream().map(End::of).toList(),
           record.leftOut().stream().map(Gap::of).toList(),
           Provenance.nameOf(record.provenance().identity()),
@@ -79,6 +88,7 @@ final class RunCommand {
       if (settings.eventSpacing() > 1) {
         text.append(" and an event spacing of ").append(settings.eventSpacing());
       }
+      labels.forEach((key, value) -> text.append("\nlabel %s=%s".formatted(key, value)));
       types.forEach(
           type ->
               text.append(
@@ -171,6 +181,19 @@ final class RunCommand {
         description =
             "An event is complete with a fragment from each of 0 to N-1. With --type, the default is as many as the types need.")
     @Nullable Integer givenSubdetectors;
+
+    @Option(
+        names = "--subdetectors-from",
+        paramLabel = "FILE",
+        description =
+            "Has each subdetector's number and name on a line, as in 0,ecal. It stands for --subdetectors.")
+    @Nullable Path namesFile;
+
+    @Option(
+        names = "--label",
+        paramLabel = "KEY=VALUE",
+        description = "Text for the status and the run's files. Repeat it for up to 32.")
+    List<String> labels = new ArrayList<>();
 
     @Option(
         names = "--type",
@@ -277,12 +300,18 @@ final class RunCommand {
     @Override
     RunRecord change(EvbufClient client) {
       TriggerTypes declared = TriggerTypes.parse(types.toArray(String[]::new));
-      if (givenSubdetectors == null && !declared.exist()) {
+      List<String> names = namesFile == null ? List.of() : NamesFile.read(namesFile);
+      if (givenSubdetectors == null && names.isEmpty() && !declared.exist()) {
         throw new IllegalArgumentException(
-            "give --subdetectors, or a --type for each trigger type");
+            "give --subdetectors, --subdetectors-from, or a --type for each trigger type");
       }
       int subdetectors =
-          givenSubdetectors == null ? declared.leastSubdetectors() : givenSubdetectors;
+          Objects.requireNonNullElse(
+              givenSubdetectors, names.isEmpty() ? declared.leastSubdetectors() : names.size());
+      Description description = Description.NONE.withNames(names);
+      for (String label : labels) {
+        description = description.withLabel(label);
+      }
       RunSettings settings =
           new RunSettings(
                   subdetectors,
@@ -305,7 +334,8 @@ final class RunCommand {
       }
       ClusterMap map = client.admin().map().join();
       boolean repeated = map.run(key.run).isPresent();
-      RunRecord opened = client.admin().openRun(key.run, stages.applyTo(settings)).join();
+      RunRecord opened =
+          client.admin().openRun(key.run, stages.applyTo(settings), description).join();
       if (!repeated && opened.settings().eventSpacing() > Math.max(1, eventSpacing)) {
         Output.note(
             "run %d takes the event spacing %d from the last long run with %s. Give --event-spacing if its numbers differ"
@@ -494,7 +524,19 @@ final class RunCommand {
   static final class Show extends ClientCommand {
     @Mixin final Keys.OfRun key = new Keys.OfRun();
 
+    @Option(names = "--names", description = "List the subdetectors' names too.")
+    boolean listsNames;
+
     record Shown(@JsonUnwrapped View view, Ledger ledger, List<GapView> gaps) {}
+
+    private String textOfNames(List<String> names) {
+      if (!listsNames) {
+        return "";
+      }
+      Table table = new Table("SUBDETECTOR", "NAME");
+      IntStream.range(0, names.size()).forEach(number -> table.row(number, names.get(number)));
+      return "\n" + (names.isEmpty() ? "its subdetectors have no names" : table);
+    }
 
     private static String textOf(List<Ledger.OfType> types) {
       Table table = new Table("TYPE", "BEGUN", "FILLING", "READY", "CLAIMED", "KEPT", "FINISHED");
@@ -537,7 +579,8 @@ final class RunCommand {
               + StageCommands.textOf(ledger)
               + textOf(ledger.types())
               + incomplete
-              + GapView.text(gaps),
+              + GapView.text(gaps)
+              + textOfNames(view.names),
           new Shown(view, ledger, gaps));
       return Exit.OK;
     }

@@ -116,7 +116,7 @@ class ArchitectureTest {
                 "server",
                 List.of("protocol"),
                 "gateway",
-                List.of("protocol", "client"),
+                List.of("protocol", "client", "monitor"),
                 "archive",
                 List.of("protocol", "client"),
                 "monitor",

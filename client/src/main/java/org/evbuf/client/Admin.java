@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
@@ -34,7 +35,12 @@ public interface Admin {
   Admin onBehalfOf(Requester requester);
 
   /** Opens a run. Repeating it with the same settings succeeds while the run is open. */
-  CompletableFuture<RunRecord> openRun(long run, RunSettings settings);
+  default CompletableFuture<RunRecord> openRun(long run, RunSettings settings) {
+    return openRun(run, settings, Description.NONE);
+  }
+
+  /** The same, with names for its subdetectors, or labels. */
+  CompletableFuture<RunRecord> openRun(long run, RunSettings settings, Description description);
 
   /** Stops a run's puts and marks its filling events incomplete. It may be repeated. */
   CompletableFuture<RunRecord> closeRun(long run);
@@ -53,6 +59,12 @@ public interface Admin {
    * lengthen the wait, but not name another event.
    */
   CompletableFuture<RunRecord> end(long run, Ending ending);
+
+  /**
+   * A run's record, with its settings, names and labels. Any role may ask. While the controller
+   * doesn't answer, it is as some node last heard.
+   */
+  CompletableFuture<RunRecord> run(long run);
 
   /** The run's block size, or 0. Any role may ask, and only the first call needs a node. */
   CompletableFuture<Long> blockSize(long run);

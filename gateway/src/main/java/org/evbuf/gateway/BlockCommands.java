@@ -45,17 +45,6 @@ final class BlockCommands {
 
   private static void write(RespWriter out, Map<String, Object> fields) {
     out.map(fields.size());
-    fields.forEach((name, value) -> writeValue(out.text(name.replace('_', '-')), value));
-  }
-
-  private static void writeValue(RespWriter out, Object value) {
-    if (value instanceof Long count) {
-      out.integer(count);
-    } else if (value instanceof Map<?, ?> streams) {
-      out.map(streams.size());
-      streams.forEach((name, count) -> writeValue(out.text(name.toString()), count));
-    } else {
-      out.text(value.toString());
-    }
+    fields.forEach((name, value) -> out.text(name.replace('_', '-')).value(value));
   }
 }

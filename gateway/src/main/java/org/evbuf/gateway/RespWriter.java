@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Writes replies end to end into pieces on the heap, and doesn't copy large values. Netty's encoder
@@ -146,6 +147,22 @@ final class RespWriter {
   /** In version 2, an array in which names and values alternate. */
   RespWriter map(int pairs) {
     return version == 2 ? array(2 * pairs) : line('%', pairs);
+  }
+
+  /** A whole number, or a list or map of such values. Anything else goes as its text. */
+  RespWriter value(Object value) {
+    if (value instanceof Long || value instanceof Integer) {
+      integer(((Number) value).longValue());
+    } else if (value instanceof Map<?, ?> pairs) {
+      map(pairs.size());
+      pairs.forEach((name, each) -> text(name.toString()).value(each));
+    } else if (value instanceof List<?> items) {
+      array(items.size());
+      items.forEach(this::value);
+    } else {
+      text(value.toString());
+    }
+    return this;
   }
 
   RespWriter integers(int[] values) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Admin;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
@@ -39,6 +40,8 @@ final class RunCommands {
     long blockSize = 0;
     List<PartialStream> streams = new ArrayList<>();
     List<TriggerType> types = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    Description description = Description.NONE;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -50,6 +53,8 @@ final class RunCommands {
         case "BLOCK-SIZE" -> blockSize = arguments.number(keyword, 0, Long.MAX_VALUE);
         case "STREAM" -> streams.add(PartialStream.parse(arguments.text(keyword)));
         case "TYPE" -> types.add(TriggerType.parse(arguments.text(keyword)));
+        case "NAME" -> names.add(arguments.text(keyword));
+        case "LABEL" -> description = description.withLabel(arguments.text(keyword));
         case "HEAD-START" -> headStartMs = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
@@ -84,7 +89,9 @@ final class RunCommands {
     for (String stage : held) {
       settings = settings.withHold(stage.equals("*") ? "" : stage, true);
     }
-    return admin.openRun(run, settings).thenApply(opened -> Result.OK);
+    return admin
+        .openRun(run, settings, description.withNames(names))
+        .thenApply(opened -> Result.OK);
   }
 
   static CompletableFuture<Result> close(Admin admin, Arguments arguments) {

@@ -143,7 +143,8 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
                   + " [MAX-FILL percent] [HEAD-START ms] [BLOCK-SIZE numbers]"
                   + " [STREAM name=subdetectors]... [TYPE name=subdetectors]..."
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]"
-                  + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]",
+                  + " [STAGES names] [HELD stage|*] [CLAIM-AFTER ms]"
+                  + " [NAME name]... [LABEL key=value]...",
               RunCommands::open),
           order("EV.HOLD run [stage]", (admin, words) -> RunCommands.hold(admin, words, true)),
           order("EV.RESUME run [stage]", (admin, words) -> RunCommands.hold(admin, words, false)),
@@ -165,6 +166,9 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               RunCommands::change),
           order("EV.DISCARD run CONFIRM", RunCommands::discard),
           forAnyRole("EV.SUMMARY run", BusyCommands::summary),
+          forAnyRole("EV.RUNS [FROM run]", StatusCommands::runs),
+          forAnyRole("EV.RUN run", StatusCommands::run),
+          of("EV.STATUS", new Request.Status(), Overlap.NONE, StatusCommands::status),
           order("EV.INCOMPLETE run first-event last-event", RunCommands::markIncomplete),
           order(
               "EV.EXPECT run subdetector from-event YES|NO [THROUGH last-event]",

@@ -66,7 +66,7 @@ final class EventFindings {
       String text =
           String.format(
               "fragments of %s of run %s are late or missing, most often of subdetector %s",
-              count(silent.size(), "subdetector"), run.run(), silent.get(0));
+              count(silent.size(), "subdetector"), run.run(), run.subdetector(silent.get(0)));
       found.add(
           acute(
               "late " + run.run(),
@@ -85,7 +85,7 @@ final class EventFindings {
       String text =
           String.format(
               "%s of run %s %s silent (%s)",
-              named("subdetector", silent),
+              run.named(silent),
               run.run(),
               verb(silent.size(), "is", "are"),
               withCulprit(run, silent, detail));
@@ -118,7 +118,7 @@ final class EventFindings {
               verb(stuck.events(), "is", "are"),
               awaited.isEmpty() || isMost(awaited, run)
                   ? " half built"
-                  : " without " + named("subdetector", awaited),
+                  : " without " + run.named(awaited),
               withCulprit(run, awaited, "the oldest for " + duration(stuck.oldestMs())));
       found.add(
           standing(
@@ -154,7 +154,7 @@ final class EventFindings {
           standing(
               "left out " + run.run() + run.leftOut(),
               0,
-              "run " + run.run() + " goes on without " + named("subdetector", run.leftOut()),
+              "run " + run.run() + " goes on without " + run.named(run.leftOut()),
               "Once its readout is mended, use evbuf run put-back."));
     }
   }

@@ -126,7 +126,7 @@ final class ReadoutFindings {
       add(
           run,
           gaps,
-          text + ", and later ones lack " + named("subdetector", subdetectors(later)),
+          text + ", and later ones lack " + run.named(subdetectors(later)),
           goOnWithout(run, ofSilent(run, gaps)));
     }
   }
@@ -198,7 +198,7 @@ final class ReadoutFindings {
             "event %s of run %s waits for %s of room",
             holdup.event(), run.run(), Words.bytes((double) holdup.offeredBytes()));
     if (!suspects.isEmpty()) {
-      text += ", and later ones lack " + named("subdetector", subdetectors(suspects));
+      text += ", and later ones lack " + run.named(subdetectors(suspects));
     }
     // A live readout has yet to offer its later fragments too, so a suspect alone is no proof.
     List<Gap> sure = ofSilent(run, suspects);
@@ -280,7 +280,7 @@ final class ReadoutFindings {
   private static String lacks(Summary.Run run, Summary.Holdup holdup) {
     return String.format(
         "event %s of run %s lacks %s",
-        holdup.event(), run.run(), named("subdetector", subdetectors(holdup.unoffered())));
+        holdup.event(), run.run(), run.named(subdetectors(holdup.unoffered())));
   }
 
   private static List<Integer> subdetectors(List<Gap> gaps) {

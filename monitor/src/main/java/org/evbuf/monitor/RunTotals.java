@@ -159,7 +159,9 @@ final class RunTotals {
         record.settings().types().all().stream()
             .map(type -> typeOf(type, total.filtering().types()))
             .toList(),
-        record.settings().endings().stream().map(Object::toString).toList());
+        record.settings().endings().stream().map(Object::toString).toList(),
+        record.description().names(),
+        record.description().labels());
   }
 
   private static Summary.Type typeOf(TriggerType type, List<TypeBacklog> backlogs) {

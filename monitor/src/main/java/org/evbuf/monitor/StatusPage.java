@@ -37,7 +37,7 @@ public final class StatusPage implements AutoCloseable {
   private static final ObjectMapper FOR_SCRIPT = new ObjectMapper();
 
   /** With the keys of {@code evbuf status --json}. */
-  private static final ObjectMapper FOR_USERS =
+  static final ObjectMapper FOR_USERS =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   interface Source {

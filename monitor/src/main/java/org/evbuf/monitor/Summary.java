@@ -1,7 +1,10 @@
 package org.evbuf.monitor;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
@@ -26,6 +29,15 @@ public record Summary(
   @JsonProperty
   public List<String> advice() {
     return findings.stream().map(Finding::advice).toList();
+  }
+
+  /** As {@code evbuf status --json} prints it. */
+  public String toJson() {
+    try {
+      return StatusPage.FOR_USERS.writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public enum State {
@@ -167,7 +179,18 @@ public record Summary(
       @Nullable Blocks blocks,
       List<Backlog> backlogs,
       List<Type> types,
-      List<String> endings) {}
+      List<String> endings,
+      List<String> names,
+      Map<String, String> labels) {
+    /** As in {@code 2 (ecal)}, or only the number. */
+    String subdetector(int number) {
+      return number < names.size() ? number + " (" + names.get(number) + ")" : "" + number;
+    }
+
+    String named(List<Integer> numbers) {
+      return Words.named("subdetector", numbers.stream().map(this::subdetector).toList());
+    }
+  }
 
   /**
    * One of a run's trigger types. The run's ledger counts its events.

@@ -166,6 +166,7 @@ public final class SummaryText {
       String closed = run.state() == RunRecord.State.OPEN ? blocks.firstOpen() : "all";
       row("  blocks", "of " + blocks.size(), closed + " closed");
     }
+    run.labels().forEach((key, value) -> row("  label", key + "=" + value));
     run.endings().forEach(ending -> row("  closing", ending));
     run.holds().keptSpans().forEach(span -> row("  keeps", span));
     if (!run.readouts().isEmpty()) {

@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.function.Function;
  * a record   run: change | group list: change | state: small | revision: small | settings | leave-outs
  *            | judges, if it has any. Its state is then 3 more
  *            | provenance, if any is known. Its state is then 6 more
+ *            | names | labels, if it has either. Its state is then 12 more
  * provenance identity less run: change | 0, or 1 and the replayed run: long | its identity: long
  * those      0, length: small, and their bytes; or which of the page's earlier ones, the last as 1
  * a byte     of the last two, 8 bits. Of settings, 0 if it is as in the last ones, else 1 and 8 bits
@@ -35,6 +37,7 @@ final class RunPage {
   // What follows a record's leave-outs.
   private static final int JUDGED = 1;
   private static final int KNOWN = 2;
+  private static final int DESCRIBED = 4;
 
   /** More than any settings take. */
   private static final int MAX_SETTINGS_BYTES = 1 << 15;
@@ -52,17 +55,22 @@ final class RunPage {
     Map<RunSettings, Integer> settings = new HashMap<>();
     Map<ByteBuffer, Integer> leftOuts = new HashMap<>();
     Map<Judges, Integer> judges = new HashMap<>();
+    Map<String, Integer> names = new HashMap<>();
+    Map<String, Integer> labels = new HashMap<>();
     byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
     long run = 0;
     int groupList = 0;
     long draw = 0;
     for (RunRecord record : records) {
       boolean known = !record.provenance().equals(Provenance.UNKNOWN);
+      boolean described = !record.description().equals(Description.NONE);
+      int parts =
+          (record.judges().exist() ? JUDGED : 0)
+              | (known ? KNOWN : 0)
+              | (described ? DESCRIBED : 0);
       out.writeChange(run + 1, record.run())
           .writeChange(groupList, record.groupList())
-          .writeSmall(
-              STATES.indexOf(record.state())
-                  + STATES.size() * ((record.judges().exist() ? JUDGED : 0) | (known ? KNOWN : 0)))
+          .writeSmall(STATES.indexOf(record.state()) + STATES.size() * parts)
           .writeSmall(record.revision());
       if (isNew(out, settings, record.settings())) {
         writeSettings(out, RunSettings.CODEC.encode(record.settings()), lastSettings);
@@ -79,6 +87,10 @@ final class RunPage {
         writeProvenance(out, record.provenance(), draw + run);
         draw = record.provenance().identity() - run;
       }
+      if (described) {
+        writeText(out, names, record.description().subdetectorNames().lines());
+        writeText(out, labels, record.description().runLabels().lines());
+      }
       groupList = record.groupList();
     }
     return new RunPage(records, out.toBytes());
@@ -89,6 +101,12 @@ final class RunPage {
     Integer place = earlier.putIfAbsent(value, earlier.size());
     out.writeSmall(place == null ? 0 : earlier.size() - place);
     return place == null;
+  }
+
+  private static void writeText(BitWriter out, Map<String, Integer> earlier, String text) {
+    if (isNew(out, earlier, text)) {
+      writeBytes(out, text.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   private static void writeProvenance(BitWriter out, Provenance provenance, long likelyIdentity) {
@@ -124,6 +142,8 @@ final class RunPage {
     List<RunSettings> settings = new ArrayList<>();
     List<LeftOuts> leftOuts = new ArrayList<>();
     List<Judges> earlierJudges = new ArrayList<>();
+    List<Description.Names> names = new ArrayList<>();
+    List<Description.Labels> labels = new ArrayList<>();
     byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
     long run = 0;
     int groupList = 0;
@@ -131,7 +151,7 @@ final class RunPage {
     while (records.size() < count) {
       run = in.readChange(run + 1);
       groupList = (int) in.readChange(groupList);
-      int stateCode = in.readUpTo((1 + (JUDGED | KNOWN)) * STATES.size() - 1);
+      int stateCode = in.readUpTo((1 + (JUDGED | KNOWN | DESCRIBED)) * STATES.size() - 1);
       int parts = stateCode / STATES.size();
       RunRecord.State state = STATES.get(stateCode % STATES.size());
       int revision = in.readSmall();
@@ -146,7 +166,15 @@ final class RunPage {
         provenance = readProvenance(in, draw + run);
         draw = provenance.identity() - run;
       }
-      records.add(new RunRecord(run, own, groupList, state, revision, leftOut, judges, provenance));
+      Description description =
+          (parts & DESCRIBED) == 0
+              ? Description.NONE
+              : new Description(
+                  earlierOrNew(in, names, from -> new Description.Names(readText(from))),
+                  earlierOrNew(in, labels, from -> new Description.Labels(readText(from))));
+      records.add(
+          new RunRecord(
+              run, own, groupList, state, revision, leftOut, judges, provenance, description));
     }
     return new RunPage(records, in.readSoFar());
   }
@@ -170,6 +198,10 @@ final class RunPage {
       last[at] = in.readFlag() ? (byte) in.readBits(Byte.SIZE) : last[at];
     }
     return RunSettings.CODEC.decode(Arrays.copyOf(last, length));
+  }
+
+  private static String readText(BitReader in) {
+    return new String(readBytes(in), StandardCharsets.UTF_8);
   }
 
   private static byte[] readBytes(BitReader in) {

@@ -3,6 +3,7 @@ package org.evbuf.protocol;
 import java.util.List;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Packed;
+import org.evbuf.protocol.wire.Usually;
 
 /**
  * A run, as the controller holds it.
@@ -18,13 +19,29 @@ public record RunRecord(
     int revision,
     @Packed(LeftOuts.Form.class) List<LeftOut> leftOut,
     Judges judges,
-    Provenance provenance) {
+    Provenance provenance,
+    @Usually("UNDESCRIBED") Description description) {
+
+  private static final Description UNDESCRIBED = Description.NONE;
 
   /** A run that the controller forgot, and rebuilt from its groups, goes on above this revision. */
   public static final int RESTORED_REVISION = 1 << 24;
 
   public RunRecord {
     leftOut = LeftOuts.of(leftOut);
+  }
+
+  /** A run without names or labels. */
+  public RunRecord(
+      long run,
+      RunSettings settings,
+      int groupList,
+      State state,
+      int revision,
+      List<LeftOut> leftOut,
+      Judges judges,
+      Provenance provenance) {
+    this(run, settings, groupList, state, revision, leftOut, judges, provenance, UNDESCRIBED);
   }
 
   /** A run without an identity. */
@@ -54,12 +71,21 @@ public record RunRecord(
 
   /** The same run, with new values for all that can change but its provenance. */
   public RunRecord with(RunSettings changed, State newState, int newRevision, List<LeftOut> spans) {
-    return new RunRecord(run, changed, groupList, newState, newRevision, spans, judges, provenance);
+    return new RunRecord(
+        run, changed, groupList, newState, newRevision, spans, judges, provenance, description);
   }
 
   public RunRecord replaying(Provenance.Source source) {
     return new RunRecord(
-        run, settings, groupList, state, revision, leftOut, judges, provenance.replaying(source));
+        run,
+        settings,
+        groupList,
+        state,
+        revision,
+        leftOut,
+        judges,
+        provenance.replaying(source),
+        description);
   }
 
   public enum State {

@@ -30,6 +30,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.GroupLogs;
@@ -86,8 +87,10 @@ final class AdminCalls implements Admin {
   }
 
   @Override
-  public CompletableFuture<RunRecord> openRun(long run, RunSettings settings) {
-    return context.call(() -> askAboutRun(orderOnRun(run, new Request.OpenRun(run, settings))));
+  public CompletableFuture<RunRecord> openRun(
+      long run, RunSettings settings, Description description) {
+    Request.OpenRun request = new Request.OpenRun(run, settings, description);
+    return context.call(() -> askAboutRun(orderOnRun(run, request)));
   }
 
   @Override
@@ -145,6 +148,17 @@ final class AdminCalls implements Admin {
                                               ? 0
                                               : ledger.kept() + ledger.quarantined()))
                           : CompletableFuture.completedFuture(false));
+        });
+  }
+
+  @Override
+  public CompletableFuture<RunRecord> run(long run) {
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return runs.find(run, deadlineMs)
+              .thenCompose(
+                  found -> mapBy(deadlineMs).thenApply(map -> map.run(run).orElse(found.run())));
         });
   }
 

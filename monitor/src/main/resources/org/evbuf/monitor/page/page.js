@@ -68,6 +68,9 @@ function subdetectorsOf(run) {
       made.classList.add("awaited");
       made.title = "Stuck events wait for it";
     }
+    if (run.names.length) {
+      made.title = [run.names[subdetector], made.title].filter(Boolean).join(": ");
+    }
     return made;
   };
   const drawn =
@@ -95,6 +98,7 @@ function runOf(run, counted) {
     run.holds.claimAfterMs && `claimed after ${number(run.holds.claimAfterMs / 1000)} s`,
     ...run.holds.keptSpans.map((span) => `keeps ${span}`),
     ...run.endings,
+    ...Object.entries(run.labels).map(([key, value]) => `${key}=${value}`),
     run.share && `${Math.floor(run.share.fillPermille / 10)}% of its ${run.share.percent}% share used`,
     run.headStartMs && `head start of ${number(run.headStartMs / 1000)} s`,
     ...run.partialStreams.map((stream) => `stream ${stream.name} needs ${stream.subdetectors}`),

@@ -52,9 +52,6 @@ public final class ControllerService {
 
   private static final int MAX_COMMANDS_PER_EDIT = 64;
 
-  /** An edit must fit a log entry, and a run's record can be large. */
-  private static final int MAX_COMMAND_BYTES_PER_EDIT = 16 << 10;
-
   private static final Reply NO_ROOM =
       new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
 
@@ -382,7 +379,7 @@ public final class ControllerService {
     boolean tried = false;
     while (!waiting.isEmpty()
         && answers.size() < MAX_COMMANDS_PER_EDIT
-        && editCodec().size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
+        && editCodec().size(commands.edit()) < Planner.MAX_RUN_BYTES_PER_EDIT) {
       WaitingCommand command = waiting.remove();
       boolean tries = command.request instanceof Request.TryCommit;
       tried |= tries;

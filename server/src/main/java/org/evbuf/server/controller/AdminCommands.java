@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Description;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Judges;
@@ -132,7 +133,7 @@ public final class AdminCommands {
   /** Returns the answer, or null if that is the map. */
   public @Nullable Reply decide(Request.ToController request) {
     if (request instanceof Request.OpenRun open) {
-      return open(open.run(), open.settings().withEndings(List.of()));
+      return open(open.run(), open.settings().withEndings(List.of()), open.description());
     } else if (request instanceof Request.CloseRun close) {
       return withRun(close.run(), this::close);
     } else if (request instanceof Request.CloseBlock close) {
@@ -165,18 +166,25 @@ public final class AdminCommands {
         : has.toString();
   }
 
-  private Reply open(long run, RunSettings settings) {
+  private Reply open(long run, RunSettings settings, Description description) {
     if (run < 0 || run > Limits.MAX_RUN) {
       return invalid("a run number is 0 to " + Limits.MAX_RUN + ", not " + run);
     }
     if (!settings.blocks().exist() && settings.blocks().closed() != 0) {
       return invalid("a run without a block size can have no closed blocks");
     }
+    int names = description.names().size();
+    if (names != 0 && names != settings.subdetectors()) {
+      return invalid(
+          "there are %d names for %d subdetectors".formatted(names, settings.subdetectors()));
+    }
     RunRecord old = map.run(run).orElse(null);
     if (old != null) {
       if (old.state() != State.OPEN) {
         return new Reply.Refused(
             Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
+      } else if (!old.description().equals(description)) {
+        return invalid("run " + run + " is already open, with other names or labels");
       }
       RunSettings chosen = old.settings();
       return withoutCloses(chosen)
@@ -256,7 +264,15 @@ public final class AdminCommands {
     Provenance provenance = Provenance.of(identityDraw + run);
     return record(
         new RunRecord(
-            run, withWidth(settings), index, State.OPEN, 1, List.of(), judges, provenance));
+            run,
+            withWidth(settings),
+            index,
+            State.OPEN,
+            1,
+            List.of(),
+            judges,
+            provenance,
+            description));
   }
 
   private Judges judgesOf(int[] groupList) {

@@ -16,6 +16,7 @@ import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.raft.Generation;
 
@@ -25,6 +26,11 @@ import org.evbuf.server.raft.Generation;
  */
 public final class Planner {
   private static final int MAX_RECORDS_PER_EDIT = 256;
+
+  /** An edit must fit a log entry, and a run's record can be large. */
+  public static final int MAX_RUN_BYTES_PER_EDIT = 16 << 10;
+
+  private static final Codec<RunRecord> RECORD = Codec.of(RunRecord.class);
 
   private Planner() {}
 
@@ -161,11 +167,13 @@ public final class Planner {
         }
       }
     }
+    long bytes = 0;
     for (RunRecord run : map.runTable().unclosed()) {
       BitSet closed = closedBy.get(run.run());
       if (run.state() == RunRecord.State.CLOSING && closed != null) {
         if (Arrays.stream(map.groupListOf(run)).allMatch(closed::get)
-            && edit.runs().size() < MAX_RECORDS_PER_EDIT) {
+            && bytes < MAX_RUN_BYTES_PER_EDIT) {
+          bytes += RECORD.size(run);
           edit.runs()
               .add(run.with(run.settings(), RunRecord.State.CLOSED, run.revision(), run.leftOut()));
         }
