@@ -103,7 +103,7 @@ The last two showed no gain above the noise. They stay because they only remove 
 A quarter to two fifths of the nodes' CPU in the first table was outside their own threads. A node on two cores [stops optimising](late-compiles.md) after its warm-up, but these saw all 32.
 The benchmark now tells a node that has two cores' share so, and is in that a truer model.
 
-**But the guess was wrong:** that part was as large afterwards. On 340 machines it was about 0.2 ms over 80 s, so much of it may be the start of a short run. It has not been traced, and is the first thing to look at.
+**But the guess was wrong:** that part was as large afterwards. On 340 machines it was about 0.2 ms over 80 s, so much of it may be the start of a short run. It was [an unfinished warm-up](starved-compilers.md).
 
 ## What is left
 
