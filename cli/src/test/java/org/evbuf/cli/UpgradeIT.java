@@ -66,7 +66,16 @@ class UpgradeIT {
       servers.install(next, 2);
 
       interruptAnUpgrade();
-      shell.evbuf("cluster finalize").exits(Exit.FAILED, " runs " + Release.OWN);
+      // Until it reports again, the refusal names the node that restarts.
+      await()
+          .atMost(Shell.PATIENCE)
+          .until(
+              () ->
+                  shell
+                      .evbuf("cluster finalize")
+                      .exits(Exit.FAILED, "may lack level")
+                      .err()
+                      .contains(" runs " + Release.OWN));
       assertThat(shell.evbuf("cluster upgrade").ok().out()).contains("run evbuf cluster finalize");
       assertThat(shell.evbuf("status").out())
           .contains("next on 4 nodes, level " + LEVEL, Release.OWN.name() + " at 127.0.0.1")
