@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** A client that misses an owner leaves one question with each replica, and is told of the next. */
 class OwnerWatchScenarioTest {
-  private record Question(Host replica, long atMs) {}
+  private record Question(Host replica, long knownTerm, long atMs) {}
 
   private record Hint(String owner, long atMs) {}
 
@@ -40,8 +40,8 @@ class OwnerWatchScenarioTest {
   }
 
   private void record(Host from, Host to, Object message) {
-    if (message instanceof Call call && call.request() instanceof Request.AwaitOwner) {
-      questions.add(new Question(to, nowMs()));
+    if (message instanceof Call call && call.request() instanceof Request.AwaitOwner ask) {
+      questions.add(new Question(to, ask.knownTerm(), nowMs()));
     } else if (message instanceof Response response
         && response.reply() instanceof Reply.Owner hint
         && !hint.address().equals(owner.host().address())) {
@@ -143,6 +143,12 @@ class OwnerWatchScenarioTest {
   }
 
   private void assertAskedAgainOnlyAfter(int gapMs) {
+    // A client that guessed the owner right has never heard the term. It is told at once, once.
+    questions.stream()
+        .filter(question -> question.replica == followers.get(1).host())
+        .findFirst()
+        .filter(first -> first.knownTerm == 0)
+        .ifPresent(questions::remove);
     List<Long> askedMs = timesAsked(followers.get(1));
     assertThat(askedMs).hasSizeGreaterThan(1);
     for (int i = 1; i < askedMs.size(); i++) {
