@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.evbuf.server.node.JvmFlags;
+import org.evbuf.server.node.MachineShare;
 import org.evbuf.server.store.StoreSizes;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,8 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
    */
   private static final int MIN_CORES_FOR_SEVERAL_NODES = 3;
 
-  /** The JVM's own memory, and the most that a node's buffers take. */
-  private static final long BESIDE_HEAP_MIB = 1024;
+  /** A JVM's code, collector and threads, and its spare buffers. */
+  private static final long PROCESS_BYTES = 256 << 20;
 
   /** Of the memory and of each drive, the rest is left to the system. */
   private static final double USABLE = 0.9;
@@ -106,7 +107,9 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
   private boolean suits(int nodes, @Nullable Long capacityBytes) {
     long bytes = capacityBytes == null ? mostBytes(nodes) : capacityBytes;
     return bytes / nodes >= JvmFlags.MIN_SERIOUS_CAPACITY_BYTES
-        && (capacityBytes == null ? fitsMemory(2 * nodes, 0) : fitsMemory(nodes, bytes));
+        && (capacityBytes == null
+            ? fitsMemory(2 * nodes, 2 * nodes * JvmFlags.MIN_SERIOUS_CAPACITY_BYTES)
+            : fitsMemory(nodes, bytes));
   }
 
   /** What the drives hold, or as much of it as the memory can index. */
@@ -122,7 +125,10 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
     return memoryFor(nodes, capacityBytes) <= USABLE * memoryBytes;
   }
 
-  private static long memoryFor(int nodes, long capacityBytes) {
-    return (nodes * (JvmFlags.heapMib(capacityBytes / nodes) + BESIDE_HEAP_MIB)) << 20;
+  private long memoryFor(int nodes, long capacityBytes) {
+    long nodeBytes = capacityBytes / nodes;
+    long bufferBytes = new MachineShare(cores / nodes, memoryBytes / nodes).bufferBytes(nodeBytes);
+    int processes = new ServerLayout(drives, nodes, capacityBytes).processes(cores).size();
+    return nodes * ((JvmFlags.heapMib(nodeBytes) << 20) + bufferBytes) + processes * PROCESS_BYTES;
   }
 }

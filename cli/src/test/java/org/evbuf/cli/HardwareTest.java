@@ -22,7 +22,7 @@ class HardwareTest {
       # Nodes are not made too small to warm up.
       32, 256, 1, 20,   18, 18
       # The memory limits the capacity, and then the nodes too.
-      32, 64,  4, 4000, 20, 1250
+      32, 64,  4, 4000, 24, 1447
       64, 16,  1, 100,  5, 90
       """)
   void nodesFollowTheCoresMemoryAndDrives(

@@ -17,6 +17,7 @@ import javax.management.JMException;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.HeapPacer;
 import org.evbuf.server.node.JvmFlags;
 import org.evbuf.server.node.MachineShare;
 import org.evbuf.server.node.Node;
@@ -109,6 +110,7 @@ public final class WarmUp {
     private synchronized void onStarted(Node node, Credentials credentials) {
       worked.add(hasWorked(node));
       if (worked.size() == count) {
+        HeapPacer.start();
         warmUp.start(
             credentials,
             3,

@@ -42,6 +42,11 @@ public final class IoThreads implements Link.Dialer, AutoCloseable {
     deciding.ioThreads = threads;
   }
 
+  /** The memory of a thread's queues from clients and from peers, and of what it reads into. */
+  public static long bytesOfEach() {
+    return 2L * IoThread.CALL_BYTES + (long) ReadBuffers.MAX_SLABS * ReadBuffers.SLAB_BYTES;
+  }
+
   /** Of links for one role, each thread gets as many, since those carry much the same. */
   static IoThread leastUsed(List<IoThread> threads, Role role) {
     return Collections.min(threads, Comparator.comparingInt(thread -> thread.linksOf(role)));

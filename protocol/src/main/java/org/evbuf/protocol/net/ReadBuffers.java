@@ -11,7 +11,7 @@ import java.util.List;
  * in the processor's cache, unless a frame there has been kept. It then goes after that.
  */
 final class ReadBuffers {
-  private static final int SLAB_BYTES = 1 << 20;
+  static final int SLAB_BYTES = 1 << 20;
   static final int MAX_SLABS = 12;
 
   /** Each loop's own. */

@@ -36,7 +36,7 @@ public final class JvmFlags {
   private static final long SMALL_FRAGMENTS_HEAP_MIB = 4 * FULL_RATE_HEAP_MIB;
 
   /** The young generation, the map, and entries and reads in flight. */
-  private static final long WORKING_HEAP_BYTES = 96 << 20;
+  static final long WORKING_HEAP_BYTES = 96 << 20;
 
   private static final int LARGE_NODE_CORES = 3;
   private static final long LARGE_NODE_HEAP_MIB = 1024;
@@ -90,12 +90,15 @@ public final class JvmFlags {
     // With less than a core each, the nodes' warm-ups would add up to minutes.
     boolean warmUp = cores >= 1 && capacityBytes >= MIN_SERIOUS_CAPACITY_BYTES;
     long heapMib = inProcess * heapMib(capacityBytes, machineMemoryBytes() / nodes);
+    MachineShare share = new MachineShare(cores / inProcess, machineMemoryBytes() / nodes);
+    long bufferMib = (inProcess * share.bufferBytes(capacityBytes)) >> 20;
     List<String> flags =
         List.of(
             "-Xmx" + heapMib + "m",
-            // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
-            // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
-            "-XX:MaxDirectMemorySize=1t",
+            // Only a leak gets so far. The allocator rounds up, the warm-up has nodes of its own,
+            // and
+            // a slow disk can owe a checkpoint of the whole index.
+            "-XX:MaxDirectMemorySize=" + (2 * bufferMib + heapMib) + "m",
             // Named, because on a small machine the default is a collector with long pauses.
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=6",
@@ -143,7 +146,7 @@ public final class JvmFlags {
             "-Dio.netty.leakDetection.level=disabled");
     return Stream.of(
             flags.stream(),
-            generationFlags(cores, heapMib),
+            generationFlags(cores, heapMib, inProcess),
             refinementFlags(),
             hugePageFlags(warmUp))
         .flatMap(each -> each)
@@ -156,11 +159,17 @@ public final class JvmFlags {
    * time, and promote what is only in flight (journal/deferred-copies.md). G1 shrinks it as the
    * heap fills, so it takes no room from the index.
    */
-  static Stream<String> generationFlags(int cores, long heapMib) {
+  static Stream<String> generationFlags(int cores, long heapMib, int inProcess) {
+    // A large heap begins at its ceiling, untouched, or a restart would mark it at every step of
+    // its growth. Unlike -Xms, this also fits under an operator's -Xmx.
+    String first = heapMib < LARGE_NODE_HEAP_MIB ? "-Xms64m" : "-XX:InitialRAMPercentage=100";
     if (cores < LARGE_NODE_CORES || heapMib < LARGE_NODE_HEAP_MIB) {
-      return Stream.of("-Xms64m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m");
+      return Stream.of(first, "-XX:MinHeapSize=64m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m");
     }
-    return Stream.of("-Xms256m", "-Xmn" + Math.min(MAX_YOUNG_MIB, heapMib / 10) + "m");
+    return Stream.of(
+        first,
+        "-XX:MinHeapSize=" + 256 * inProcess + "m",
+        "-Xmn" + Math.min(MAX_YOUNG_MIB, heapMib / 10) + "m");
   }
 
   /**

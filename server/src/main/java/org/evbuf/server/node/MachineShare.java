@@ -2,6 +2,9 @@ package org.evbuf.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import org.evbuf.protocol.net.IoThreads;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.ByteLimits;
 
 /** The cores and memory that a node has to itself, and what it does with them. */
 public record MachineShare(int cores, long memoryBytes) {
@@ -40,6 +43,13 @@ public record MachineShare(int cores, long memoryBytes) {
   /** A thread pays only where a core is free for it. */
   int ioThreads() {
     return Math.max(0, Math.min(MAX_IO_THREADS, cores - CORES_WITHOUT_IO_THREADS));
+  }
+
+  /** All that a node takes outside the heap: its log's ring, its cache, its budget and threads. */
+  public long bufferBytes(long capacityBytes) {
+    return StoreSizes.forCapacity(capacityBytes).withRing(ringBytes(capacityBytes)).memoryBytes()
+        + ByteLimits.DEFAULT.budgetBytes()
+        + ioThreads() * IoThreads.bytesOfEach();
   }
 
   /**

@@ -162,11 +162,12 @@ public final class Recovery {
   }
 
   private void build(Saved saved) {
-    ExtentReader own = new ExtentReader(disk, segments);
-    saved
-        .machine
-        .snapshot()
-        .load(saved.chunks, sizes.segmentBytes(), own::readChecked, saved.machine);
+    try (ExtentReader own = new ExtentReader(disk, segments)) {
+      saved
+          .machine
+          .snapshot()
+          .load(saved.chunks, sizes.segmentBytes(), own::readAndKeep, saved.machine);
+    }
     saved.machine.loaded();
   }
 
@@ -235,7 +236,7 @@ public final class Recovery {
     if (usedSpare) {
       LOG.warn("the checkpoint's manifest is damaged, so its second copy was read. Check the disk");
     }
-    segments.start(sizes.ringSegments());
+    segments.start();
     Invariant.check(segments.end() < disk.sizeBytes(), "no block is left for the last superblock");
     Superblock.Content known =
         found == null || end == null

@@ -49,6 +49,11 @@ public record StoreSizes(
         256 << 10);
   }
 
+  /** Of the ring and the cache. */
+  public long memoryBytes() {
+    return (long) ringSegments * segmentBytes + (long) cacheBlocks * readBlockBytes;
+  }
+
   /** With a ring of at least so many bytes. */
   public StoreSizes withRing(long bytes) {
     int segments = (int) Math.max(ringSegments, bytes / segmentBytes);

@@ -14,11 +14,25 @@ class JvmFlagsTest {
     assertThat(JvmFlags.heapMib(capacityGib << 30, memoryGib << 30)).isEqualTo(heapMib);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 8, 35840, 511", "2, 8, 128, 230", "6, 64, 35840, 1420"})
+  void theBuffersFollowTheCapacityAndTheMachine(
+      int cores, long memoryGib, long capacityMib, long bufferMib) {
+    long bytes = new MachineShare(cores, memoryGib << 30).bufferBytes(capacityMib << 20);
+    assertThat(Math.round(bytes / 0x1p20)).isEqualTo(bufferMib);
+  }
+
+  @Test
+  void onlyALargeHeapBeginsAtItsCeiling() {
+    assertThat(JvmFlags.generationFlags(2, 2048, 1)).contains("-XX:InitialRAMPercentage=100");
+    assertThat(JvmFlags.generationFlags(10, 512, 1)).contains("-Xms64m");
+  }
+
   @Test
   void onlyALargeNodeHasALargeYoungGeneration() {
-    assertThat(JvmFlags.generationFlags(10, 2048)).contains("-Xmn192m");
-    assertThat(JvmFlags.generationFlags(2, 2048)).contains("-XX:MaxNewSize=32m");
-    assertThat(JvmFlags.generationFlags(10, 512)).contains("-XX:MaxNewSize=32m");
+    assertThat(JvmFlags.generationFlags(10, 2048, 1)).contains("-Xmn192m");
+    assertThat(JvmFlags.generationFlags(2, 2048, 1)).contains("-XX:MaxNewSize=32m");
+    assertThat(JvmFlags.generationFlags(10, 512, 1)).contains("-XX:MaxNewSize=32m");
   }
 
   @Test

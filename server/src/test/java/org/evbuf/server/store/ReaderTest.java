@@ -63,7 +63,7 @@ class ReaderTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aReadFromBeforeAWriteAnswersNoReadAfterIt(boolean endsBeforeTheWrite) {
-    segments.start(SIZES.ringSegments());
+    segments.start();
     byte[] value = new byte[SIZES.segmentBytes()];
     random.nextBytes(value);
     Segment open = segments.reserve();

@@ -52,7 +52,7 @@ class SegmentsTest {
     Segments segments = new Segments(disk, SIZES);
     segments.retain(Segments.position(1, offset), length);
     segments.closeLive();
-    segments.start(0);
+    segments.start();
 
     assertThat(segments.get(1).usedBytes).isEqualTo(usedBytes);
   }

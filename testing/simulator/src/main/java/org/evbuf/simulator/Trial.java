@@ -1,6 +1,7 @@
 package org.evbuf.simulator;
 
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
+import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
 
 import java.util.Set;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.DroppedPutRule;
 import org.evbuf.simulator.check.Key;
@@ -215,5 +217,11 @@ public final class Trial {
       simulation.insist(() -> readout.put(key, new byte[4_000]));
     }
     simulation.awaitFinished();
+    for (SimNode node : simulation.cluster().upNodes()) {
+      simulation.demand(
+          () -> node.memory().heldBy(Use.PUTS) + node.memory().heldBy(Use.READS) == 0,
+          INTERNAL,
+          () -> node + " is idle, and still holds memory of its budget");
+    }
   }
 }
