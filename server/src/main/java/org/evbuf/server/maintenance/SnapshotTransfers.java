@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * offer that doesn't fit is repeated. Meanwhile it counts as used, and so gets freed room before
  * new events do.
  *
- * <p>A turn does one slice of all this work, whatever the size of the states.
+ * <p>A turn sends, installs and releases at most a slice each, whatever the size of the states.
  */
 public final class SnapshotTransfers {
   private static final int MAX_SENDING = 4;
@@ -159,7 +159,9 @@ public final class SnapshotTransfers {
   /** Call it in every turn. */
   public void step() {
     // Each has its turn, so that sending holds up no install.
-    boolean worked = sendPiece() | installSlice() | releaseSlice();
+    boolean worked = sendPiece();
+    worked |= installSlice();
+    worked |= releaseSlice();
     dueMs = worked ? clockMs.getAsLong() + 1 : Long.MAX_VALUE;
   }
 

@@ -11,11 +11,13 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower that holds half of its group's events returns, and needs a state of many slices. */
+@Tag("slow")
 public class StateSlicesScenarioTest {
   private static final int EVENTS = 600;
 
