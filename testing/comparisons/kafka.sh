@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Kafka (3 brokers, 3 KRaft controllers) on loopback under the event-building load. See README.md.
-peer_options='fsync|trim|topics|partitions|block|workers|share-workers|fault'
+peer_options='fsync|trim|topics|partitions|block|workers|share-workers|fault|cores'
 peer_options+='|(producer|consumer|share|forward|client)\..+'
 # shellcheck source=testing/comparisons/common.sh
 . "$(dirname "$0")/common.sh"
 
 port=${opt[port]:-19400}
+own_cores=$(awk '/^Cpus_allowed_list/ {print $2}' /proc/self/status)
 voters=4@127.0.0.1:$((port + 4)),5@127.0.0.1:$((port + 5)),6@127.0.0.1:$((port + 6))
 jvm=("$java" -XX:+PerfDisableSharedMem -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -cp "$classpath")
 
@@ -56,11 +57,15 @@ done
 for pid in "${formats[@]}"; do wait "$pid"; done
 
 read -ra broker_jvm <<<"${BROKER_JVM:--Xms4g -Xmx4g -Xmn2g -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch}"
+# Each broker shares its cores with a controller.
+IFS=/ read -ra cores <<<"${opt[cores]:-$own_cores/$own_cores/$own_cores}"
 for node in 1 2 3; do
-  start_server broker$node "${jvm[@]}" "${broker_jvm[@]}" kafka.Kafka "$work/$node.properties"
+  start_server broker$node taskset -c "${cores[node - 1]}" \
+    "${jvm[@]}" "${broker_jvm[@]}" kafka.Kafka "$work/$node.properties"
 done
 for node in 4 5 6; do
-  start_server controller$node "${jvm[@]}" -Xmx512m -XX:TieredStopAtLevel=1 kafka.Kafka "$work/$node.properties"
+  start_server controller$node taskset -c "${cores[node - 4]}" \
+    "${jvm[@]}" -Xmx512m -XX:TieredStopAtLevel=1 kafka.Kafka "$work/$node.properties"
 done
 
 run_load org.evbuf.comparisons.KafkaPeer \
