@@ -1,5 +1,7 @@
 package org.evbuf.protocol;
 
+import java.util.List;
+
 /** How wide a run's ranges should be. */
 public final class RangeWidth {
   private static final int LARGE_CLUSTER_NODES = 12;
@@ -50,11 +52,12 @@ public final class RangeWidth {
   /**
    * How many events a range should hold. More take fewer messages and rounds for each event, but
    * all fall on one group at once, so puts wait longer. A large cluster has many readouts and
-   * groups, and so gains most.
+   * groups, and so gains most. So do three servers of three nodes, which are built for high rates.
    */
   private static int bestEvents(ClusterMap map, int subdetectors, EventBytes size) {
-    long nodes = map.nodes().stream().filter(ClusterMap.Node::inService).count();
-    int events = nodes >= LARGE_CLUSTER_NODES ? 128 : 64;
+    List<ClusterMap.Node> nodes = map.nodes().stream().filter(ClusterMap.Node::inService).toList();
+    long zones = nodes.stream().map(ClusterMap.Node::zone).distinct().count();
+    int events = nodes.size() >= Math.min(LARGE_CLUSTER_NODES, 3 * Math.max(3, zones)) ? 128 : 64;
     long most = Math.max(1, Long.highestOneBit(MAX_RANGE_BYTES / size.least));
     long least =
         Math.min((long) MAX_WIDENING * events, Long.highestOneBit(MIN_RANGE_BYTES / size.most));

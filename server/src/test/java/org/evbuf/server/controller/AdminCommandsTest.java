@@ -37,6 +37,8 @@ class AdminCommandsTest {
     ModelCluster large = ModelCluster.formed(12);
     assertThat(widthOn(large, 1, RunSettings.of(40))).isEqualTo(128);
     assertThat(widthOn(large, 2, RunSettings.of(4096))).isEqualTo(8);
+    assertThat(widthOn(ModelCluster.formed(9, 3, 3), 1, RunSettings.of(40))).isEqualTo(128);
+    assertThat(widthOn(ModelCluster.formed(9), 1, RunSettings.of(40))).isEqualTo(64);
   }
 
   @Test
