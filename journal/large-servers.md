@@ -3,6 +3,8 @@
 **Problem.** One thread makes a node's decisions, so a node uses about four cores. Several nodes on a machine use them all, but each needed its own
 unit, file of settings and ports. The status showed eight of 24 nodes, and a drain needed eight addresses.
 
+Since 0.17.0 a server has [a node for each core, in shared processes](a-node-a-core.md).
+
 ## Running the nodes
 
 | Option | Verdict |
