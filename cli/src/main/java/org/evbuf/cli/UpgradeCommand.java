@@ -110,7 +110,9 @@ final class UpgradeCommand extends ClientCommand {
     }
     Map<ClusterMap.Node, CompletableFuture<Reply.Installed>> answers = new LinkedHashMap<>();
     nodes.forEach(node -> answers.put(node, admin.installed(node.address())));
-    return nodes.stream().map(node -> memberOf(node, answers.get(node))).toList();
+    return answers.entrySet().stream()
+        .map(answer -> memberOf(answer.getKey(), answer.getValue()))
+        .toList();
   }
 
   private static Member memberOf(ClusterMap.Node node, CompletableFuture<Reply.Installed> answer) {

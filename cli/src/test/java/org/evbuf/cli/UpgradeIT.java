@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.util.NetUtil;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.Socket;
@@ -144,7 +145,7 @@ class UpgradeIT {
   private void olderProgramsWork(int run) throws Exception {
     shell.evbuf("run open %d --subdetectors 1".formatted(run)).ok();
     shell.evbuf("run keep %d --from 0 --to 9 --stream all".formatted(run)).ok();
-    try (Socket gateway = new Socket("127.0.0.1", gatewayPort())) {
+    try (Socket gateway = new Socket(NetUtil.LOCALHOST4, gatewayPort())) {
       String put = "*5 $6 EV.PUT $2 %d $1 1 $1 0 $4 hits ".formatted(run).replace(" ", "\r\n");
       gateway.getOutputStream().write(put.getBytes(UTF_8));
       assertThat(
