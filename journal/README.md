@@ -71,6 +71,9 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Telling histories apart](telling-histories-apart.md): digests and roll calls.
 - [Keeping the puts that a replica drops](dropped-puts.md): also the echo, and why a replica is not set aside where roll calls can't tell.
 - [Trigger types](trigger-types.md): where a put has its type, an event's cells, and a queue for each type.
+- [A source](source.md): the worker loop without handlers, and how long an event may wait for `next`.
+- [Ending a run or block at an event](ending-at-an-event.md): who times the wait, and why it is never cut short.
+- [Names and labels](names-and-labels.md): where they are kept, and a file that can't be misread.
 - [Telling a repeat from a conflict](fingerprints.md): keyed fingerprints, labels, and the layouts of a put's row and an event's record.
 - [Levels](levels.md): one number for wire, disk and rules.
 - [Rolling upgrades](rolling-upgrades.md): digests, the order to restart, golden bytes and the Debian package.

@@ -4,7 +4,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +22,7 @@ public final class Source implements AutoCloseable {
   private record Held(Claim claim, CompletableFuture<Verdict> verdict, long sinceNanos) {}
 
   private final ArrayDeque<Held> untaken = new ArrayDeque<>();
-  private final Map<Claim, Held> taken = new IdentityHashMap<>();
+  private final IdentityHashMap<Claim, Held> taken = new IdentityHashMap<>();
   private final Object lock = new Object();
   private final long longestWaitNanos;
   private final WorkerLoop loop;
