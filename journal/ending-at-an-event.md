@@ -12,7 +12,7 @@ An *ending* is a last event and a wait, in the run's settings. Groups learn it a
 |---|---|---|
 | When the close comes | After the whole wait | Once no earlier event is filling: the late readout may be the only one of an event that hasn't begun, and numbers have gaps |
 | Who times it | The controller's owner, in memory | The client: a run control that dies would leave the run open. A deadline in the map: clocks would have to agree. Each group: they would close at different times, and the map wouldn't know |
-| A full or stopped cluster | The wait stands still while the busy signal is up | Running on: it would shut out just the fragments that were told to come again. A run's own share doesn't stop it |
+| A full or stopped cluster | The wait stands still while the busy signal is up | Running on: it would shut out just the fragments that were told to come again. |
 | A repeat with another event | Refused | Raising it: readouts have dropped what was refused for good |
 | A closed run | Forgets its last event | Keeping it: closed runs share their settings, and take a byte or two each |
 
@@ -27,6 +27,8 @@ Half of the simulator's closes of runs and blocks are now endings. Its checker c
 | The close doesn't wait | 2 | nothing explains `BLOCK_CLOSED` |
 
 It also caught a half-finished version, which marked a run's later events `BLOCK_CLOSED`. Seeds 0 to 39 pass. The audit gives no endings.
+
+A first use from the manual found two losses that the checker allows. A repeat's wait counted from the first order, and the wait ran on while only the run's own share held its readouts back. Now each order gets its whole wait, and the run's signal stops the clock too. `EndingScenarioTest` has both.
 
 ## On real processes
 

@@ -61,6 +61,11 @@ final class NamesFile {
       return columnsOf(NUMBER_HEADING).size() == 1 && columnsOf(NAME_HEADING).size() == 1;
     }
 
+    boolean hasMoreColumnsBetweenSpaces() {
+      Row words = new Row(line, Spelling.items(fields.get(0)));
+      return fields.size() == 1 && words.fields.size() > 2 && words.isHeader();
+    }
+
     /** Only its number and name. One of another length may have a separator in its name. */
     Row under(Row header) {
       return fields.size() != header.fields.size()
@@ -144,6 +149,10 @@ final class NamesFile {
   private static List<String> namesIn(List<Row> rows) {
     SortedMap<Long, String> names = new TreeMap<>();
     List<Row> headings = rows.stream().takeWhile(row -> row.numbers().isEmpty()).toList();
+    if (headings.stream().anyMatch(Row::hasMoreColumnsBetweenSpaces)) {
+      throw new IllegalArgumentException(
+          "a name may hold spaces, so separate more than two columns by commas, semicolons or tabs");
+    }
     Optional<Row> header = headings.stream().filter(Row::isHeader).findFirst();
     for (Row whole : rows.subList(headings.size(), rows.size())) {
       Row row = header.map(whole::under).orElse(whole);

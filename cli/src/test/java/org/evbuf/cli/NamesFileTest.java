@@ -60,6 +60,7 @@ class NamesFileTest {
         "0,ecal/2,hcal > subdetector 1 has no name",
         "0,ecal/0,hcal > line 2 names subdetector 0 again",
         "0,ecal/1, > line 2 must have",
+        "id name crate/0 a c1/1 b c2 > separate more than two columns",
         "0,ecal/hcal > line 2 must have",
         "0,7,ecal/1,7,hcal > line 1 must have"
       })

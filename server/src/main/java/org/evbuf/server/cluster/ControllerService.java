@@ -140,7 +140,7 @@ public final class ControllerService {
     if (current != null) {
       current.tick();
       List<Request.ToController> closes =
-          endings.tick(records().map(), clockMs.getAsLong(), recorder.clusterIsBusy());
+          endings.tick(records().map(), clockMs.getAsLong(), recorder::isBusy);
       if (waiting.isEmpty()) {
         closes.forEach(
             close -> waiting.add(new WaitingCommand(close, null, term, () -> true, reply -> {})));
@@ -406,6 +406,9 @@ public final class ControllerService {
       return new Reply.Refused(Answer.NO_MAJORITY, OrderOrigin.OVERTAKEN);
     }
     Reply decided = commands.decide(command.request);
+    if (command.request instanceof Request.End order && decided instanceof Reply.Run) {
+      endings.onOrder(order);
+    }
     if (command.send != null && decided instanceof Reply.Run done) {
       if (records().map().run(done.run().run()).isEmpty()) {
         recentOrders.onOpened(done.run().run(), clockMs.getAsLong());

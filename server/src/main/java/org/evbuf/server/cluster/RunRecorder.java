@@ -150,8 +150,8 @@ public final class RunRecorder {
     return gossip.clusterUptimeMs();
   }
 
-  boolean clusterIsBusy() {
-    return gossip.signal().busy();
+  boolean isBusy(long run) {
+    return gossip.pauses(run);
   }
 
   /** Proposes an update now. The replica must be serving. */

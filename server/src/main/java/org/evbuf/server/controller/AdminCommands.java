@@ -365,7 +365,9 @@ public final class AdminCommands {
     } else if (run.state() != State.OPEN || ending.block().filter(blocks::isClosed).isPresent()) {
       return new Reply.Run(run);
     } else if (begun != null && begun.lastEvent() != ending.lastEvent()) {
-      return invalid("in run %d, %s, and that can't be changed".formatted(run.run(), begun));
+      return invalid(
+          "in run %d, %s. A repeat must name the same last event, or likewise none"
+              .formatted(run.run(), begun));
     } else if (begun != null && begun.waitMs() >= ending.waitMs()) {
       return new Reply.Run(run);
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Request;
@@ -18,19 +19,19 @@ public final class EndingWaits {
   private record Scope(long run, Optional<Long> block) {}
 
   private List<RunRecord> endingRuns = List.of();
-  private Map<Scope, Long> waitedMs = Map.of();
+  private Map<Scope, Long> leftMs = new HashMap<>();
   private long mapVersion;
   private long lastTickMs;
 
   /**
-   * Returns the closes that are due. Time doesn't count while readouts may be held up: if the
-   * cluster is busy, or this process was paused.
+   * Returns the closes that are due. Time doesn't count while readouts may be held up: if the run
+   * is busy, or this process was paused.
    */
-  public List<Request.ToController> tick(ClusterMap map, long nowMs, boolean busy) {
+  public List<Request.ToController> tick(ClusterMap map, long nowMs, LongPredicate isBusy) {
     long stepMs = nowMs - lastTickMs;
     lastTickMs = nowMs;
-    if (!busy && stepMs > 0 && stepMs <= NodeLiveness.QUIET_MS && !waitedMs.isEmpty()) {
-      waitedMs.replaceAll((scope, ms) -> ms + stepMs);
+    if (stepMs > 0 && stepMs <= NodeLiveness.QUIET_MS) {
+      leftMs.replaceAll((scope, ms) -> isBusy.test(scope.run) ? ms : ms - stepMs);
     }
     if (map.version() != mapVersion) {
       follow(map);
@@ -45,8 +46,15 @@ public final class EndingWaits {
     return closes;
   }
 
+  /** A repeat gets its whole wait too, from now on. */
+  public void onOrder(Request.End order) {
+    leftMs.computeIfPresent(
+        new Scope(order.run(), order.ending().block()),
+        (scope, ms) -> Math.max(ms, order.ending().waitMs()));
+  }
+
   private boolean isOver(long run, Ending ending) {
-    return waitedMs.getOrDefault(new Scope(run, ending.block()), 0L) >= ending.waitMs();
+    return leftMs.getOrDefault(new Scope(run, ending.block()), 0L) <= 0;
   }
 
   private void follow(ClusterMap map) {
@@ -56,12 +64,12 @@ public final class EndingWaits {
             .filter(run -> run.state() == RunRecord.State.OPEN)
             .filter(run -> !run.settings().endings().isEmpty())
             .toList();
-    Map<Scope, Long> before = waitedMs;
-    waitedMs = new HashMap<>();
+    Map<Scope, Long> before = leftMs;
+    leftMs = new HashMap<>();
     for (RunRecord run : endingRuns) {
       for (Ending ending : run.settings().endings()) {
         Scope scope = new Scope(run.run(), ending.block());
-        waitedMs.put(scope, before.getOrDefault(scope, 0L));
+        leftMs.put(scope, before.getOrDefault(scope, (long) ending.waitMs()));
       }
     }
   }

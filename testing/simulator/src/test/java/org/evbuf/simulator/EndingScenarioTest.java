@@ -15,6 +15,8 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run or block that ends at an event. */
 class EndingScenarioTest {
@@ -76,6 +78,19 @@ class EndingScenarioTest {
   }
 
   @Test
+  void aRepeatGetsItsWholeWait() {
+    scenario = new Scenario(3, RunSettings.of(2));
+    assertThat(end(Ending.ofRun(10, WAIT))).isEqualTo(Answer.OK);
+    scenario.pass(4_000);
+    assertThat(end(Ending.ofRun(10, WAIT))).isEqualTo(Answer.OK);
+    scenario.pass(4_000);
+    scenario.save(10);
+
+    scenario.pass(3_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
   void onlyAFewBlocksEndAtOnceAndEachAtItsOwnEvent() {
     scenario = new Scenario(3, RunSettings.of(2).withBlockSize(BLOCK));
     assertThat(end(Ending.ofBlock(1, 99, WAIT))).isEqualTo(Answer.INVALID);
@@ -100,9 +115,10 @@ class EndingScenarioTest {
     assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
   }
 
-  @Test
-  void theWaitStandsStillInAFullBuffer() {
-    scenario = new Scenario(3, RunSettings.of(1));
+  @ParameterizedTest
+  @ValueSource(ints = {100, 30})
+  void theWaitStandsStillInAFullBufferOrShare(int percent) {
+    scenario = new Scenario(3, RunSettings.of(1).withMaxFillPercent(percent));
     long event = 0;
     for (int refusals = 0; refusals < 10; ) {
       if (scenario.put(event, 0, new byte[7_000]) == Answer.SAVED) {
