@@ -61,3 +61,28 @@ The client's times are its thread's CPU against `FakeCluster`, whose own work th
 | An owner finds a replaced member by an index | % of the simulated nodes' turns, on 60 and 340 nodes | 1.9 and 6.4 | Not measured |
 
 With over 640 groups and nodes awaited, a deadline may now be noticed up to 80 ms late, not 20. The worker's gain is under 1% of what the load spends on an event.
+
+## Timers at 500 nodes
+
+**No timer is large, and a node's cost is flat from 60 nodes to 500.** A variant of `ScaleModel` gave each node 20 events/s, from 8 readouts and to 20 workers. A node and second cost the simulator 25.9 ms on 60 nodes, and 24.9 on 500.
+Idle, it was 19.3 and 18.6. Those include the simulator's own work, and its cache is always cold. Twelve nodes with 400 readouts and 2,000 workers stood for a node's links.
+
+The shares are of the nodes' turns, by async-profiler, on a busy machine.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The check for clients that are cut off walks the links once, not three times | % of an idle node among those twelve, two runs | 13.3, 15.3 | 5.3, 5.3 |
+| News of distances no longer walks the map's groups and nodes, unless the map or the stopped groups have changed | % for stopped groups on 500 nodes, in the 8 s after a kill, one run | 9.6 | 6.3 |
+| | The same, without a kill | 5.1 | 5.5 |
+| A worker no longer compares its list of all nodes at each look | % of the clients' time on 500 nodes, one run | 1.3 | 1.5 |
+
+So the first two gain about a millisecond a second each, and the third nothing that could be measured. These walks are left:
+
+| Walk | Cost |
+|---|---|
+| Merging each neighbour's distances to all groups, when one has news | Under 2% of a node's turns, after a kill |
+| Expiring the workers' watches | 8 to 12% of an idle node with 2,000 workers on twelve nodes, which is far more watches than it has among 500 |
+| The controller's plan over all groups | About 25 ms a second, on one node |
+| The transport's look at each link's credentials, once a second | Not measured: the simulator has no sockets |
+
+500 nodes with 2,000 workers didn't fit a heap of 14 GB, so that case is not measured.

@@ -32,7 +32,11 @@ final class StoppedGroups {
   /** By group, when this node last knew of its owner, if that was lately. */
   private final Map<Integer, Long> ownedMs = new HashMap<>();
 
+  /** By place in the map, the nodes that aren't retired. */
+  private final BitSet active = new BitSet();
+
   private ClusterMap map = ClusterMap.NONE;
+  private int place = -1;
   private Distances distances = new Distances(new byte[0], new byte[0]);
   private BitSet served = new BitSet();
   private boolean outdated;
@@ -78,7 +82,7 @@ final class StoppedGroups {
    */
   boolean tick(
       ClusterMap newest, Collection<Replica> replicas, int maxHops, int heartbeatMs, long nowMs) {
-    followMap(newest, nowMs);
+    boolean newMap = followMap(newest, nowMs);
     for (Replica replica : replicas) {
       if ((replica.leads() ? replica.serving() : replica.leader() != 0)
           && (!(replica instanceof EventReplica events) || events.takesPuts())) {
@@ -92,29 +96,37 @@ final class StoppedGroups {
     }
     outdated = false;
     Distances before = distances;
-    int place = map.nodes().stream().map(ClusterMap.Node::id).toList().indexOf(self);
     distances =
         new Distances(
             merge(map.groups().size(), ownedMs.keySet(), Distances::groups, maxHops),
             merge(map.nodes().size(), List.of(place), Distances::nodes, maxHops));
+    BitSet servedBefore = served;
     served = unreachable(distances.groups());
     served.flip(0, distances.groups().length);
-    tooMany = map.tooManyStopped(served);
-    long missed =
-        unreachable(distances.nodes()).stream().filter(i -> !map.nodes().get(i).retired()).count();
-    reachesMost = 2 * missed < map.nodes().stream().filter(node -> !node.retired()).count();
+    if (newMap || !served.equals(servedBefore)) {
+      tooMany = map.tooManyStopped(served);
+    }
+    long missed = unreachable(distances.nodes()).stream().filter(active::get).count();
+    reachesMost = 2 * missed < active.cardinality();
     return !same(before, distances);
   }
 
   /** A group that has just been laid out has had no time to elect an owner. */
-  private void followMap(ClusterMap newest, long nowMs) {
-    if (newest.version() != map.version()) {
-      for (int group = map.groups().size(); group > 0 && group < newest.groups().size(); group++) {
-        ownedMs.put(group, nowMs);
-      }
-      map = newest;
-      outdated = true;
+  private boolean followMap(ClusterMap newest, long nowMs) {
+    if (newest.version() == map.version()) {
+      return false;
     }
+    for (int group = map.groups().size(); group > 0 && group < newest.groups().size(); group++) {
+      ownedMs.put(group, nowMs);
+    }
+    map = newest;
+    place = map.nodes().stream().map(ClusterMap.Node::id).toList().indexOf(self);
+    active.clear();
+    for (int node = 0; node < map.nodes().size(); node++) {
+      active.set(node, !map.nodes().get(node).retired());
+    }
+    outdated = true;
+    return true;
   }
 
   private byte[] merge(

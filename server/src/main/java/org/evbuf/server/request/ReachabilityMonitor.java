@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.cluster.FitnessMonitor;
 import org.evbuf.server.cluster.OwnershipPolicy;
@@ -94,7 +93,16 @@ public final class ReachabilityMonitor {
       return;
     }
     long nowMs = clockMs.getAsLong();
-    sessions.forEach(session -> session.sampleActivity(nowMs));
+    long heard = 0;
+    // One that has found a detour complains no more.
+    long detoured = 0;
+    for (ClientSession session : sessions) {
+      session.sampleActivity(nowMs);
+      if (session.activeSince(nowMs - HEARD_MS)) {
+        heard += session.forwarded() ? 0 : 1;
+        detoured += session.forwarded() && session.hasPut ? 1 : 0;
+      }
+    }
     if (sessions.size() > mostSessions) {
       // Clients are still getting through, as when hundreds of them dial a node that has restarted.
       mostSessions = sessions.size();
@@ -109,11 +117,7 @@ public final class ReachabilityMonitor {
         replicas.leading().isEmpty()
             ? 0
             : reports.values().stream().flatMap(each -> each.clients.stream()).distinct().count();
-    // One that has found a detour complains no more.
-    long detoured =
-        count(sessions, each -> each.forwarded() && each.hasPut && isHeard(each, nowMs));
     long cutOff = Math.max(complaining, detoured);
-    long heard = count(sessions, each -> !each.forwarded() && isHeard(each, nowMs));
     // One client alone may be at fault itself, and has its detour.
     if (cutOff > 1 && cutOff > heard) {
       if (hasCalledRoll(sessions, nowMs) && nowMs >= excusedUntilMs) {
@@ -137,7 +141,7 @@ public final class ReachabilityMonitor {
         (owner, clients) -> peers.send(owner, new PeerMessage.Unreachable(clients)));
   }
 
-  /** Calls it if need be. Whoever answers is {@link #isHeard} for as long as this says yes. */
+  /** Calls it if need be. Whoever answers counts as heard for as long as this says yes. */
   private boolean hasCalledRoll(Collection<ClientSession> sessions, long nowMs) {
     if (nowMs - rollCalledMs > HEARD_MS) {
       rollCalledMs = nowMs;
@@ -146,13 +150,5 @@ public final class ReachabilityMonitor {
           .forEach(each -> each.announce(new Reply.RollCall()));
     }
     return nowMs - rollCalledMs >= ROLL_CALL_MS;
-  }
-
-  private static boolean isHeard(ClientSession session, long nowMs) {
-    return session.activeSince(nowMs - HEARD_MS);
-  }
-
-  private static long count(Collection<ClientSession> sessions, Predicate<ClientSession> chosen) {
-    return sessions.stream().filter(chosen).count();
   }
 }

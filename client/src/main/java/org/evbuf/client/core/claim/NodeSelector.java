@@ -173,7 +173,8 @@ final class NodeSelector {
   private void updateWatched() {
     List<NodeOffer> listed = offers.all();
     if (!listed.equals(all)) {
-      all = new ArrayList<>(listed);
+      // No copy, or each look would compare every node.
+      all = listed;
       watched.retainAll(new HashSet<>(all));
       nextVisit = 0;
     }
