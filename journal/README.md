@@ -196,6 +196,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - What a farm does next: [stages, holds and spans](stages.md), [shares and head starts](shares-and-head-starts.md), [partial keeps](partial-keeps.md), and [blocks](blocks.md).
 - [Resizing a node](resizing-a-node.md): growing its file in place.
 - [The farm](farm.md): agents and a coordinator run a workload on separate machines.
+- [One large run that tells everything](one-large-run.md): a bare pipeline as the yardstick, and rising steps that end when they fail.
 - [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
 - [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
 - [The gateway's memory](gateway-memory.md): one count, and events in pages.
