@@ -101,6 +101,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
 - [Changing members under load](changing-members.md): commits that wait for a lagging voter, and when a damaged disk may be emptied.
 - [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
+- [States in slices](states-in-slices.md): one instant sent and installed over many turns, while both replicas go on.
+- [Running totals](running-totals.md): counting only the segments and runs that have changed, and what still grows.
 - [Claiming ahead](claiming-ahead.md): keeping slots busy in a backlog.
 - [Direct against buffered I/O](direct-io.md): what each costs in CPU and in rate.
 - [Far-apart event numbers](event-spacing.md): measuring their spacing, and disk format 4.

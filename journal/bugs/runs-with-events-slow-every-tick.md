@@ -1,4 +1,4 @@
-# Nodes slow down badly while thousands of runs have events in every group
+# Reports and claims slow down while thousands of runs have events in every group
 
 Status: open
 
@@ -8,11 +8,11 @@ Meanwhile: let runs drain, or discard them, so that no more than a few hundred h
 
 **Found by** the core's tester, a model, who saw reads of a second.
 
-**How it shows.** Three real nodes of 512M had 2,000 open runs, and were given one fragment for each run and group. On four crowded cores, the 48,000 puts had not ended after five minutes.
-Each node took 40 to 50% of a core. Of six samples of one node's stack, four were in the survey of its room, its reports or its timers. Nothing is lost.
+**How it shows.** Three real nodes had 2,000 open runs, and were given one fragment for each run and group. On four crowded cores, 0.16.0 had not saved the 48,000 puts after five minutes.
+[Running totals](../running-totals.md) have taken the runs out of the survey and the timers, and have this version's figures. Nothing is lost.
 
-**Cause.** Each of those passes over every run that has events in a group, for every replica, and up to 40 times a second.
+**Cause.** A node's report describes every run that has events in each group that it owns, in one turn. And the choice of an event to claim compares the first events of all runs.
 
-**Not tried.** The sums could be kept as runs change, and each timer could have one queue for all runs. [An earlier fix](open-runs-stall-idle-nodes.md) rejected such sums, since one missed place would falsify the accounts of room for good.
+**Not tried.** A report could name only the runs that have changed, if the controller kept the others. A claim may choose runs, stages and types, and runs have head starts, so one heap of first events would serve only some claims.
 
-**Test.** `ActiveRunsTest.norDoRunsWhoseEventsOnlyWait`, which is expected to fail.
+**Test.** `ActiveRunsTest.norDoTheyAddToAClaim`, which is expected to fail.
