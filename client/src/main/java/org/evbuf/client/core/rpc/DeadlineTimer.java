@@ -13,10 +13,11 @@ public final class DeadlineTimer {
   public static final int PERIOD_MS = 20;
 
   /**
-   * After a sweep it rests a millisecond for so many tasks. In a large cluster's overload thousands
-   * of groups wait, and sweeping them would leave the thread no time to send.
+   * After a sweep it rests so many times as long as that took, from when it was due. In an overload
+   * thousands of groups wait, of one client or of many, and sweeping them would leave the thread no
+   * time to send.
    */
-  private static final int TASKS_PER_MS = 32;
+  private static final int REST_FACTOR = 4;
 
   private static final int MAX_REST_MS = 80;
 
@@ -83,8 +84,8 @@ public final class DeadlineTimer {
       return;
     }
     pausedMs += sweptMs < nowMs - MAX_GAP_MS ? nowMs - MAX_GAP_MS - sweptMs : 0;
+    long dueMs = sweptMs < nowMs - PERIOD_MS ? Math.max(sweptMs + PERIOD_MS, restUntilMs) : nowMs;
     sweptMs = nowMs;
-    restUntilMs = nowMs + Math.min(MAX_REST_MS, tasks.size() / TASKS_PER_MS);
     try {
       // Most stay for many sweeps, so only those that end are taken out.
       for (Task task : tasks.toArray(new Task[0])) {
@@ -96,6 +97,7 @@ public final class DeadlineTimer {
       }
     } finally {
       beingSwept = null;
+      restUntilMs = nowMs + Math.min(MAX_REST_MS, REST_FACTOR * (loop.nowMs() - dueMs));
       if (tasks.isEmpty()) {
         sweptMs = CoalescingTimer.NEVER;
       } else {

@@ -8,12 +8,14 @@ import org.evbuf.client.core.FakeLoop;
 import org.junit.jupiter.api.Test;
 
 class DeadlineTimerTest {
-  private static final class Waiting implements DeadlineTimer.Task {
+  private final class Waiting implements DeadlineTimer.Task {
     int sweeps;
+    int takesMs;
 
     @Override
     public boolean sweep(long nowMs) {
       sweeps++;
+      loop.freeze(takesMs);
       return true;
     }
 
@@ -49,10 +51,20 @@ class DeadlineTimerTest {
   @Test
   void thousandsAreSweptADozenTimesASecondHoweverOftenNodesComeAndGo() {
     Waiting task = lastOf(10_000);
-    for (int ms = 0; ms < 1_000; ms += 5) {
+    task.takesMs = 20;
+    for (long endMs = loop.nowMs() + 1_000; loop.nowMs() < endMs; loop.pass(5)) {
       timer.sweepSoon();
-      loop.pass(5);
     }
     assertThat(task.sweeps).isBetween(12, 13);
+  }
+
+  @Test
+  void soAreAFewOnAThreadThatOtherClientsKeepBusy() {
+    Waiting task = lastOf(20);
+    for (int ms = 0; ms < 1_000; ms += 40) {
+      loop.freeze(40);
+      loop.pass(0);
+    }
+    assertThat(task.sweeps).isBetween(9, 17);
   }
 }
