@@ -13,7 +13,6 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.protocol.net.OversizeFrameException;
-import org.evbuf.server.scheduler.Scheduler;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
 
@@ -76,8 +75,8 @@ public final class ReplyQueue {
   }
 
   /** Writes for one slice of time, since one commit may answer 400 links. */
-  public void flush() {
-    long untilMs = clockMs.getAsLong() + Scheduler.SLICE_MS;
+  public void flush(long sliceMs) {
+    long untilMs = clockMs.getAsLong() + sliceMs;
     for (Iterator<Link> links = unflushed.iterator();
         links.hasNext() && clockMs.getAsLong() < untilMs; ) {
       Link link = links.next();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
@@ -122,7 +123,7 @@ class SchedulerTest {
   }
 
   @Test
-  void aLinkIsReportedOnceForEachLongWaitOfItsPuts() {
+  void aLinkWhosePutsWaitIsReportedOnlyOnceItsClientsExcuseHasEnded() {
     Link early = arrive("early", Role.READOUT, Priority.PUTS);
     nowMs += Scheduler.LONG_UNREAD_MS;
     Link late = arrive("late", Role.READOUT, Priority.PUTS);
@@ -134,7 +135,25 @@ class SchedulerTest {
 
     nowMs += Scheduler.LONG_UNREAD_MS;
     scheduler.takeLongUnread(reported::add);
-    assertThat(reported).containsExactly(early, early, late);
+    assertThat(reported).containsExactly(early, late);
+
+    nowMs += Reply.Behind.EXCUSED_MS - Scheduler.LONG_UNREAD_MS;
+    scheduler.takeLongUnread(reported::add);
+    assertThat(reported).containsExactly(early, late, early);
+  }
+
+  @Test
+  void putsKeepTheirPartOfATurnOnANodeThatIsSlowAtAllElse() {
+    for (int i = 0; i < 100; i++) {
+      arrive("puts " + i, Role.READOUT, Priority.PUTS);
+    }
+    assertThat(turn()).hasSize(2);
+
+    nowMs += 20;
+    assertThat(turn()).as("after what may be one pause").hasSize(2);
+    nowMs += 20;
+    assertThat(turn()).hasSize(10);
+    assertThat(turn()).hasSize(2);
   }
 
   @Test

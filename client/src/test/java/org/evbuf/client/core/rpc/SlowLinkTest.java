@@ -52,6 +52,27 @@ class SlowLinkTest {
   }
 
   @Test
+  void aNodeThatSaysItIsBehindIsLeftAloneForAWhileAndNoLonger() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    EvbufClient client = cluster.client();
+    put(client, event, new byte[1]);
+    int dials = owner.dials;
+
+    owner.muteLinks();
+    client.put(FakeCluster.RUN, event + 1, 0, new byte[1], result -> {});
+    cluster.loop.pass(50);
+    owner.announce(new Reply.Behind());
+    cluster.loop.pass(Reply.Behind.EXCUSED_MS - 100);
+    assertThat(cluster.received(Request.Hears.class)).isEmpty();
+    assertThat(owner.dials).isEqualTo(dials);
+
+    client.put(FakeCluster.RUN, event + 2, 0, new byte[1], result -> {});
+    cluster.loop.pass(3_000);
+    assertThat(owner.dials).isGreaterThan(dials);
+  }
+
+  @Test
   void aClientsOwnPauseIsNoSilence() {
     FakeNode owner = cluster.node(1);
     long event = cluster.firstEventOf(1);
