@@ -9,10 +9,7 @@ public final class SyncDelay {
   private final RecentMax reads = new RecentMax();
   private long ticks;
 
-  /**
-   * Takes the time of the last sync, or of one under way if that is longer already, that of the
-   * last without its writes, and that of the oldest read under way.
-   */
+  /** Takes the time of the latest sync, with and without its writes, and of the oldest read. */
   public void tick(long syncMs, long flushMs, long readMs) {
     syncs.record(syncMs);
     flushes.record(flushMs);

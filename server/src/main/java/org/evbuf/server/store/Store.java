@@ -18,11 +18,11 @@ public final class Store {
    * What the disk has done.
    *
    * @param lastSyncMs how long the last write and sync took
-   * @param lastFlushMs the same without its writes, so that more bytes hardly lengthen it
+   * @param flushMs the same without its writes, or the present one's if that is longer already
    * @param runningSyncMs how long the present write and sync has taken so far; 0 if there is none
    */
   public record Activity(
-      long syncs, long writtenBytes, long lastSyncMs, long lastFlushMs, long runningSyncMs) {}
+      long syncs, long writtenBytes, long lastSyncMs, long flushMs, long runningSyncMs) {}
 
   /**
    * The instant that a checkpoint shows: where the log ended, and which segments had no live bytes.

@@ -130,7 +130,7 @@ final class WriteQueue {
   private void endRound(List<Job> round, int steps) {
     writing = false;
     lastSyncMs = clockMs.getAsLong() - startedMs;
-    lastFlushMs = Math.max(0, lastSyncMs - disk.lastWriteMs());
+    lastFlushMs = Math.max(0, lastSyncMs - disk.writeMs());
     syncWaits.record(lastSyncMs);
     syncs += steps;
     for (Job job : round) {
@@ -142,7 +142,8 @@ final class WriteQueue {
 
   Store.Activity activity() {
     long runningMs = writing ? clockMs.getAsLong() - startedMs : 0;
-    return new Store.Activity(syncs, writtenBytes, lastSyncMs, lastFlushMs, runningMs);
+    long flushMs = Math.max(lastFlushMs, writing ? runningMs - disk.writeMs() : 0);
+    return new Store.Activity(syncs, writtenBytes, lastSyncMs, flushMs, runningMs);
   }
 
   long queuedBytes() {

@@ -49,7 +49,7 @@ class FileDiskTest {
     file.writingMs = 50;
     write(0, disk.allocate(BLOCK_BYTES));
     assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
-    assertThat(disk.lastWriteMs()).isGreaterThanOrEqualTo(50);
+    assertThat(disk.writeMs()).isGreaterThanOrEqualTo(50);
   }
 
   @Test

@@ -152,7 +152,7 @@ class SchedulerTest {
     nowMs += 20;
     assertThat(turn()).as("after what may be one pause").hasSize(2);
     nowMs += 20;
-    assertThat(turn()).hasSize(10);
+    assertThat(turn()).hasSize(5);
     assertThat(turn()).hasSize(2);
   }
 
