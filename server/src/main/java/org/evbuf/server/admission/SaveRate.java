@@ -109,9 +109,13 @@ final class SaveRate {
     return Math.min(1 + bytesPerMs * diskMs / limits.putWindow(), MOST_WIDENING);
   }
 
-  /** The put bytes that all readouts together may have unanswered here. */
+  /**
+   * The put bytes that all readouts together may have unanswered here. On slow disks the window
+   * itself limits the rate, so it has room for a further wait for syncs, or the rate would take many
+   * seconds to show.
+   */
   double windowBytes() {
-    double bytes = bytesPerMs * (QUEUE_MS + COMMIT_WEIGHT * commitMs);
+    double bytes = bytesPerMs * (QUEUE_MS + COMMIT_WEIGHT * commitMs + diskMs);
     double syncingBytes = (widening() - 1) * limits.putWindow();
     return Math.max(leastWindowBytes(), Math.min(bytes, limits.mostIntake() + syncingBytes));
   }
