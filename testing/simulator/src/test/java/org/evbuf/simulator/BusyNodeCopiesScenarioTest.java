@@ -89,7 +89,7 @@ class BusyNodeCopiesScenarioTest {
 
   @Test
   void putsThatAreAtRiskGoFirstButTheCopyComesWithinItsMinute() {
-    for (int event = 1; event <= 4 * READOUTS; event++) {
+    for (int event = 1; event <= 6 * READOUTS; event++) {
       putWithoutEnd(scenario.simulation.newClient(Role.READOUT), event % READOUTS + 1);
     }
     scenario.pass(8_000);
