@@ -127,7 +127,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Pacing a client's first links](pacing-first-links.md): readouts that skip `prepare`.
 - [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.
 - [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
-- [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
+- [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk, and what a drain costs.
 - [Relieving an overwhelmed owner](relief.md): why workers yield for longer on a saturated node, and trials of rules for followers and handovers.
 - [A restart of all nodes](restart-of-all.md): handshakes made twice, needless questions, and a record of classes.
 - [Results on separate machines, for 0.5.0](scale-results-0.5.md): from 60 nodes to 500, and power cuts.

@@ -24,3 +24,43 @@ The gateway's budget shares no code with it, since that one has a single counter
 That replaced nine limits: three of `Bounds`, five of `ByteLimits` and the reader's. `BufferMemoryTest` took about 610M, and now peaks at 468M.
 
 A node that gives up its identity lives on in its process. It had never released its waiting puts, which went unnoticed while their count died with it.
+
+The ceiling on direct memory is now twice the buffers and the heap, so that only a leak meets it. `evbuf server` lays nodes out by their buffers and 256M a process, where it allowed each node 1G.
+
+## The resident heap
+
+All figures below are from four cores of a 32-core host whose load was 35 to 75, with files on its virtual disk. No quiet machine was to be had. The nodes had the flags of a 35G node on two cores.
+
+The buffers were not what made a full-size node large. With 360,000 events of 40 fragments, about 520M are live in the heap, and the buffers took 334M.
+But G1 marks when its heap is nearly full, and then makes it twice what is in use, garbage included. One node went from 1,104M to 1,834M in one step.
+
+| Option | |
+|---|---|
+| A lower `-Xmx` | Not built. Small fragments need the 2G, and a node that has used it could not start again |
+| Other free ratios, or a fixed threshold | Not tried. G1 can't tell garbage from the index when it sizes the heap, so each setting seems either to grow at every cycle or to mark all the time |
+| **Mark once the old generation has grown by a fifth** | Built, as `HeapPacer`. It looks every 10 s, which bounds its cost on a quick node |
+
+| Three nodes, one run each | Peak resident, MiB | After a restart |
+|---|---|---|
+| Before. 400 readouts overloaded the fill, and 2,000 workers then drained it | 1,531 to 1,687, and rising | |
+| With the pacer. 40 readouts, and 100 workers of 20 slots that held the index full | 1,288 to 1,298 | 1,277 to 1,416 |
+| And with the first heap at its ceiling | 1,264 to 1,295 | 1,151 to 1,258 |
+
+The first row had another load, so the pacer's own gain is rough. The later ones are `tools/full-node` with fewer clients and 1 KB fragments, since four cores could not carry it whole.
+They held the index for 130 s, so it never turned over. In the last, the cold nodes refused 384 puts in the fill's sixth second.
+
+## A restart
+
+One node of 24 groups with that index, on two cores, from the launcher's start until it serves:
+
+| | s | Resident, MiB |
+|---|---|---|
+| Before, with no log to replay | 5.3; 6.1 | 1,074; 1,109 |
+| Eight threads load the groups, in turn with the above | 5.3; 5.4 | 1,089; 1,108 |
+| The same, with some log | 5.0; 6.0; 6.3; 6.7; 6.9 | 1,060 to 1,100 |
+| And the first heap at its ceiling | 5.0; 6.7 | 956; 978 |
+| And each chunk read once, into the ring that is still unused | 4.0; 5.7; 6.0; 6.9 | 952 to 967 |
+
+**No change shows a gain in time through this noise, and the 5 s are missed in most runs.** A start takes 7 to 11 s of processor time, and the same collections took from 0.6 to 1.7 s.
+The threads and the single read stay, because loaders spent half their time in reads. What is left is about 1.5 s for two JVMs to start, 0.5 s to count the payloads of each segment on one thread, and the collector's copy of the whole index.
+In a cluster under load, whose nodes shared their cores, restarts took 7.2 to 9.7 s before the last two changes, and 4.9 to 7.2 s after them.

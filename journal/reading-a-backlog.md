@@ -33,3 +33,15 @@ the host's write cache filled.
 
 On another machine plain writes showed no such fall over 24 GB, so it depends on the host. The price: a follower more than 1 GB of log
 behind gets the group's index, not its entries. A real backlog still needs fresh space, and meets the slower speed.
+
+## Hashing on the deciding thread is not the limit
+
+A review blamed the deciding thread's second hash of each payload for slow drains. `drain-3` gives three nodes the full size's load each, and a backlog of 2.5 GB, eight times their log and cache.
+Nodes and load shared four cores. The file is read with direct I/O, though the virtual disk's host may have cached it. One run each, before the memory budget:
+
+| Input, events/s | Drain | Over the input | Longest put, ms | Of the deciding thread's time: reading, copying and hashing | Hashing alone |
+|--:|--:|--:|--:|--:|--:|
+| 600 | 3,290 | 5.5 | 621 | 13% | 2.4% |
+| 1,300, with the farm 35 s late | 2,513 | 1.9 | 1,722 | 7% | 1.5% |
+
+Both were lossless. With the budget and the other changes of 0.17.0, the first drained at 4,032, or 6.7 times the input. TLS and the sockets took more than twice as much as the whole path from the disk. So the hash was not moved, and the read-ahead, which takes a range at a time, was left alone.
