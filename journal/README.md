@@ -204,6 +204,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The gateway's memory](gateway-memory.md): one count, and events in pages.
 - [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
 - [Large servers](large-servers.md): one command for a machine's nodes.
+- [A node for each core](a-node-a-core.md): four to a process, and 1.6 times Kafka on the same cores.
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
 - [Partial ledgers](partial-ledgers.md): what the other groups know.
 - [Readouts have names](readout-names.md): named in each message, and added up by whoever asks.

@@ -23,7 +23,7 @@ Two clusters of nine nodes ran side by side, on nine cores each, which slowed bo
 
 - **A wrong guess.** We had all but chosen a JVM for each node, as the only earlier pair, with TLS, had equal rates, and the change would have been one constant.
 - **Start-up** decided it. On one slow core, a warm-up gave the optimising compiler 3 s of its first 70, or 11 s at normal priority. That was before the warm-up's load was paced. A shared process was warm in 31 s.
-- **Memory** differs little, since the logs' memory and the index dominate. But each node has those buffers, so a server that is short of memory now indexes less: 32 cores and 64G get 20 nodes and 1.2T, where they got 8 and 1.7T.
+- **Memory** differs little, since the logs' memory and the index dominate. But each node has those buffers, so a server that is short of memory now indexes less: 32 cores and 64G get 24 nodes and 1.4T, where they got 8 and 1.7T.
 - **Links** go by nodes, so a readout has up to four times as many to a server.
 - **Crashes and pauses** are shared by about four cores of one drive, as they were within one large node. The nodes of a process have one zone, or it refuses to start.
 - A first set of trials was lost: the host withheld 5 to 7 cores, and rates fell by a third or more.
