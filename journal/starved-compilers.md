@@ -32,6 +32,21 @@ After 45 s they had optimised about half of the hot methods. What followed went 
 
 The two runs before show the two cases. The clients' row says that up to 6% of the gain may be the host's. Every warm-up still took its whole 45 s. No separate machines were tried.
 
+### Beside 0.16.0
+
+Its benchmark has neither TLS on one host nor bunches. So this pair had no TLS, and bursts of five times the rate for a fifth of each range's time. Both runs were `ok`.
+**It is one pair, on a busy host:** the cores waited 255 and 207 s for it.
+
+| ms an event | 0.16.0 | `71415d43` |
+|---|--:|--:|
+| Nodes' CPU | 2.20 | 1.65 |
+| The deciding thread | 1.04 | 1.25 |
+| The optimising compiler | 0.87 | 0.13 |
+| Clients' CPU | 0.72 | 0.87 |
+| Put p99, ms | 83 | 103 |
+
+So the nodes' gain is the compiler's alone. **The clients take a fifth more, where the aim was half.** About 0.07 ms of that rise is the benchmark's own sampling. The new warm-ups got 9,000 to 13,000 events there, so the host was too slow for them to finish.
+
 ## The options
 
 One node with TLS on two cores of a crowded Xeon, once each. Rows with one letter ran at the same time. About 2,700 methods get hot, or 3,100 with the client's.
@@ -98,9 +113,17 @@ The aim needs 40% less. Without any copy, codec or tick a node would still take 
 
 ## Small fragments
 
-`small` ran once at `a7f5c80d`, on the same 32 cores. It refused no put and left no backlog, at 0.13 ms an event. **It is still not `ok`:** puts took up to 3.2 s in the burst in which a node is killed.
+**`small` is still not `ok`.** It ran twice on 32 cores, and failed both times in the burst in which a node is killed. Both runs took 0.13 ms an event, and left no backlog.
 
-In the first burst, before any claim, the four deciding threads were 80% busy, at 40 µs an event. So three can't carry a burst of 80,000 a second.
+| | `a7f5c80d` | `71415d43`, on another host |
+|---|---|---|
+| The deciding threads in the first burst, before any claim: µs an event | 40 | 34 |
+| Longest put before the kill, and after it | 1.4 s, 3.2 s | 0.3 s, 5.3 s |
+| Unsaved puts | None | 3,920,135 `FULL`, 145,433 `NO_MAJORITY`, 47,241 in doubt |
+| The cores' wait for their host | 4 s | 58 s |
+
+At that cost three threads can hardly carry a burst of 80,000 a second even without claims. Yet in both runs the workers kept pace with what was saved while puts waited for 1 to 2 s. Why claims didn't yield, and why the second run was so much worse, was not traced.
+
 A profile with long batches gives these shares of the work that goes by rows:
 
 | % | |
@@ -112,4 +135,4 @@ A profile with long batches gives these shares of the work that goes by rows:
 | Applying claims and deletes | 10 |
 | Checkpoints | 5 |
 
-Besides, a dead node's groups need not spread evenly. In one small trial the survivors owned 13, 11 and 8 for the next 9 s. Whether that happened in the run above is not known.
+Besides, a dead node's groups need not spread evenly. In one small trial the survivors owned 13, 11 and 8 for the next 9 s. Whether that happened in the runs above is not known.
