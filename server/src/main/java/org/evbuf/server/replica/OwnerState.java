@@ -296,7 +296,8 @@ public final class OwnerState {
             stats.expiredLeases += reply instanceof Reply.Count expired ? expired.count() : 0;
           });
     }
-    if (!comparing) {
+    // Only beside other entries, so that it costs the log no batch and no sync of its own.
+    if (!comparing && replica.commit() < replica.log().lastIndex()) {
       timers.comparisonDue().ifPresent(this::compare);
     }
   }
