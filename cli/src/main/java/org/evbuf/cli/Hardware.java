@@ -108,7 +108,7 @@ record Hardware(int cores, long memoryBytes, List<String> drives, long driveByte
     long bytes = capacityBytes == null ? mostBytes(nodes) : capacityBytes;
     return bytes / nodes >= JvmFlags.MIN_SERIOUS_CAPACITY_BYTES
         && (capacityBytes == null
-            ? fitsMemory(2 * nodes, 2 * nodes * JvmFlags.MIN_SERIOUS_CAPACITY_BYTES)
+            ? fitsMemory(2 * nodes, 2L * nodes * JvmFlags.MIN_SERIOUS_CAPACITY_BYTES)
             : fitsMemory(nodes, bytes));
   }
 
