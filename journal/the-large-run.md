@@ -16,3 +16,5 @@ The bare pipeline held 34,688 events/s, and failed at 39,904.
 | 24,000 | 2 | 69% | 94.7% | 3,168,313 | 30,324 | 5,195 | 42 |
 
 No step was `ok`, as puts took over 2 s. In the first, 60% of those over 1 s waited for one node, which found itself starved by its host. The last step's bursts were 1.4 times what the pipeline held, and 0.04% of its puts ended in doubt.
+
+The warm-up and the heap's sizing changed after that. Whether two-core machines still start and warm up well was asked of 15 first.
