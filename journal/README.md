@@ -86,6 +86,8 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The intake](intake.md): a node takes only what it can save.
 - [Shedding](shedding.md): by what a node is owed, and why it holds back late.
 - [Why an overload levelled off so low](packets-are-the-limit.md): packets, the width of a range, and the runs on 15 and 30 machines.
+- [What a starved node spent its time on](signs-of-life.md): signs of life, a turn's slices and a client's sweeps.
+- [The large run](the-large-run.md): rising rates on 60 and 360 nodes, beside a bare pipeline.
 - [The targets of flow control on one host](one-host-targets.md): an overload levels off at about half of the capacity; every run, and the cost at low rates.
 - [Needless calls](needless-calls.md): the roll call of readouts, and questions to a slow node.
 - [Fewer packets](fewer-packets.md): what an event's packets are, wider ranges, and the pace from neighbours.

@@ -13,9 +13,9 @@ Meanwhile: Obey the busy signal.
 **Cause.** With quick disks: lending among saturated nodes, and claims that commit behind a full window. [Both are mended in the model](../overload-levels-off.md).
 With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a node save 400 events a second, narrowed or not.
 
-**Since 0.17.0** [the windows widen with slow syncs](../intake.md#what-followed). On roomy nodes the model then saves every put (`StallScenarioTest.windowsWidenForSlowSyncs`). The test below still fails, since its small buffer fills.
+**Since 0.17.0** [the windows widen with slow syncs](../intake.md#what-followed). On roomy nodes the model then saves every put (`StallScenarioTest.windowsWidenForSlowSyncs`). Since the window [finds a slow disk's rate sooner](../signs-of-life.md#slow-disks), the test below passes too. That was not tried on a real slow disk.
 
-[On one host](../one-host-targets.md), nine nodes on two cores save 35 to 68% of their capacity whole in an overload. Two runs at twice the capacity collapsed, with their load short of processors too. And `small` leaves 231,000 puts unsaved after its kill. None of these has a known cause or a test.
+[On one host](../one-host-targets.md), nine nodes on two cores save 35 to 68% of their capacity whole in an overload. Their collapses are [explained and mended](../signs-of-life.md). And `small` leaves 231,000 puts unsaved after its kill. That has no known cause, and no test.
 
 The rest of this file is of 0.16.0.
 
@@ -25,6 +25,6 @@ Slow nodes with many readouts collapse outright. [Less credit](../standing-credi
 **An attempt.** With the node's and the group's window both four times as wide, the model saved 1,653 whole events a second in place of 677, and left 18 puts unsaved in place of 68,495. So the window is the cause there.
 It was not kept: a node's memory and its links' buffers are sized for 24 MB, and a window that is always that wide would hold claims up. It has to follow the time of a commit, within a budget that the node reserves.
 
-**Tests.** `StallScenarioTest.threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow`, marked as expected to fail. With syncs of up to 300 ms, the model saves 600 of 2,000 events a second.
+**Tests.** `StallScenarioTest.threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow`. With syncs of up to 300 ms, the model saved 600 of 2,000 events a second.
 With quick syncs it saves all, and with up to 150 ms too. The model's disk has slow syncs where the real one lost bandwidth, so the cause may differ.
 `OverloadModelTest` covers quick disks.

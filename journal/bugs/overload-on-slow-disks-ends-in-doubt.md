@@ -31,7 +31,7 @@ Eight Python writers, on disks that were slower still, lost nothing. They saved 
 
 **Cause,** in part. `Admission` let a waiting put into the log until 90% of its time was spent, however long a commit took. It now allows for the commit, but that ends only some of the doubt.
 The puts in doubt that were traced had been sent 2 to 4.7 s before their deadline. Why they stayed unanswered so long, and why fewer are saved than on 0.16.0, is not known.
-The windows also widen for a disk whose writes are the limit, as they do for slow syncs, so the log takes seconds of work. **That is a step back.** At 1,500 events/s, two runs each saved 21,000 and 33,000 fragments; without widening 41,000 and 47,000; and on 0.16.0, 54,000 and 51,000.
-A round's time includes its writes, and so grows with the window. Only the sync's own time should widen it.
+The windows also widened for a disk whose writes were the limit, as they do for slow syncs, so the log took seconds of work. At 1,500 events/s, two runs each saved 21,000 and 33,000 fragments; without widening 41,000 and 47,000; and on 0.16.0, 54,000 and 51,000.
+They now go by the sync's own time. **That run was not repeated:** a simpler load with slow writes overloaded no build.
 
 **Tests.** `OverloadScenarioTest.onSlowDisksLeavesNoPutInDoubt`, which is expected to fail. `AdmissionTest.aWaitingPutIsRefusedOnceACommitWouldOutlastItsDeadline` has the part that is mended.

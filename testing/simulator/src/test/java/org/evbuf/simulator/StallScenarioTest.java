@@ -64,9 +64,6 @@ class StallScenarioTest {
 
   /** With quick syncs the same load's longest put takes 0.15 s. */
   @Test
-  @ExpectedToFail(
-      value = "Slow syncs cut the rate to a third",
-      withExceptions = AssertionError.class)
   void threeNodesNearTheirCapacityDoNotCollapseWhenTheirDisksSlow() {
     OverloadModel.Case slowDisks = new OverloadModel.Case(2_000, 8_000, 0.05, 300, false);
     assertThat(OverloadModel.run(1, slowDisks).wholePerS()).isGreaterThan(1_500);
