@@ -71,7 +71,6 @@ public final class BusyGossip {
   private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
   private boolean informed;
-  private boolean mapBehind;
   private boolean needsNoOthers;
   private BusyTime busyTime = BusyTime.NONE;
   private long clusterUptimeMs;
@@ -117,7 +116,8 @@ public final class BusyGossip {
    * tell whose map is behind, as the runs that it judges may have closed.
    */
   public boolean doubtful() {
-    return signal.cause() == BusySignal.Cause.STOPPED && (!stopped.reachesMostNodes() || mapBehind);
+    return signal.cause() == BusySignal.Cause.STOPPED
+        && (!stopped.reachesMostNodes() || peers.anyHasMapAfter(mapVersion, targets));
   }
 
   public Reply.Signal reply() {
@@ -206,6 +206,8 @@ public final class BusyGossip {
       int fillPermille,
       Collection<ShareSignal> shares) {
     long nowMs = clockMs.getAsLong();
+    // The time up to now counts by the last signal, and by the map that it came from.
+    BusyTime counted = busyTime();
     followMap();
     heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
     // The groups go on without a node that doesn't work, so its room is of no account.
@@ -223,7 +225,6 @@ public final class BusyGossip {
       heardShares.addAll(last.pressure.shares());
     }
     boolean shareNews = peers.shares.merge(working ? shares : List.of(), heardShares, hops, nowMs);
-    BusyTime counted = busyTime();
     boolean news = stopped.tick(cachedMap.map(), replicas.held(), hops, HEARTBEAT_MS, nowMs);
     Optional<Distances> distances =
         news || nowMs - distancesSentMs >= REPEAT_DISTANCES_MS
@@ -242,7 +243,6 @@ public final class BusyGossip {
         cachedMap.map().clusterId() != 0
             && (needsNoOthers || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
     signal = new BusySignal(causeOf(now), space.fillPermille());
-    mapBehind = peers.anyHasNewerMap(targets);
     boolean moved = differsMuch(now.fillWithin(), sent.fillWithin());
     if (news
         || shareNews

@@ -186,7 +186,11 @@ public final class PeerTable {
 
   /** An older map has an older target, and may not know a voter at all. */
   public boolean anyHasNewerMap(List<Long> nodes) {
-    return nodes.stream().anyMatch(node -> healthOf(node).mapVersion() > map.map().version());
+    return anyHasMapAfter(map.map().version(), nodes);
+  }
+
+  public boolean anyHasMapAfter(long version, List<Long> nodes) {
+    return nodes.stream().anyMatch(node -> healthOf(node).mapVersion() > version);
   }
 
   /** Whether a fetch from the node is unlikely to be answered, though the node may be heard. */
