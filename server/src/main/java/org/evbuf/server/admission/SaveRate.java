@@ -111,8 +111,8 @@ final class SaveRate {
 
   /**
    * The put bytes that all readouts together may have unanswered here. On slow disks the window
-   * itself limits the rate, so it has room for a further wait for syncs, or the rate would take many
-   * seconds to show.
+   * itself limits the rate, so it has room for a further wait for syncs, or the rate would take
+   * many seconds to show.
    */
   double windowBytes() {
     double bytes = bytesPerMs * (QUEUE_MS + COMMIT_WEIGHT * commitMs + diskMs);
