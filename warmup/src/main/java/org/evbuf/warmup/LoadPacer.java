@@ -57,7 +57,7 @@ final class LoadPacer {
     if (nowUsedNs > lastUsedNs) {
       // The root damps it, as the work of a step is done some time after the step.
       double factor = Math.sqrt((nowUsedNs - lastUsedNs) / (BUSY_PART * cores * (nowNs - lastNs)));
-      pauseNs = (long) Math.max(MIN_PAUSE_NS, Math.min(MAX_PAUSE_NS, pauseNs * factor));
+      pauseNs = Math.max(MIN_PAUSE_NS, Math.min(MAX_PAUSE_NS, (long) (pauseNs * factor)));
     }
     lastNs = nowNs;
     lastUsedNs = nowUsedNs;
