@@ -700,6 +700,7 @@ No program can prevent these. Each file says why.
 | | [An untrusted disk is emptied though it has the only copy](untrusted-disk-is-emptied-unread.md) |
 | | [An upload outlives its mover, and removes what the next mover has stored](upload-outlives-its-mover.md) |
 | | [A mover takes a file that has vanished for moved](vanished-files-count-as-moved.md) |
+| | [A volume that goes and returns during one file hides that file](volume-that-goes-and-returns.md) |
 | | [`cluster wait SERVER` waits for a node that was drained and stopped](wait-awaits-a-drained-node.md) |
 | | [`cluster wait SERVER` waited for a node that was declared lost](wait-awaits-a-lost-node.md) |
 | | [`cluster wait SERVER` returned before all the server's nodes had joined](wait-ends-before-a-server-has-joined.md) |

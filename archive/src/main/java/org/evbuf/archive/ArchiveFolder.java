@@ -232,7 +232,7 @@ final class ArchiveFolder {
     // Every level, every time: another archiver may have made a folder and died before its sync.
     sync.force(root);
     syncBelowRoot(folder);
-    // The volume may have gone just after the first look.
+    // The syncs count only if the volume is still there.
     volumes.requireNoted(folder);
   }
 
@@ -260,6 +260,8 @@ final class ArchiveFolder {
   private void publish(Path partial, Path file, Runnable onAppeared) throws PartialFailure {
     Path folder = file.resolveSibling("");
     try {
+      // A draft beneath a volume that went meanwhile fails here, or is hidden from the rename.
+      volumes.requireNoted(folder);
       Files.createDirectories(Volumes.realPath(folder), accessIn(folder).ofFolder());
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {

@@ -492,6 +492,20 @@ class VolumesTest {
   }
 
   @Test
+  void aVolumeThatIsBackByAFilesEndFailsItToo() throws IOException {
+    ArchiveFolder folder = start(point, synced -> mountAt(point));
+    Path file = point.resolve("run-7/muons/0.h5");
+    ArchiveFolder.Content whileAbsent =
+        draft -> {
+          unmount();
+          draft.write(0);
+        };
+    assertThatThrownBy(() -> folder.add(file, whileAbsent)).hasMessageContaining("is not mounted");
+    assertThat(file).doesNotExist();
+    assertThat(point.resolve(".partial")).isEmptyDirectory();
+  }
+
+  @Test
   void oneStreamsVolumeFailsThatStreamAlone() throws IOException {
     Path out = top.resolve("out");
     inFstab(out.resolve("run-7/muons"));
