@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A close at an event, from the command line. */
 @Tag("slow")
@@ -48,6 +49,19 @@ class EndingTest {
         .atMost(Duration.ofMinutes(1))
         .until(() -> evbuf("run show 7").contains("closed through block 1"));
     evbuf("put 7 200 0 -");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/closed-block-forgets-its-last-event.md",
+      withExceptions = AssertionError.class)
+  void numbersAfterTheLastEventAreNotMissing() {
+    evbuf("put 7 0 0 -");
+    evbuf("run close 7 --block 0 --last-event 0 --wait 100ms");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> evbuf("run show 7").contains("closed through block 0"));
+    assertThat(evbuf("run ledger 7 --block 0")).doesNotContain("1-99");
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamesFileTest {
   @TempDir Path folder;
@@ -34,6 +35,12 @@ class NamesFileTest {
       })
   void aTableIsReadAsPeopleSaveIt(String text) throws IOException {
     assertThat(read(text.getBytes(UTF_8))).containsExactly("ecal", "µ end cap");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/names-file-takes-no-number-as-a-name.md")
+  void aNameUnderItsHeadingMayBeANumber() throws IOException {
+    assertThat(read("name,id\n1,0\n0,1\n".getBytes(UTF_8))).containsExactly("1", "0");
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A names file is refused if a subdetector's name is a number
+
+Status: open
+
+Harm: stall
+
+Meanwhile: put a letter in the name.
+
+**Found by** a tester of 0.17.0, a model.
+
+**How it shows.** A file with the lines `name,id`, `1,0` and `0,1` is refused, and the error asks for the headings that it has. No run is opened.
+
+**Cause.** The reader tells a name from its number by its not being one, even where headings say which is which.
+
+**Test.** `NamesFileTest.aNameUnderItsHeadingMayBeANumber`, which is expected to fail.
