@@ -90,9 +90,11 @@ public final class Cluster implements Checker.Groups {
           // If its last batch rotted too, only a peer could tell that it writes those entries anew.
           continue;
         }
-        long cluster = replica.machine() instanceof MapMachine map ? map.map().clusterId() : 0;
+        ClusterMap known = node.core().map();
+        long cluster =
+            (replica.machine() instanceof MapMachine map ? map.map() : known).clusterId();
         Applied applied =
-            new Applied(cluster, node.core().map().lineage().id(), replica.group, replica.commit());
+            new Applied(cluster, known.lineage().id(), replica.group, replica.commit());
         long digest = replica.machine().digest();
         if (digests.computeIfAbsent(applied, first -> digest) != digest) {
           throw new Violation(
