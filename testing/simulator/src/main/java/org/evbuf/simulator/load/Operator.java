@@ -34,6 +34,7 @@ final class Operator {
   private final boolean usesStages;
   private final boolean usesTypes;
   private final Set<Long> heldRuns = new HashSet<>();
+  private final Set<Long> endedRuns = new HashSet<>();
   private final Set<List<Long>> endedBlocks = new HashSet<>();
   private final List<Run> opened = new ArrayList<>();
   private final List<Run> taking = new ArrayList<>();
@@ -123,7 +124,7 @@ final class Operator {
               discard(run);
             }
           };
-      if (random.chance(0.5)) {
+      if (random.chance(0.5) && endedRuns.add(run.number)) {
         end(run, Ending.ofRun(key.event(), drawWait()), onClosed);
       } else {
         close(run, onClosed);
