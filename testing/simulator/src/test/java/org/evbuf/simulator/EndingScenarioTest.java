@@ -19,14 +19,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run or block that ends at an event. */
-class EndingScenarioTest {
+public class EndingScenarioTest {
   private static final Duration WAIT = Duration.ofSeconds(5);
   private static final int BLOCK = 100;
 
   private Scenario scenario;
 
   @Test
-  void aLateReadoutFinishesTheEarlierEventsAndThenTheRunCloses() {
+  public void aLateReadoutFinishesTheEarlierEventsAndThenTheRunCloses() {
     scenario = new Scenario(3, RunSettings.of(2));
     scenario.save(10);
     scenario.save(11);

@@ -67,6 +67,10 @@ class PlantedBugTest {
             "untracedAnswer",
             "if (!$1.config().closed() && !$1.blocks().shutOut($2)) return null;")),
     SHUTTING_THE_LAST_EVENT_OUT(
+        new Catcher(
+            EndingScenarioTest.class,
+            "aLateReadoutFinishesTheEarlierEventsAndThenTheRunCloses",
+            "nothing explains RUN_CLOSED"),
         new Patch(
             "events.RunConfig",
             "closureOf",
@@ -313,7 +317,7 @@ class PlantedBugTest {
             PayloadHandoverScenarioTest.class,
             "installedStateKeepsAppliedAndUnappliedPayloads",
             NO_MAJORITY),
-        new Patch("replica.EventReplica", "receive", "state.clear();")),
+        new Patch("events.Adoption", "positionOf", "$3 = null;")),
     INSTALLING_A_STATE_WITHOUT_UNAPPLIED_PAYLOADS(
         new Catcher(
             PayloadHandoverScenarioTest.class,
