@@ -86,3 +86,15 @@ A further model, which wrote none of them, read the changes that the second read
 | `AdmissionTest` | Stricter: it only gained checks, and a saturated node where a case had none |
 | `RetryWindowTest` | As strict on every answer. A put that is never answered now hangs it, where it used to fail at once |
 | `VolumesTest` | As strict. `filesThatWentBeneathAVolumeAreNoMarker` now writes the older form of the list, since the new one is refused before any marker is sought. The case that came back covers that refusal |
+
+## After states in slices, endings and comparisons
+
+These have had no second reader.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| The simulator's comparison of replicas | It told clusters apart only for the controller's group. `FormedAnewScenarioTest` brings back a disk of a former cluster, whose key for fingerprints differs, and the new cluster came to reach the same index | As strict. Each replica is compared within its node's cluster |
+| The seeds' operator | It could end one run twice at different events, and took the documented `INVALID` for a fault | As strict. It ends a run once, as it does a block, and otherwise closes it |
+| `INSTALLING_A_STATE_WITHOUT_THE_OLD_PAYLOADS` | It cleared the old state in `receive`. Payloads are now adopted before that, so it planted no bug | The bug is planted in `Adoption`, and the same scenario catches it |
+| `SHUTTING_THE_LAST_EVENT_OUT` | No seed below 161 caught it, and that one failed only through the operator's mistake above | Stricter. A scenario must catch it, with the right complaint |
+| `ShareScenarioTest.aHeldStageFillsOnlyItsRunsShare` | It took the first `FULL` for final. But an owner's credit refuses a put while the gauge is at 99%, and the room of so small a disk varies by about an event. With its start shifted in 160 ways, one more event got in 18 times, and 15 times at 6eaff990. Two never did | Weaker by that one event. The next must be refused 31 times in a row, and the bound on the fill is the same |
