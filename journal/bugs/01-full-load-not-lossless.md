@@ -10,7 +10,7 @@ Harm: stall
 
 **Cause.** Known in part. Hosts take CPU from nodes for seconds at a time, and groups leave such a node late. Three causes of the worst waits were patched, but not run at that size.
 
-**What is left.** A run at that size. [Two hundred nodes](../near-the-limit.md#on-200-nodes) now save every put of their share, but [neither 340 nor 400 saved the whole load](../full-size.md).
+**What is left.** The puts that a robbed node holds up. [Two hundred nodes](../near-the-limit.md#on-200-nodes) now save every put of their share, and [so do 360](../the-large-run.md), though puts take up to 4.1 s. They saved 99.4% of the full load's events whole.
 
 **Tests.** `StallScenarioTest.hostsThatTakeCpuAwayDoNotStallAFullBurst`, marked as expected to fail. Nine simulated nodes get the speeds of those hosts, in a burst near their capacity.
 Its longest put takes 1.9 to 2.8 s in four runs, against 0.9 s on steady machines. It shows the waits. It is too small to show the refusals, or anything that takes 500 nodes.
