@@ -94,6 +94,14 @@ final class OwedBytes {
     }
   }
 
+  /** Whether its event expects another fragment that no readout has named. */
+  boolean lacksNamesBeside(FragmentTable rows, int row) {
+    Taken taken = events.get(rows.event(row));
+    return taken != null
+        && taken.expectsAll
+        && taken.namedCount + (taken.named.get(rows.subdetector(row)) ? 0 : 1) < usualBytes.length;
+  }
+
   /** Returns whether this is the first time. */
   private boolean name(Taken taken, int subdetector, int bytes) {
     if (taken.named.get(subdetector)) {

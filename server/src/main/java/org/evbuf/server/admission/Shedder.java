@@ -125,7 +125,9 @@ final class Shedder {
         }
         owed.take(queue.owner.replica.group, event, rows.type(row), begun);
       }
-      owed.count(rows, row, batch.arrived, nowMs + (long) (MOST * batch.rememberedMs()));
+      // Named fragments were taken to come in time. Others may lie unread until their deadline.
+      double awaited = owed.lacksNamesBeside(rows, row) ? 1 : MOST;
+      owed.count(rows, row, batch.arrived, nowMs + (long) (awaited * batch.rememberedMs()));
     }
   }
 

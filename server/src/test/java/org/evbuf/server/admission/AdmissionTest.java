@@ -240,6 +240,20 @@ class AdmissionTest {
   }
 
   @Test
+  void whatAReadoutHasYetToNameIsOwedUntilItsDeadline() {
+    node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
+    overload(1500);
+    saturate();
+    assertThat(held(1, 0, 100_000)).as("it shows its fragments' size").containsExactly(TAKEN);
+    for (int event = 200; event < 203; event++) {
+      assertThat(held(0, 0, event)).as("event " + event).containsExactly(FULL);
+      pass(800);
+    }
+    pass(1000);
+    assertThat(held(0, 0, 300)).containsExactly(TAKEN);
+  }
+
+  @Test
   void aBusyNodeShedsNothingThatItWillSaveInTime() {
     overload(1500);
     saturate();
