@@ -60,6 +60,24 @@ No margin removed the doubt at an onset. These are runs of the dense, large and 
 | Two round trips | 2 of 9 | 81.7 |
 | Four thirds of what the link's unanswered bytes should take, if that is longer | 7 of 15 | 83.5 |
 
+## A slow readout was taken for a dead one
+
+`OverloadScenarioTest.thatFillsTheBuffer` fell just under its 88% after unrelated changes. In its trace one node heard nothing of the heaviest readout's fragments for 65% of a deadline, and gave up some 700 events that lacked only those. That also wore the subdetector's usual bytes away, so the node took far too many new events. That the readout's list lay unread behind its puts is inferred, not traced.
+
+These are seeds 1 to 8 of that shape. The last column is for seeds 1 to 4 at 1.15 times the capacity, with room.
+
+| Rule | In whole events, % | Seeds with doubt | Refused puts near the limit |
+|---|--:|--:|--:|
+| Every event lapses after 65% of a deadline | 87.8 to 96.3 | 2 | 216 to 1,160 |
+| **One with an unnamed fragment lapses after a whole deadline** | 93.5 to 96.3 | 1 | 216 to 1,160 |
+| Every event does | 93.2 to 96.9 | 2 | 216 to 1,160 |
+| One with a named fragment does | 87.8 to 96.3 | 2 | |
+| The budget goes by the last sample of the rate, if that is lower | 93.6 to 99.1 | 0 | 624 to 4,322 |
+| The same by the higher of the last two samples | 87.1 to 96.8 | 1 | 656 to 3,971 |
+| The same by the last sample, once the node holds back | 89.7 to 96.9 | 2 | |
+
+The rule that was chosen lifts the two bad seeds, and leaves five of the others exactly as they were. Its price is that a dead readout's missing fragments count for longer. With the third row, what it had named would too. The last sample splits the fewest events, but refuses more near the limit, which the machines had already judged. None of this was run on real nodes.
+
 ## What failed
 
 - **The horizon** held batches while their node was idle.
