@@ -636,6 +636,7 @@ No program can prevent these. Each file says why.
 | | [`evbuf server` counted a disk once for each mount](server-counts-one-disk-twice.md) |
 | | [A replaced drive came back with the capacity from before a resize](server-forgets-a-resize.md) |
 | | [`evbuf server` ended a node that wasn't its own](server-stops-a-containers-node.md) |
+| | [One node's failure destroyed the deleted file that another node of its process kept](shared-process-drops-a-deleted-file.md) |
 | | [A seed's shares didn't fill in time for their check](shares-fill-too-slowly-for-their-check.md) |
 | | [A `--move-only --ship` command that removes its file and then fails can lose it](ship-command-gets-the-only-copy.md) |
 | | [One archiver runs several `--ship` commands at once](ship-commands-overlap.md) |

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Stack;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.evbuf.monitor.ChangeLog;
 import org.evbuf.monitor.NodeEndpoint;
@@ -77,8 +79,9 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Map<NodeCommand, NodeOptions> nodes = nodesOfProcess();
     WarmUp.OfNodes warmUp = new WarmUp.OfNodes(List.copyOf(nodes.values()));
+    List<Node> started = new CopyOnWriteArrayList<>();
     if (nodes.size() == 1) {
-      return serve(nodes.values().iterator().next(), warmUp);
+      return serve(nodes.values().iterator().next(), warmUp, started);
     }
     SentMeter.shareAmong(nodes.size());
     // They recover side by side, and the first that stops ends the process.
@@ -89,13 +92,28 @@ final class NodeCommand implements Callable<Integer> {
           ends.submit(
               () -> {
                 BackgroundStream.labelLines(node.getValue().advertise());
-                return node.getKey().serve(node.getValue(), warmUp);
+                return node.getKey().serve(node.getValue(), warmUp, started);
               });
     }
     try {
-      return ends.take().get();
+      Future<Integer> first = ends.take();
+      stayForDeletedFiles(started);
+      return first.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
+    }
+  }
+
+  /** The end of the process would destroy such a file, which may have the last copies. */
+  private static void stayForDeletedFiles(List<Node> started)
+      throws IOException, InterruptedException {
+    for (Node node : started) {
+      if (node.keepsDeletedFile()) {
+        Output.note(
+            "a node has stopped, and stays down until this process is ended. It keeps the deleted file of %s open, so first copy that out"
+                .formatted(node.address()));
+        node.await();
+      }
     }
   }
 
@@ -124,11 +142,12 @@ final class NodeCommand implements Callable<Integer> {
     return nodes;
   }
 
-  private int serve(NodeOptions options, WarmUp.OfNodes warmUp)
+  private int serve(NodeOptions options, WarmUp.OfNodes warmUp, List<Node> started)
       throws IOException, InterruptedException {
     try (Node node = warmUp.start(options, Wiring.DIRECT);
         NodeEndpoint endpoint = network.metricsPort.given() ? serveHttp(node, options) : null;
         Closeable unused = ChangeLog.follow(node::snapshot)) {
+      started.add(node);
       if (endpoint != null) {
         Output.note("metrics are at " + endpoint.url());
       }

@@ -151,6 +151,24 @@ class ServerIT {
   }
 
   @Test
+  void aDeletedFileOutlastsTheFailureOfAnotherNodeOfItsProcess() throws Exception {
+    Shell.Job server = awaitNodes(startSharing(0));
+    ProcessHandle shared = server.process().children().findFirst().orElseThrow();
+    Files.delete(folder.resolve("a0/node0/data"));
+    awaitLog(server, "was deleted or replaced");
+
+    Files.write(folder.resolve("a0/node1/data"), new byte[0]);
+    awaitLog(server, "has exited|stays down until");
+
+    assertThat(shared.isAlive()).isTrue();
+    String rescue = Files.readString(server.err()).split("`", 3)[1];
+    shell.run("sh", "-c", rescue);
+    assertThat(folder.resolve("a0/node0/data")).hasSize(128 << 20);
+    shared.destroy();
+    awaitLog(server, "(?s)has exited.*Serving \\S+node0");
+  }
+
+  @Test
   void nodesOfTwoZonesMayNotShareAProcess() throws Exception {
     shell
         .evbuf("node --dir a --capacity 128M --zone x --and --dir b --capacity 128M --zone y")

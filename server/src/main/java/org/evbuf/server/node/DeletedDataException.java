@@ -12,6 +12,7 @@ final class DeletedDataException extends IOException {
         ("%s was deleted or replaced while the node ran. It may hold the last copy of saved events,"
                 + " so this process stays to keep it open. To get it back, run"
                 + " `install -D -m 600 %s '%s'`."
+                + " Do so for any other node of this process that logs the same."
                 + " Either way, then end this process and start the node again")
             .formatted(file, descriptor, file));
   }

@@ -250,6 +250,11 @@ public final class Node implements AutoCloseable {
     throwIfFailed();
   }
 
+  /** Whether it has stopped since its file was deleted, and so holds the only way to that. */
+  public boolean keepsDeletedFile() {
+    return failure instanceof DeletedDataException;
+  }
+
   /** Whether an operator has had it stop, so as to be started with another release. */
   public boolean restarting() {
     return installation.restarting();
@@ -397,7 +402,7 @@ public final class Node implements AutoCloseable {
       // Not by the future that this returns, which is completed on a new thread.
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       loops.awaitTermination(LOOP_EXIT_S, TimeUnit.SECONDS);
-      if (failure instanceof DeletedDataException) {
+      if (keepsDeletedFile()) {
         closeCalled.await();
       }
       markers.release();
