@@ -167,9 +167,12 @@ public class OverloadScenarioTest {
     assertThat(assertLevelsOff(SLOW_FARM).inDoubtPercent()).as("in doubt").isZero();
   }
 
+  /** Nodes whose workers never yield get through half of the seeds. */
   @Test
   public void ofWorkersRefusesNoPutWhileThereIsRoom() {
-    assertOnlyWorkersFallBehind(1.15);
+    for (long seed = 1; seed <= 6; seed++) {
+      assertOnlyWorkersFallBehind(seed, 1.15);
+    }
   }
 
   @Test
@@ -177,13 +180,13 @@ public class OverloadScenarioTest {
       value = "journal/bugs/workers-get-time-while-puts-are-shed.md",
       withExceptions = AssertionError.class)
   void norDoesAGreaterOne() {
-    assertOnlyWorkersFallBehind(1.25);
+    assertOnlyWorkersFallBehind(1, 1.25);
   }
 
   /** The nodes can save so much, but not hand it out as well. */
-  private static void assertOnlyWorkersFallBehind(double factor) {
+  private static void assertOnlyWorkersFallBehind(long seed, double factor) {
     Case load = Case.of(Shape.DENSE, factor, SLOWER, AMPLE_MB).withSmallClaims();
-    Result result = OverloadModel.run(1, load, OverloadModel::checkFlow);
+    Result result = OverloadModel.run(seed, load, OverloadModel::checkFlow);
 
     assertThat(result.longestPassedMs()).as("the oldest event's turn").isLessThan(4_000);
     assertThat(result.unsavedPuts()).as("refused puts").isZero();

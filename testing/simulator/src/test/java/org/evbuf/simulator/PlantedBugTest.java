@@ -264,6 +264,7 @@ class PlantedBugTest {
         new Patch("peer.RollbackDetector", "accept", "sequences.remove(Long.valueOf($1.id()));")),
 
     WAITING_ONE_SECOND_FOR_WITNESSES(
+        new Catcher(WitnessScenarioTest.class, "noLengthOfSilenceGivesAWitnessUp", "7/1/0"),
         new Patch("raft.Witness", "givenUp", "if (silentTicks >= 40) return true;")),
     DROPPING_EVERY_WORD_ON_GIVING_UP(
         new Catcher(
