@@ -10,6 +10,7 @@ import java.util.List;
 public final class ArrayDisk implements Disk {
   private final byte[] image;
   private final Deque<Runnable> callbacks = new ArrayDeque<>();
+  long writeMs;
 
   /** The steps of each call to {@link #writeAndSync}. */
   final List<List<List<Write>>> rounds = new ArrayList<>();
@@ -56,6 +57,11 @@ public final class ArrayDisk implements Disk {
           .get(image, Math.toIntExact(write.position()), write.bytes().remaining());
     }
     callbacks.add(onDurable);
+  }
+
+  @Override
+  public long writeMs() {
+    return writeMs;
   }
 
   @Override
