@@ -100,3 +100,8 @@ These have had no second reader.
 | `ShareScenarioTest.aHeldStageFillsOnlyItsRunsShare` | It took the first `FULL` for final. But an owner's credit refuses a put while the gauge is at 99%, and the room of so small a disk varies by about an event. With its start shifted in 160 ways, one more event got in 18 times, and 15 times at 6eaff990. Two never did | Weaker by that one event. The next must be refused 31 times in a row, and the bound on the fill is the same |
 | `OverloadScenarioTest.ofWorkersRefusesNoPutWhileThereIsRoom` | It caught `REFUSING_PUTS_FOR_WORKERS` by chance, as three of six seeds do. A higher load is no help: at 1.2 times the capacity, sound nodes refuse puts too | Stricter. It runs six seeds, the old one first |
 | `WAITING_ONE_SECOND_FOR_WITNESSES` | About one seed in a hundred catches it, so a change of timing costs a long search | A scenario must catch it, through the same checker |
+
+## An heir that never begins
+
+`CutShortSalvageScenarioTest` began to fail in its set-up: a payload was on all three disks, but no disk had the group's members any more. All had set their logs aside for an heir that was killed before it began, and the checker knew a salvage only by an heir's first entry.
+It now also counts a group that has no log anywhere and awaits an heir. It then demands, as for any salvage, that no disk gives its copy up. The second salvage still has to keep the event.

@@ -163,7 +163,8 @@ class LateOrdersTest {
     try (Wire wire = Wire.to(gateway)) {
       assertThat(wire.ask("EV.PROCEED soon")).startsWith("-INVALID ");
       assertThat(wire.ask("EV.ORDER EV.ORDER EV.CLOSE 1")).startsWith("-INVALID ");
-      assertThat(wire.ask("EV.ORDER EV.CLOSE")).endsWith("Usage: EV.CLOSE run [LAST-EVENT event] [WAIT ms]");
+      assertThat(wire.ask("EV.ORDER EV.CLOSE"))
+          .endsWith("Usage: EV.CLOSE run [LAST-EVENT event] [WAIT ms]");
       assertThat(wire.call("EV.ORDER", "EV.CLOSE", run)).isEqualTo("READY");
       assertThat(order(wire, "EV.EXPECT " + run + " 1 0 NO")).isEqualTo("+OK");
       assertThat(wire.ask("EV.PROCEED " + LONG_MS)).startsWith("-UNKNOWN ");

@@ -361,7 +361,15 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
 
   private boolean salvagedSince(Payload payload) {
     return Generation.ofIndex(membersOf(payload.group).index()) > payload.generation
-        || disks.values().stream().anyMatch(disk -> disk.lineage() > payload.lineage);
+        || disks.values().stream().anyMatch(disk -> disk.lineage() > payload.lineage)
+        || (membersOf(payload.group).voters().isEmpty() && awaitsHeir(payload.group));
+  }
+
+  /** The naming of an heir ends the group's logs, even if the heir then never begins. */
+  private boolean awaitsHeir(int group) {
+    return cluster.upNodes().stream()
+        .map(node -> node.map().groups())
+        .anyMatch(groups -> group < groups.size() && groups.get(group).awaitsHeir());
   }
 
   private boolean isLeftToLearners(Payload payload, Membership present) {
