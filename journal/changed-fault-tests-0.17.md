@@ -105,3 +105,29 @@ These have had no second reader.
 
 `CutShortSalvageScenarioTest` began to fail in its set-up: a payload was on all three disks, but no disk had the group's members any more. All had set their logs aside for an heir that was killed before it began, and the checker knew a salvage only by an heir's first entry.
 It now also counts a group that has no log anywhere and awaits an heir. It then demands, as for any salvage, that no disk gives its copy up. The second salvage still has to keep the event.
+
+
+## A fourth reading
+
+A model that wrote none of them read each changed or removed assertion and set-up since 6eaff990. Of the old forms it ran only that of `BusyNodeCopiesScenarioTest`. What it added has had no second reader.
+
+| Test | Verdict |
+|---|---|
+| `BusyNodeCopiesScenarioTest.putsThatAreAtRisk...` | Its load was raised by half, as quicker nodes no longer left the puts at risk. That is as strict, but the old load went untried. `soItDoesWhilePutsAreOnTheVergeOfRisk` has it again, with the same 50 s. It doesn't demand that the copy waits, which is right only while puts are at risk, though the old form passes at 40a8ef08 |
+| `UpgradeIT` | Weaker, and mended. It used to kill each node and demand puts while that was down, and came to use only orderly restarts until the level had risen. A server is now killed among mixed releases too, and puts must go on after both kills. It still has far fewer kills than before |
+| `OwnerWatchScenarioTest` | As the design demands: a client that knows no term may ask once more. Another case there always allowed that. The gaps are the same, and two further questions are needed |
+| `DeadlineTimerTest` | As the design demands: the rest follows a sweep's time, not its tasks, so the sweep now takes 20 ms. The limits are the same |
+| `SchedulerTest` | As the design demands: a link is told again only once its excuse has ended. A client counts silence from that end, so no gap opens. `SlowLinkTest` checks that side |
+| `FarmIT` | As strict. The old cases run without the new pipeline, as they did before it existed, and one now checks its report too |
+| `BoundsTest`, `TransportTest` | One budget replaces four bounds, and is set so that each case meets about the old one. Two cases now cover peers too, and closed links must hold nothing. No link has a bound of its own any more, so `aClientThatLeavesTooMuchUnreadIsCutOff` no longer shows a cut while the node has memory to spare |
+| `BufferMemoryTest`, `StallScenarioTest`, `ActiveRunsTest` | Stricter: cases that were expected to fail must pass, with the same limits. The first takes the highest of 40 samples, but doesn't check how much of its frames the node has read |
+| `Checker`, `BlockRules`, `RunHistory` | They excuse a closed answer only beyond an ending that was sent. Without one they are as before |
+| `ArchitectureTest` | The gateway may now use the monitor, for its status |
+| `HardwareTest`, `AccessTest`, `JvmFlagsTest` | As exact, for the new layout and commands |
+| The other unit tests | Only names and parameters changed, or cases were added |
+
+That reader also replaced one test, which awaits a reader of its own.
+
+| Test | What changed, and why |
+|---|---|
+| `FullAfterScenarioTest.alsoWhileGroupsOfOtherNodesFlow` | It filled its node only to the first refusal, which doesn't last. The fill then fell to 85.0%, or to 84.7% with a few more log entries, where rightly nothing is given up. It now fills until refusals last, as `FullBuffer.clog` does. Its time still counts from the first refusal, and is no longer. It passes with comparisons of states in rounds of their own, too |

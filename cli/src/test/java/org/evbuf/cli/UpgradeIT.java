@@ -77,6 +77,12 @@ class UpgradeIT {
                       .exits(Exit.FAILED, "may lack level")
                       .err()
                       .contains(" runs " + Release.OWN));
+      // A crash among mixed releases, and puts go on without that server.
+      shell.evbuf("cluster wait").ok();
+      servers.kill(0);
+      load.awaitProgress();
+      servers.startAgain(0);
+      shell.evbuf("cluster wait").ok();
       assertThat(shell.evbuf("cluster upgrade").ok().out()).contains("run evbuf cluster finalize");
       assertThat(shell.evbuf("status").out())
           .contains("next on 4 nodes, level " + LEVEL, Release.OWN.name() + " at 127.0.0.1")
@@ -94,6 +100,7 @@ class UpgradeIT {
       shell.evbuf("cluster upgrade").exits(Exit.FAILED, "there is no way back");
       servers.install(next, 0, 1, 2);
       servers.kill(1);
+      load.awaitProgress();
       shell.evbuf("cluster upgrade").exits(Exit.FAILED, servers.address(1) + " doesn't answer");
       node(own, "s1/node0", 1).finish().exits(Exit.FAILED, "has format " + NextRelease.LEVEL);
       servers.startAgain(1);

@@ -89,17 +89,29 @@ class BusyNodeCopiesScenarioTest {
 
   @Test
   void putsThatAreAtRiskGoFirstButTheCopyComesWithinItsMinute() {
-    for (int event = 1; event <= 6 * READOUTS; event++) {
+    loseAHolderBeside(6 * READOUTS);
+
+    scenario.pass(5_000);
+    assertThat(holders()).hasSize(2);
+    scenario.pass(45_000);
+    assertThat(holders()).hasSize(3);
+  }
+
+  @Test
+  void soItDoesWhilePutsAreOnTheVergeOfRisk() {
+    loseAHolderBeside(4 * READOUTS);
+
+    scenario.pass(50_000);
+    assertThat(holders()).hasSize(3);
+  }
+
+  private void loseAHolderBeside(int moreReadouts) {
+    for (int event = 1; event <= moreReadouts; event++) {
       putWithoutEnd(scenario.simulation.newClient(Role.READOUT), event % READOUTS + 1);
     }
     scenario.pass(8_000);
     SimNode owner = scenario.ownerOf(0);
     assertThat(holders()).hasSize(2);
     holders().stream().filter(node -> node != owner).forEach(SimNode::cutPower);
-
-    scenario.pass(5_000);
-    assertThat(holders()).hasSize(2);
-    scenario.pass(45_000);
-    assertThat(holders()).hasSize(3);
   }
 }

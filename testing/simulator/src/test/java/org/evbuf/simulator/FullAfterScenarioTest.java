@@ -153,15 +153,15 @@ class FullAfterScenarioTest {
     simulation.cluster().sizeNextDisk((12 << 10) + 26L * layout.sizes().segmentBytes());
     FullBuffer uneven = new FullBuffer(simulation, UNTIMED.withFullAfterMs(fullAfterMs));
     SimNode small = simulation.cluster().nodes().get(0);
-    // Its share follows its size, so it fills first only if no other group gets events.
-    for (long next = 0; ; next++) {
-      if (simulation.cluster().holdersOf(uneven.scenario.groupOf(next)).contains(small)
-          && uneven.putUntilRefused(RUN, next, next + 1) == next) {
-        break;
-      }
+    long refused = fillGroupsOf(small, uneven, 0);
+    long endMs = simulation.timeline().nowMs() + 11L * fullAfterMs / 10;
+    // The first refusals end as late copies are made, and garbage is collected.
+    for (long before = -1; refused != before; refused = fillGroupsOf(small, uneven, refused)) {
+      before = refused;
+      uneven.scenario.pass(4_000);
     }
     long event = 1_000_000;
-    for (int round = 0; round < 12 && givenUp(uneven) == 0; round++) {
+    while (simulation.timeline().nowMs() <= endMs && givenUp(uneven) == 0) {
       do {
         event++;
       } while (simulation.cluster().holdersOf(uneven.scenario.groupOf(event)).contains(small));
@@ -171,6 +171,16 @@ class FullAfterScenarioTest {
     }
     assertThat(uneven.whole).isNotEmpty();
     assertThat(givenUp(uneven)).isPositive();
+  }
+
+  /** Its share follows its size, so it fills first only if no other group gets events. */
+  private static long fillGroupsOf(SimNode node, FullBuffer buffer, long firstEvent) {
+    for (long next = firstEvent; ; next++) {
+      if (buffer.scenario.cluster.holdersOf(buffer.scenario.groupOf(next)).contains(node)
+          && buffer.putUntilRefused(RUN, next, next + 1) == next) {
+        return next;
+      }
+    }
   }
 
   private static long givenUp(FullBuffer of) {
