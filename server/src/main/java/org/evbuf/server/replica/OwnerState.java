@@ -296,8 +296,10 @@ public final class OwnerState {
             stats.expiredLeases += reply instanceof Reply.Count expired ? expired.count() : 0;
           });
     }
-    // Only beside other entries, so that it costs the log no batch and no sync of its own.
-    if (!comparing && replica.commit() < replica.log().lastIndex()) {
+    // Only when it costs next to nothing: no sync of its own, and none of a full node's last room.
+    if (!comparing
+        && replica.commit() < replica.log().lastIndex()
+        && health.intake() == NodeHealth.Intake.ALL) {
       timers.comparisonDue().ifPresent(this::compare);
     }
   }
