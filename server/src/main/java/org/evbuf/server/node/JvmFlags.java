@@ -96,8 +96,7 @@ public final class JvmFlags {
         List.of(
             "-Xmx" + heapMib + "m",
             // Only a leak gets so far. The allocator rounds up, the warm-up has nodes of its own,
-            // and
-            // a slow disk can owe a checkpoint of the whole index.
+            // and a slow disk can owe a checkpoint of the whole index.
             "-XX:MaxDirectMemorySize=" + (2 * bufferMib + heapMib) + "m",
             // Named, because on a small machine the default is a collector with long pauses.
             "-XX:+UseG1GC",
@@ -161,8 +160,8 @@ public final class JvmFlags {
    */
   static Stream<String> generationFlags(int cores, long heapMib, int inProcess) {
     // A large heap begins at its ceiling, untouched, or a restart would mark it at every step of
-    // its growth. Unlike -Xms, this also fits under an operator's -Xmx.
-    String first = heapMib < LARGE_NODE_HEAP_MIB ? "-Xms64m" : "-XX:InitialRAMPercentage=100";
+    // its growth. Unlike -Xms, this fits under an operator's -Xmx. Linux refuses all of its memory.
+    String first = heapMib < LARGE_NODE_HEAP_MIB ? "-Xms64m" : "-XX:InitialRAMPercentage=50";
     if (cores < LARGE_NODE_CORES || heapMib < LARGE_NODE_HEAP_MIB) {
       return Stream.of(first, "-XX:MinHeapSize=64m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m");
     }

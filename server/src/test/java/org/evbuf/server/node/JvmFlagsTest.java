@@ -24,7 +24,7 @@ class JvmFlagsTest {
 
   @Test
   void onlyALargeHeapBeginsAtItsCeiling() {
-    assertThat(JvmFlags.generationFlags(2, 2048, 1)).contains("-XX:InitialRAMPercentage=100");
+    assertThat(JvmFlags.generationFlags(2, 2048, 1)).contains("-XX:InitialRAMPercentage=50");
     assertThat(JvmFlags.generationFlags(10, 512, 1)).contains("-Xms64m");
   }
 
