@@ -122,6 +122,8 @@ A model that wrote none of them read each changed or removed assertion and set-u
 | `BoundsTest`, `TransportTest` | One budget replaces four bounds, and is set so that each case meets about the old one. Two cases now cover peers too, and closed links must hold nothing. No link has a bound of its own any more, so `aClientThatLeavesTooMuchUnreadIsCutOff` no longer shows a cut while the node has memory to spare |
 | `BufferMemoryTest`, `StallScenarioTest`, `ActiveRunsTest` | Stricter: cases that were expected to fail must pass, with the same limits. The first takes the highest of 40 samples, but doesn't check how much of its frames the node has read |
 | `Checker`, `BlockRules`, `RunHistory` | They excuse a closed answer only beyond an ending that was sent. Without one they are as before |
+| `MajorityRule`, an heir that never begins | Weaker only while a group has no log on any disk and some node's map awaits an heir. No disk may then give its copy up. A node with an old map could prolong that, but only while the group still has no log |
+| `LateOrdersTest` | As strict. It expects the whole of the command's new usage line |
 | `ArchitectureTest` | The gateway may now use the monitor, for its status |
 | `HardwareTest`, `AccessTest`, `JvmFlagsTest` | As exact, for the new layout and commands |
 | The other unit tests | Only names and parameters changed, or cases were added |

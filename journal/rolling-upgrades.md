@@ -17,7 +17,7 @@ The plan had a follower that differs refuse to lead. But if the owner is the wro
 
 **A wrong guess.** The flag first lasted until the node restarted. With a planted split on real nodes, the handovers of one step forward and one back left all four nodes named, in all 32 groups. It now lasts for one owner, so that the odd replica can be told.
 
-**A second one.** The entry first went in a round of its own. That failed two scenarios on tiny full disks, in one of which the node then sat at exactly the 85% that the test depends on. It now goes only beside other entries, and both pass. Just how the extra rounds moved the fill was not traced. A third scenario, with an overfull node in its last reserve, then failed. So a full group now logs none.
+**A second one.** The entry first went in a round of its own. That failed two scenarios on tiny full disks, in one of which the node then sat at exactly the 85% that the test depends on. It now goes only beside other entries, and both pass. Both had passed by chance: [one filled its node too little](changed-fault-tests-0.17.md#a-fourth-reading), and the other depends on [the phase of a timer](bugs/slow-readout-is-blamed-once.md). A third scenario, with an overfull node in its last reserve, then failed. So a full group now logs none.
 
 ## The restart
 

@@ -170,12 +170,26 @@ public class RoomGrantScenarioTest {
   @Test
   void aSlowReadoutIsNeverBlamedBetweenItsResends() {
     fill(SETTINGS);
-    for (int second = 0; second < 60; second++) {
+    assertThatItIsNotBlamedFor(60);
+  }
+
+  /** In so long, its resends meet the owner's periods in every phase. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-readout-is-blamed-once.md",
+      withExceptions = AssertionError.class)
+  void norLaterOn() {
+    fill(SETTINGS);
+    assertThatItIsNotBlamedFor(180);
+  }
+
+  private void assertThatItIsNotBlamedFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
       if (second % 12 == 0) {
         assertThat(put(0, LATE, 30_000)).isEqualTo(Answer.FULL);
       }
       scenario.pass(1_000);
-      assertThat(buffer.holdup(RUN).isOffering(LATE)).isTrue();
+      assertThat(buffer.holdup(RUN).isOffering(LATE)).as("in second " + second).isTrue();
     }
   }
 
