@@ -214,6 +214,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [Archiving by stream, and replay](selecting-and-replaying.md): finding a rare stream without a list for each.
 - [One set of rules for the simulator and the benchmark](shared-rules.md): what they share, and what stays apart.
 - [The status takes its rates from whole seconds](status-rates.md): why 50 events/s read as 21 to 74.
+- [Small fragments: the heaviest readout falls behind](heavy-readout.md): the stock workloads, a regression of `small`, and three trials that failed.
 - [The warm-up starved its compilers](starved-compilers.md): a third of a small node's CPU in its first minutes, and where the rest goes.
 - [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
 - [What a writer does in an outage, and among threads](writer-promises.md): fragments without an owner go back to it.
