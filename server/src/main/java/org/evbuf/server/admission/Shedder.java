@@ -95,6 +95,11 @@ final class Shedder {
             batch.run,
             run -> new OwedBytes(config.settings().subdetectors(), config.settings().types()));
     owed.heardMs = nowMs;
+    // Counting small fragments would take a fifth of the time that a calm node has for a burst.
+    boolean takesNew = !batch.arrived || overload.busy() || holdsBack(nowMs);
+    if (!takesNew && owed.events() == 0) {
+      return;
+    }
     boolean limited = limitsEvents(queue, nowMs);
     double budgetBytes = limited ? budgetBytes(queue, batch, nowMs) : 0;
     double aheadBytes = limited ? aheadBytes(owed) : 0;
@@ -108,6 +113,9 @@ final class Shedder {
       if (!owed.admits(rows, row) || queue.isShed(batch.run, event)) {
         continue;
       } else if (!owed.isTaken(event)) {
+        if (!takesNew) {
+          continue;
+        }
         boolean begun = queue.begun(batch.run, event);
         if (limited && !begun) {
           if (rows.type(row) != type) {
