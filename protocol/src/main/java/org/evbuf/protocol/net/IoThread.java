@@ -38,6 +38,7 @@ final class IoThread {
   private static final class Wait {
     final long readThroughMs;
     long reportedNanos = System.nanoTime();
+    int reads;
 
     Wait(long readThroughMs) {
       this.readThroughMs = readThroughMs;
@@ -154,15 +155,24 @@ final class IoThread {
     for (RelayedLink.FarEnd link : List.copyOf(waiting.keySet())) {
       Wait wait = waiting.get(link);
       if (wait != null && link.hasRoom()) {
-        waiting.remove(link);
-        link.socket().holdBack(false);
-        link.socket().read();
+        readInItsPlace(link, wait);
       } else if (wait != null && nowNanos - wait.reportedNanos >= SIGN_OF_LIFE_NANOS) {
         wait.reportedNanos = nowNanos;
         link.onFrameProgress(link.socket());
       }
     }
     anyWaiting = !waiting.isEmpty();
+  }
+
+  private void readInItsPlace(RelayedLink.FarEnd link, Wait wait) {
+    link.socket().holdBack(false);
+    while (link.socket().read() && link.sendsPuts() && ++wait.reads < Link.READS_IN_A_ROW) {
+      if (!link.hasRoom()) {
+        link.socket().holdBack(true);
+        return;
+      }
+    }
+    waiting.remove(link);
   }
 
   void forget(RelayedLink.FarEnd link) {

@@ -11,6 +11,13 @@ import org.evbuf.protocol.wire.Release;
  */
 public interface Link {
   /**
+   * A link with puts keeps its place in a line for so many reads, which is about all that its
+   * sockets hold. With one read each, a busy node would leave the largest subdetector ever further
+   * behind, and no event would be complete. See journal/heavy-readout.md.
+   */
+  int READS_IN_A_ROW = 16;
+
+  /**
    * Encodes a message at once, and queues it as one frame. The caller may reuse its buffers, except
    * that a read-only one may be retained in place of a copy, and must not change while it is. A
    * link that is still connecting queues too, and a closed one drops. It is written at the link's
