@@ -97,7 +97,7 @@ These have had no second reader.
 | The seeds' operator | It could end one run twice at different events, and took the documented `INVALID` for a fault | As strict. It ends a run once, as it does a block, and otherwise closes it |
 | `INSTALLING_A_STATE_WITHOUT_THE_OLD_PAYLOADS` | It cleared the old state in `receive`. Payloads are now adopted before that, so it planted no bug | The bug is planted in `Adoption`, and the same scenario catches it |
 | `SHUTTING_THE_LAST_EVENT_OUT` | No seed below 161 caught it, and that one failed only through the operator's mistake above | Stricter. A scenario must catch it, with the right complaint |
-| `ShareScenarioTest.aHeldStageFillsOnlyItsRunsShare` | It took the first `FULL` for final. But an owner's credit refuses a put while the gauge is at 99%, and the room of so small a disk varies by about an event. With its start shifted in 160 ways, one more event got in 18 times, and 15 times at 6eaff990. Two never did | Weaker by that one event. The next must be refused 31 times in a row, and the bound on the fill is the same |
+| `ShareScenarioTest.aHeldStageFillsOnlyItsRunsShare` | It took the first `FULL` for final. But an owner's credit refuses a put while the gauge is at 99%, and the room of so small a disk varies by about an event. With its start shifted in 160 ways, one more event got in 18 times, and 15 times at 6eaff990. Two never did | Unchanged. A form that allows that event, `c1b942cd`, was weaker, and was taken back. So a change of timing can fail it again |
 | `OverloadScenarioTest.ofWorkersRefusesNoPutWhileThereIsRoom` | It caught `REFUSING_PUTS_FOR_WORKERS` by chance, as three of six seeds do. A higher load is no help: at 1.2 times the capacity, sound nodes refuse puts too | Stricter. It runs six seeds, the old one first |
 | `WAITING_ONE_SECOND_FOR_WITNESSES` | About one seed in a hundred catches it, so a change of timing costs a long search | A scenario must catch it, through the same checker |
 

@@ -25,6 +25,8 @@ A group's digest hashed a run's settings as a record, and so an enum's identity,
 - **The simulator,** once, on a copy with the same edits, in which the order came by itself after 4 to 24 s. 150 seeds passed. The nodes reached level 15 in 98, and in 7 of those a node had missed the marking. None had a salvage. All its nodes had one release. With the rule going by the owner's level in place of the group's, 8 of 12 seeds failed.
 - **Cost.** A frame and a log record are each one byte longer. An entry is not, as the level took the place of a zero. Writing and reading a reply to 40 puts took 275, 285 and 290 ns of processor time, against 270, 272 and 277 ns with 0.16.0's jars, on a busy machine. No whole node was timed.
 
+Level 14 was frozen with 0.17.0.
+
 ## Left to do
 
 [Rolling upgrades](rolling-upgrades.md) has what was built on this. The rest changes no byte of level 14, and no older program needs it. So each may come with the first change that does:

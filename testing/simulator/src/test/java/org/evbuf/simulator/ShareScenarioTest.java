@@ -139,10 +139,9 @@ public class ShareScenarioTest {
   void aHeldStageFillsOnlyItsRunsShare() {
     start(3, RunSettings.of(1).withRangeWidth(4).withHold("", true));
     fillShare();
-    // The first refusal can come an event early, as the room of so small a disk varies by that.
-    if (resendLast() == Answer.SAVED) {
-      assertThat(putNext()).isEqualTo(Answer.FULL);
-      assertThat(resendLast()).isEqualTo(Answer.FULL);
+    for (int resends = 0; resends < 30; resends++) {
+      scenario.pass(100);
+      assertThat(scenario.put(nextEvent - 1, 0, FRAGMENT)).isEqualTo(Answer.FULL);
     }
     assertOthersGoOn();
 
@@ -206,17 +205,6 @@ public class ShareScenarioTest {
   private Answer putNext() {
     scenario.pass(100);
     return scenario.put(nextEvent++, 0, FRAGMENT);
-  }
-
-  /** Resends the last put up to 30 times, until it is saved. */
-  private Answer resendLast() {
-    Answer answer = Answer.FULL;
-    for (int resends = 0; resends < 30 && answer == Answer.FULL; resends++) {
-      scenario.pass(100);
-      answer = scenario.put(nextEvent - 1, 0, FRAGMENT);
-    }
-    assertThat(answer).isIn(Answer.FULL, Answer.SAVED);
-    return answer;
   }
 
   private void fillShare() {
