@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an audit of the known limits, in the record of [that restart on 30 machines](../restart-of-all.md).
+**Found by** an audit of the known limits, in the record of [that restart on 30 machines](../decisions/restart-of-all.md).
 
 **How it showed.** Puts were refused or slow until 13.3 s after the last node listened. The target is 10 s.
 
@@ -20,7 +20,7 @@ The client was changed to leave the comparisons out. These are the puts that end
 
 None ended the collapse, and none was kept. The first question is how a range leaves a hung owner, and the second is how an overloaded one learns what to shed.
 
-**Fix.** [Clients no longer ask a slow node ever more](../needless-calls.md), and a backlog has one message for each range. The model is normal after 8 or 9 s.
+**Fix.** [Clients no longer ask a slow node ever more](../decisions/needless-calls.md), and a backlog has one message for each range. The model is normal after 8 or 9 s.
 **It has not been measured again on machines,** and the false elections remain unexplained.
 
 **Tests.** `StallScenarioTest.putsAreNormalTenSecondsAfterARestartOfAll`. The model has no handshakes or cold code, so each frame costs 700 µs instead. Before the fix, puts still ran out their 5 s when it ended.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** in the journal, as the price of the fix for [seed 97835](../simulator-blind-spots.md#a-voter-that-the-map-had-not-heard-of), and shown on real processes by the tester of the record, a model.
+**Found** in the journal, as the price of the fix for [seed 97835](../decisions/simulator-blind-spots.md#a-voter-that-the-map-had-not-heard-of), and shown on real processes by the tester of the record, a model.
 It took a group without an owner, and a change of the controller since it lost that. The node rejoined once the group was back or salvaged. No data was at stake.
 
 **Cause.** The map may not know that the node became a voter of that group. It kept no trace of earlier targets, so the node kept its disk until every group's owner had said otherwise.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an audit of the known limits, in [the record of a restart](../restart-of-all.md#a-put-that-waited-550-ms-after-a-handover).
+**Found by** an audit of the known limits, in [the record of a restart](../decisions/restart-of-all.md#a-put-that-waited-550-ms-after-a-handover).
 
 **How it showed.** One put waited 550 ms after a handover. That it waited for a handshake is inferred.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an audit of the known limits, in the record of [lasting overload](../lasting-overload.md) and of [the index](../index-memory.md).
+**Found by** an audit of the known limits, in the record of [lasting overload](../decisions/lasting-overload.md) and of [the index](../decisions/index-memory.md).
 
 **How it showed.** One cold client got 64 `FULL` in 844,640 puts at half the capacity. A trigger that obeyed the busy signal got 13,544 `FULL` in one run of three, on shared cores.
 A rolling restart once refused 16 puts. No record of those runs is left, so the causes below are those of the same symptoms in the simulator's overload model.

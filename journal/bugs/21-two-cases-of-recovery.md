@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an audit of the known limits, in [the record of recovery](../durable-position.md#two-copies-cant-be-enough).
+**Found by** an audit of the known limits, in [the record of recovery](../decisions/durable-position.md#two-copies-cant-be-enough).
 
 **How it shows.** Each costs one copy. Neither has been seen outside a test.
 
@@ -19,7 +19,7 @@ Status: fixed
 **What was rejected.** Calling a bad superblock beside a bad tail damage: the end of every log looks like a bad tail, so any one rotten superblock would cost a node its identity. Marking the log's end costs the same write, and
 overwrites a synced block in every round.
 
-**Cost.** One more write of 4 KiB in each round: [0.1 ms and 40 µs of CPU](../durable-position.md#the-position-in-two-copies). If a power cut tears both copies and the third rots, the node doesn't start, and says so.
+**Cost.** One more write of 4 KiB in each round: [0.1 ms and 40 µs of CPU](../decisions/durable-position.md#the-position-in-two-copies). If a power cut tears both copies and the third rots, the node doesn't start, and says so.
 
 **Rot in all three places** is [a limit](rot-can-pass-for-a-rollback.md).
 

@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** an audit of the known limits, by a model. The checker, a model that wrote none of the changes, judged them.
 
-**How it showed.** It didn't. [Two commits](../audit.md#waits-that-the-farm-decides) gave `DESTROY_WHEN_FULL` and `KILL_IN_CLOSE` more time, and nobody had checked them.
+**How it showed.** It didn't. [Two commits](../measurements/audit.md#waits-that-the-farm-decides) gave `DESTROY_WHEN_FULL` and `KILL_IN_CLOSE` more time, and nobody had checked them.
 
 **The old waits on today's nodes.** Five nodes, on four cores that simulations shared:
 

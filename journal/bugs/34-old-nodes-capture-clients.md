@@ -31,6 +31,6 @@ Then seeds whose links ended without a word, as in a power cut, went unnoticed, 
 For a new cluster with other credentials, see [its own file](formed-anew-with-other-credentials.md).
 
 **Cost.** A new client asks all its seeds for the map, not one. A client whose seeds are mostly reused for another cluster now ends in `WRONG_CLUSTER`, as the manual always said.
-A client that calls [pings up to half its seeds](../seed-pings.md) every 1.5 s, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is, or [if they stay silent](silent-seeds-eat-leases.md).
+A client that calls [pings up to half its seeds](../decisions/seed-pings.md) every 1.5 s, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is, or [if they stay silent](silent-seeds-eat-leases.md).
 
 **Tests.** `OneBadNodeTest`, `SeedCheckTest`, `FormedAnewScenarioTest`.

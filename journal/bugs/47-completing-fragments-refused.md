@@ -35,7 +35,7 @@ With six that started one after another, the first had borrowed each group's who
 - With three or more readouts a clogged buffer drains slowly, as a group lends to a few events at a time: six readouts on nodes of 128M finished 10 to 40 events a second.
 - Getting past abandoned events is slow: the late readout waits `--full-after` each time that they fill the room. In one run it got through 21,000 events in 150 s, and lost none that it could complete.
 
-**Later.** Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md). That ended the loss of events which [lacked more than the reserves hold](event-lacks-more-than-the-reserves.md), or whose readout was [refused in another run](late-readout-in-another-run.md).
+**Later.** Loans and the last resort are gone since [a full buffer gives nothing up](../decisions/full-buffer.md). That ended the loss of events which [lacked more than the reserves hold](event-lacks-more-than-the-reserves.md), or whose readout was [refused in another run](late-readout-in-another-run.md).
 [Distant nodes](late-readout-on-distant-nodes.md) were mended afterwards. So were four bugs that this fix caused:
 [a loss](whole-events-use-up-the-last-room.md), and buffers kept full by [a healthy run](healthy-run-stops-the-last-resort.md), [a patient one](patient-run-holds-others.md) or [slow resends](slow-resends-stop-the-last-resort.md).
 

@@ -24,7 +24,7 @@ another group has just given up would have each group wait its turn, so that a l
 **Not taken.** A timer for each run alone: a farm that takes several runs would see one given up while it works through another's backlog.
 One cluster-wide timer: a second run that flows on other nodes would stop the last resort for good.
 
-**While that rule lasted,** until 0.10.0 [replaced it](../full-buffer.md): A node knows the groups of the nodes with which it shares one. With the default eight groups a node, those are up to 48 nodes.
+**While that rule lasted,** until 0.10.0 [replaced it](../decisions/full-buffer.md): A node knows the groups of the nodes with which it shares one. With the default eight groups a node, those are up to 48 nodes.
 
 **Cost.** A buffer that is still clogged after one quarter waits the whole time again for the next. A claim or watch costs one more look-up in a map.
 

@@ -21,6 +21,8 @@ No program can prevent these. Each file says why.
 | | [`--claim-after` is shorter if it is counted from a slow `SAVED`](claim-after-counts-from-arrival.md) |
 | | [C++'s `close` or `flush` can hang in a signal handler](cpp-close-in-a-signal-handler.md) |
 | | [A former majority that reaches no current node saves puts that the cluster never gets](cut-off-majority-serves-after-a-salvage.md) |
+| | [A deleted data file is gone once no process has it open](deleted-file-needs-a-process.md) |
+| | [A file server that swaps its folder back and forth within one file can hide that file](file-server-swaps-its-folder.md) |
 | | [A former cluster with most of its nodes, or most of a client's seeds, still serves that client](former-cluster-that-is-mostly-up.md) |
 | | [Whoever has a role's key has all its rights, until the set is replaced](holders-of-a-key-look-alike.md) |
 | | [Once ledgers fill a node, the oldest go before their two hours are over](ledgers-that-fill-a-node-go-early.md) |
@@ -166,6 +168,7 @@ No program can prevent these. Each file says why.
 | | [A claim on a lost payload keeps a salvaged group at one voter](claim-keeps-a-salvaged-group-at-one-voter.md) |
 | | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
 | | [A writer that closes while its gateway is frozen is listed as unclosed](close-in-a-freeze-counts-as-unclosed.md) |
+| | [A closed run or block forgets its last event, and its ledger lists the later numbers as missing](closed-block-forgets-its-last-event.md) |
 | | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
 | | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
 | | [A node in a crash loop puts off the last resort](crash-loop-puts-off-the-last-resort.md) |
@@ -180,11 +183,13 @@ No program can prevent these. Each file says why.
 | | [Deleted events used up the disk's reserves, and half-built ones were given up](deleted-events-use-up-the-reserves.md) |
 | | [A deposed owner's last entries hide a salvage's gap](deposed-heir-hides-a-gap.md) |
 | | [Under load, a distant replica's repair never ends](distant-replica-repairs-for-ever.md) |
+| | [An archiver whose folder is named through a missing one makes empty folders beneath an absent volume](dotted-path-makes-folders-beneath-a-volume.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A dump leaves a span's stream out](dump-leaves-a-spans-stream-out.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
+| | [The example sources exit when their gateway restarts](example-sources-end-with-their-gateway.md) |
 | | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
 | | [A farm that breaks mid-run quarantines the healthy events that it held](farm-breaks-while-it-holds-events.md) |
 | | [`tools/farm` reads three machines as six](farm-misreads-host-lists.md) |
@@ -250,6 +255,7 @@ No program can prevent these. Each file says why.
 | | [A put that needs over 2 s of a slow link is cut off again and again](large-put-taken-for-silence.md) |
 | | [A silent node with the last intact copy loses its vote](last-copy-loses-its-vote.md) |
 | | [After a holder's death, a payload keeps one copy for up to 45 s](last-copy-waits-for-room.md) |
+| | [A late copy took the room in which an overfull node collects its log](late-copy-takes-an-overfull-nodes-last-room.md) |
 | | [A late denial counts as the answer of a peer that has the payload](late-denial-taken-for-anothers.md) |
 | | [A former owner's late answer gives `FULL` for a fragment that is saved](late-list-refuses-a-sent-put.md) |
 | | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
@@ -270,6 +276,7 @@ No program can prevent these. Each file says why.
 | | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
 | | [With 2,000 runs in a full buffer, the last resort's check stalled the nodes](many-runs-stall-a-full-node.md) |
 | | [Clients with many seeds flood the nodes with pings](many-seeds-flood-the-nodes.md) |
+| | [A volume that was moved or covered during one file hid that file](moved-mount-keeps-its-id.md) |
 | | [`--move-to` keeps only the start of a file that is being copied in](mover-cuts-a-growing-file.md) |
 | | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
 | | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
@@ -294,6 +301,7 @@ No program can prevent these. Each file says why.
 | | [Only a name's first address is dialed](only-a-names-first-address-is-dialed.md) |
 | | [In a total outage, the status said that open runs go on](open-runs-said-to-go-on.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
+| | [The simulator blamed shares for the opening of their runs](opening-runs-passes-for-growth.md) |
 | | [The simulator waits for held events that its operator can't resume](operator-cannot-meet-its-deadline.md) |
 | | [The simulator's operator ignores a voter that was rebooted behind a cut](operator-ignores-a-voter-behind-a-cut.md) |
 | | [An order that waited at the controller acted after its deadline](order-acts-after-waiting.md) |
@@ -316,6 +324,7 @@ No program can prevent these. Each file says why.
 | | [Python saves memory addresses for an array of objects](python-saves-addresses.md) |
 | | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
 | | [A Python worker dropped its connection when claims were recalled](python-worker-misreads-a-recall.md) |
+| | [Near a full buffer, a put was sent twice without a fault](queued-rest-is-sent-twice.md) |
 | | [A readout that had skipped events got no fragment in, and completable events were given up](readout-that-skipped-goes-unseen.md) |
 | | [Two readouts that skipped events wait at different groups, and completable events are given up](readouts-that-skipped-wait-apart.md) |
 | | [A distant client's close got `READY` without end](ready-without-end.md) |
@@ -326,7 +335,9 @@ No program can prevent these. Each file says why.
 | | [Marks through a gateway were off by one, or were never answered](relayed-order-leaves-the-loop.md) |
 | | [A removed owner that reboots keeps its old copy for ever](removed-owner-keeps-its-copy.md) |
 | | [The repeat of a large put in doubt is never sent if its comparisons use up the deadline](repeat-is-never-sent.md) |
+| | [A repeat of a block's ending was refused once its run had ended earlier](repeated-block-ending-is-refused.md) |
 | | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
+| | [The command that rescues a deleted file could overwrite a rescued one](rescue-overwrites-a-rescued-file.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
 | | [One readout's resends get past a share](resends-get-past-a-share.md) |
 | | [A mark that was sent again gave too low a count](resent-mark-counts-too-few.md) |
@@ -336,6 +347,7 @@ No program can prevent these. Each file says why.
 | | [A restart just after a repair drops the last good copy of a fragment](restart-drops-the-last-copy.md) |
 | | [A restart gives a skipped event a new turn, and completable events are given up](restart-renews-a-skipped-events-turn.md) |
 | | [After a restart, a full buffer of large fragments drops the busy signal](restart-takes-segment-ends-for-room.md) |
+| | [A restarted server ended the process that kept a deleted file](restarted-server-ends-a-keeper.md) |
 | | [A swap never ends once the target has neither of its nodes](retargeted-swap-never-ends.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [A copy that a rolled-back disk forgot passes for a late one](rolled-back-copy-passes-for-a-late-one.md) |
@@ -422,6 +434,7 @@ No program can prevent these. Each file says why.
 | | [A gateway's SIGTERM drops its last refusal counts](terminated-gateway-drops-counts.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
 | | [Two copies of the Python library lose a child's last fragments](two-copies-of-the-python-library.md) |
+| | [The simulator's runs filled its smallest index by themselves](types-fill-the-smallest-index.md) |
 | | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 | | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
 | | [A put of an unknown subdetector threw in a full group under repair](unknown-subdetector-in-a-full-group.md) |

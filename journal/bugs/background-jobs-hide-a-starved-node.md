@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** Three idle nodes had a core each. One lost 80% of its core, was unfit after 0.2 s, and handed its groups over. Then a job of the lowest priority (`chrt -i`) ran beside two of the nodes. The third lost 80% for 6 s, stayed fit and kept its groups.
 
-**Cause.** A node compares itself with its neighbours' [lower bound](../fitness.md#what-a-node-can-get), which is their idle time plus their loop's use. Such a job leaves no idle time, though it gives way at once. By the formula, a node with a fifth of a core then counts as starved only if its neighbours' loops are over half busy.
+**Cause.** A node compares itself with its neighbours' [lower bound](../decisions/fitness.md#what-a-node-can-get), which is their idle time plus their loop's use. Such a job leaves no idle time, though it gives way at once. By the formula, a node with a fifth of a core then counts as starved only if its neighbours' loops are over half busy.
 
 **A first attempt.** That bound kept nodes on shared processors from deposing each other. Two better bounds were measured, with one thread beside busy loops on one core. *Won* is its run time, as a share of that and its wait for the core.
 

@@ -14,7 +14,7 @@ The command carries no time, and a Redis client sends nothing while it waits. So
 **Tried.** The gateway drops an order whose client has hung up, which ends the cases where the hang-up arrives with the order. Waiting longer for it only moves the bound.
 To refuse bare orders would break every program that gives them.
 
-**Fix.** The controller [refuses it in both](../age-of-a-bare-order.md), and only the client that waits sends it again.
+**Fix.** The controller [refuses it in both](../decisions/age-of-a-bare-order.md), and only the client that waits sends it again.
 
 [Other late orders](late-bare-orders-act.md) are a bug of their own.
 

@@ -8,6 +8,6 @@ Status: limit
 
 **Why no fix exists.** A bare order has no time in it, and its client sends nothing more while it waits. Take any history in which a late one arrives. There is another in which a client connects when the gateway accepts that connection, sends the order just before it arrives, and waits. The gateway and the nodes see the same bytes at the same times in both, so they act in both or in neither.
 
-They [refuse both](../age-of-a-bare-order.md) where a resend on a new connection looks different, so that a sound order still gets through. Here it would not: the late leave-out already is the first command of a new connection, and a close on an open connection is what `redis-cli` always sends. So only a gateway that carried out no bare order could refuse every late one.
+They [refuse both](../decisions/age-of-a-bare-order.md) where a resend on a new connection looks different, so that a sound order still gets through. Here it would not: the late leave-out already is the first command of a new connection, and a close on an open connection is what `redis-cli` always sends. So only a gateway that carried out no bare order could refuse every late one.
 
 `EV.ORDER` has the missing round trip, and the libraries and the `evbuf` command need nothing more.

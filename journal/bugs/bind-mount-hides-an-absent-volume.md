@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** It asked only whether something was mounted at that path.
 
-**Fix.** It goes by [which folder of which file system is mounted there](../absent-volumes.md#what-is-mounted-there). So do the mover, a replay and a dump. [A marker](folder-of-the-same-path-passes.md) has since replaced the folder's name.
+**Fix.** It goes by [which folder of which file system is mounted there](../decisions/absent-volumes.md#what-is-mounted-there). So do the mover, a replay and a dump. [A marker](folder-of-the-same-path-passes.md) has since replaced the folder's name.
 
 **Tests.** `VolumesTest.aMountPointThatIsBoundOntoItselfIsNoVolume`, and the fifteen after it.

@@ -9,6 +9,6 @@ Of its 85 puts, 38 got `FULL` with `OVERLOADED`. On 0.16.0 all 96 were saved, th
 
 **Cause.** `Intake` shares the node's rate by each link's backlog, so `msFor` expects the smallest backlog to take as long as all of them together. `Shedder` then sheds whoever has the shortest deadline, however little that frees.
 
-**Fix.** A node [counts what it is owed by run](../shedding.md), and a run waits for no more of another's backlog than it has itself. Two clients of one run still share its fate.
+**Fix.** A node [counts what it is owed by run](../decisions/shedding.md), and a run waits for no more of another's backlog than it has itself. Two clients of one run still share its fate.
 
 **Tests.** `AdmissionTest.aFewBytesAreNotShedForAnotherRunsBacklog`. The tester's case was not run again.

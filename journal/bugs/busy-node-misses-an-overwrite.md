@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the author of [the check](../file-in-place.md), and shown again by a tester, both models.
+**Found by** the author of [the check](../decisions/file-in-place.md), and shown again by a tester, both models.
 
 **How it shows.** `dd if=/dev/zero conv=notrunc` over a single busy node's whole file: it answered `SAVED` for the remaining 7 s. Other nodes' copies make up for one such node, as for a disk that rots.
 

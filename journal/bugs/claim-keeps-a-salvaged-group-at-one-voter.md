@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a model, in the [test of salvage](../salvage-test.md).
+**Found by** a model, in the [test of salvage](../measurements/salvage-test.md).
 
 **How it shows.** An event is claimed at a salvage, and no survivor has its payload. For as long as the lease lasts or is renewed, the group gets no second voter, though new nodes wait.
 The worker's reads get `NO_MAJORITY`, "has not reached its owner from another replica yet", and the status expects the repair to take "about 4 s". It ends with the claim, as by `evbuf take-back`.

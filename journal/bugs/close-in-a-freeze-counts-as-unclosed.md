@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a [tester of 0.10](../tests-of-0.10.md), a model.
+**Found by** a [tester of 0.10](../measurements/tests-of-0.10.md), a model.
 
 **How it shows.** A gateway was frozen for 6 s. A Python writer with all its fragments saved closed 3 s into that, and the summary listed it for good. One that closed at the freeze's start was not listed. Nothing is lost.
 

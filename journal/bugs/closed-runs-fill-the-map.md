@@ -17,7 +17,7 @@ So many runs would have exhausted a small heap, since the map and the summaries 
 **On real nodes** of 256M, 400 runs with 1,024 scattered leave-outs and 66,000 plain ones were closed, and their records outlasted a restart. Full nodes of 128M took 16,357 runs, refused the next,
 restarted and drained. They were refused by name at 72,000, under the first rule. The figures for larger heaps are worked out, not measured.
 
-**The bounds that stay** are in [the limits](../../docs/promises.md#memory). The map holds two million plain runs, or 300,000 usual orders, or 5,000 of 1,024 scattered subdetectors that differ from run to run.
+**The bounds that stay** are in [the limits](../../docs/limits.md#memory). The map holds two million plain runs, or 300,000 usual orders, or 5,000 of 1,024 scattered subdetectors that differ from run to run.
 The sets of groups that runs were opened on [are packed too](group-lists-fill-the-map.md).
 
 **Rejected.** Dropping closed runs' leave-outs loses the only record of their gaps. Keeping closed runs at the controller alone would lift the map's bound, but reads, puts and the list of runs would then need the controller,

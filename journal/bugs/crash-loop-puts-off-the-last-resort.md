@@ -11,6 +11,6 @@ In six trials with other periods or sizes it came after 32 to 59 s. With no rest
 **Cause.** Each start gives the lowest event a new turn (`NextEvents`), and a readout that a turn keeps out holds off the last resort of the whole cluster (`Fronts.holdUps`). Nothing bounds the sum.
 No event is abandoned, as the dead readouts have passed none. A fragment counts as large by its size times the run's subdetectors, so 8 KB is enough.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). `--full-after` goes by an event's age in log time.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). `--full-after` goes by an event's age in log time.
 
 **Test.** `FullAfterScenarioTest.alsoWhileANodeIsInACrashLoop`.

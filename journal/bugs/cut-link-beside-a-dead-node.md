@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** A node that has had no majority of a group within direct reach for 5 s wraps its packets for the missing voters, and gives them to a third node (`PeerDetours`). It tries its neighbours in turn until the other end says that they arrive.
 The other end takes them only if it lacks a majority too. Packets may be lost, repeated or reordered anyway, so no safety rule changes. A cut of one direction, or of the data links alone, is handled alike.
 
-[The two objections](../cut-links.md) to such a detour are met like this:
+[The two objections](../decisions/cut-links.md) to such a detour are met like this:
 
 - The third node needs no back-pressure. It drops data while its own link is full, and the owner sends that again.
 - The detour does hide the cut. But it is used only while a group can't do without it, and each node still tests the direct links.

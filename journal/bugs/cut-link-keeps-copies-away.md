@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only an owner sends entries, and nothing chose owners or new members by whom they reach.
 
-**Fix.** A group goes to the member that reaches most of the others, and no plan gives it to one that reaches fewer. The controller gives no replica to a node that no voter reaches. [Cut links](../cut-links.md) has the options.
+**Fix.** A group goes to the member that reaches most of the others, and no plan gives it to one that reaches fewer. The controller gives no replica to a node that no voter reaches. [Cut links](../decisions/cut-links.md) has the options.
 
 **What failed.** At first the controller's group moved too, which `HalfCutControllerScenarioTest` forbids. It has no late copies, so now it moves only while its members change.
 

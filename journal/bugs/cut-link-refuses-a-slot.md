@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** An unanswered question went to every member of the judge's group, but the answer only straight back. With one replica, no follower could pass either on.
 
-**Fix.** A question that was passed on is answered by every way. A group of one is reached through the other nodes in turn. [Cut links](../cut-links.md) has the options.
+**Fix.** A question that was passed on is answered by every way. A group of one is reached through the other nodes in turn. [Cut links](../decisions/cut-links.md) has the options.
 
 **Cost.** Under a cut, a ruling that was not foreseen takes 150 ms longer.
 

@@ -13,4 +13,4 @@ A writer whose send fails sends its counts of given-up fragments again, so those
 
 **Cost.** One test for null in each command.
 
-**Test.** `OwnTroubleTest.aWaitingBatchThatIsCutOffAndSentAgainCountsOnceInTheRunsSummary`. No put is refused unread any more, since [batches wait for room](../room-for-keys.md), so that count is gone.
+**Test.** `OwnTroubleTest.aWaitingBatchThatIsCutOffAndSentAgainCountsOnceInTheRunsSummary`. No put is refused unread any more, since [batches wait for room](../decisions/room-for-keys.md), so that count is gone.

@@ -18,6 +18,6 @@ The refused readout then counts as held up, which stops the last resort. No even
 **Fix.** The reserves are whole while a node takes new events. So only what deleted events have grown by since then counts (`CapacityMonitor`).
 `SPACE` then came after 31 s, with the default window and with one of an hour.
 
-**While that rule lasted,** until 0.10.0 [replaced it](../full-buffer.md): A node that [starts full](restart-blames-deleted-events.md) still counts them all.
+**While that rule lasted,** until 0.10.0 [replaced it](../decisions/full-buffer.md): A node that [starts full](restart-blames-deleted-events.md) still counts them all.
 
 **Test.** `LastReserveScenarioTest.soAreTheyIfOthersWereDeletedBefore`.

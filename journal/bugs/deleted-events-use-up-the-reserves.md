@@ -20,6 +20,6 @@ To wait until nothing is left would miss large fragments, which stop fitting bef
 An owner with no room at all now looks up the refused fragments once more, if it is overdrawn.
 
 **Later.** Drafts of the test lost events by three other rules: they [lacked more than the reserves hold](event-lacks-more-than-the-reserves.md), were taken for abandoned, or saw their [loans end](strays-stop-the-last-resort.md).
-Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md). So none of those rules is left.
+Loans and the last resort are gone since [a full buffer gives nothing up](../decisions/full-buffer.md). So none of those rules is left.
 
 **Test.** `SkewedReadoutsScenarioTest.alsoWhileThoseThatWereDeletedTakeAllTheReserves`.

@@ -6,6 +6,6 @@ A tester, a model, showed it on real processes. Of 300 fragments that were saved
 
 Heirs that never met started generations of the same round, and `Generation.ofSalvage` ranked them by their places, not by time. By reading, two heirs outside the group could even share a place in a cluster of over 55 nodes.
 
-Now the controller's earlier heir is shut out by [a fence between the histories](../salvage-fence.md), which [needs the clocks to be roughly right](wrong-clock-picks-the-earlier-heir.md). Any other heir is named by the controller first, with a higher generation than the last.
+Now the controller's earlier heir is shut out by [a fence between the histories](../decisions/salvage-fence.md), which [needs the clocks to be roughly right](wrong-clock-picks-the-earlier-heir.md). Any other heir is named by the controller first, with a higher generation than the last.
 
 `ForkedHistoryScenarioTest.anEarlierHeirDoesNotDisplaceTheLater` shows it, and so does `ReturnScenarioTest.anEarlierHeirOfOneGroupDoesNotDisplaceTheLater`.

@@ -17,6 +17,6 @@ which is more than a small node has. Any smaller reserve fails for a larger even
 
 **Why no fewer are given up.** A smaller part may free no whole segment, and each further one waits all of `--full-after`. What it does free, the early readout may take.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Replicas set room aside, so the events of many groups take turns. One that is larger than the reserve [waits](event-that-outgrows-the-last-reserve.md), and the status says how to make room.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Replicas set room aside, so the events of many groups take turns. One that is larger than the reserve [waits](event-that-outgrows-the-last-reserve.md), and the status says how to make room.
 
 **Tests.** `SkewedReadoutsScenarioTest.alsoIfOneOfTheirReadoutsComesVeryLate` and `StoppedBufferScenarioTest.eventsThatEachLackMoreThanTheReservesHoldWaitWithoutLoss`.

@@ -6,7 +6,7 @@ Harm: stall
 
 Meanwhile: mark many events incomplete at once, so that the first few events fit together, or add capacity. Nothing is lost unasked.
 
-**Found by** [a tester of full buffers](../full-buffer-test.md), a model: two fragments of 4 MiB on nodes of 128M, or 36 of 300 kB on 512M. It passed for a limit, until the checker of the changed tests, another model, ran a test's old form.
+**Found by** [a tester of full buffers](../measurements/full-buffer-test.md), a model: two fragments of 4 MiB on nodes of 128M, or 36 of 300 kB on 512M. It passed for a limit, until the checker of the changed tests, another model, ran a test's old form.
 
 **What it takes.** No event is built, and none fits the last reserve of a majority of its group. That reserve is smaller on an *overfull* node, as when a readout died after its event had been granted room.
 The status names the event and the command that lets others go.

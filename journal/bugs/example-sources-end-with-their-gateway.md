@@ -1,15 +1,13 @@
 # The example sources exit when their gateway restarts
 
-Status: open
-
-Harm: stall
-
-Meanwhile: in your own program, catch the errors of `has_ended` and `read`, and go on.
+Status: fixed
 
 **Found by** a tester of 0.17.0, a model.
 
-**How it shows.** `clients/cpp/examples/source.cpp` exits with 1 when its gateway is restarted, though the source itself rides that out. Its events go to other workers. Python's example makes the same calls, and was not tried.
+**How it showed.** `source.cpp` and `source.py` exited with 1 when their gateway was restarted, though the source itself rides that out. Their events went to other workers.
 
-**Cause.** `has_ended` and `read` throw while the gateway is away, and the examples' loops don't catch that.
+**Cause.** `has_ended` and `read` throw while the gateway is away, and the examples' loops didn't catch that.
 
-**Test.** None yet.
+**Fix.** They go on after any error that passes, and give back an event that they couldn't read.
+
+**Test.** `LibrariesTest.aSourceOutlastsItsGateway`. It stops the gateway of an idle source, so it doesn't reach a failed `read`.

@@ -11,6 +11,6 @@ In both trials the buffer stayed full, with nothing to claim and no `SPACE`, for
 **Cause.** `CapacityMonitor.waitsForArchivers` counts all of a node's kept and quarantined events, of any run and age, and a quarter of a segment can be enough.
 Here half-built events took the reserves, and would take whatever an archiver freed. The refused readouts count as held up all the same, and the dead one has gone past no event, so none is abandoned.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). No rule for giving up looks at kept events.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). No rule for giving up looks at kept events.
 
 **Test.** `StoppedBufferScenarioTest.alsoBesideKeptEventsThatNoArchiverTakes`.

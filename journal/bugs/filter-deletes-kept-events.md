@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Filters and archivers shared the worker's role.
 
-**Fix.** [Archivers have a role of their own](../archivers-role.md), and neither role reaches the other's claims.
+**Fix.** [Archivers have a role of their own](../decisions/archivers-role.md), and neither role reaches the other's claims.
 
 **Tests.** `AccessTest.neitherFiltersNorArchiversReachTheOthersEventsThroughAGateway` and `norAtTheNodes`, `SecuredClusterTest`, and the upgrade's two in `CredentialsFolderTest`.

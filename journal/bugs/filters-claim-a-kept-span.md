@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** [the audit of the libraries](../audit.md#the-libraries-with-tls), on 0.12.0: 276 claims, in 23 of 121 spans.
+**Found by** [the audit of the libraries](../measurements/audit.md#the-libraries-with-tls), on 0.12.0: 276 claims, in 23 of 121 spans.
 
 **How it showed.** A filter got an event up to 2.7 s after `run keep` had been acknowledged, and could keep it in its own streams too. The manual says that those get only
 events that were already claimed. Nothing was lost: the span's stream got every event.

@@ -17,6 +17,6 @@ Counting them as overloaded in the summary alone would make it disagree with wha
 **Tried.** Not reading a connection with 1 MiB unanswered while memory is half used. The flood above was then saved whole. But of 100 readouts' puts, 53% still got `NO_MAJORITY`, as one batch of each is more than fits.
 It would also hold a connection's other puts behind one that waits for a slow group, so it was left out.
 
-**Fix.** A batch [takes the room for all its keys](../room-for-keys.md) at its first word, and is read no further until it has that.
+**Fix.** A batch [takes the room for all its keys](../decisions/room-for-keys.md) at its first word, and is read no further until it has that.
 
 **Test.** `OwnTroubleTest.aBatchWithoutMemoryForItsKeysIsSavedOrRefusedAsOverloaded` and `batchesWaitInTurnAndAHolderThatSendsNothingIsClosed`.

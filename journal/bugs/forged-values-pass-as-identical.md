@@ -18,6 +18,6 @@ Status: fixed
 - `RETRY` promises `SAVED` however full the way is, which is why those clients send no bytes.
 - A mend could wait for a peer's copy, but a readout may have the last good one, and then nothing is left to compare with.
 
-**Fix.** The log and the index keep a [keyed fingerprint](../fingerprints.md) of each value, which a readout can't forge. It outlasts a delete and a damaged copy. Length and hash alone no longer earn `SAVED`. Events that began before 0.17.0 have no fingerprints, so the first and the last case remain for them until they are gone.
+**Fix.** The log and the index keep a [keyed fingerprint](../decisions/fingerprints.md) of each value, which a readout can't forge. It outlasts a delete and a damaged copy. Length and hash alone no longer earn `SAVED`. Events that began before 0.17.0 have no fingerprints, so the first and the last case remain for them until they are gone.
 
 **Tests.** `ForgedValueTest`, `FingerprintsTest` and `UnprovenRepeatTest`. The simulator's readouts forge values, and `PlantedBugTest` has `JUDGING_A_REPEAT_BY_ITS_HASH`.

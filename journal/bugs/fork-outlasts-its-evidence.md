@@ -4,9 +4,9 @@ Status: fixed
 
 **Found by** a fixer, a model, by reasoning, as the rest of [another bug](last-put-before-a-restore.md). Another model showed it in the simulator.
 
-**How it showed.** A and C save puts, C learns that they are committed, and C crashes. A is put back to a snapshot with its memory, and goes on with B. No [echo](../dropped-puts.md#the-echo) stops A, and the events finish and leave their retry window. C then gave those puts up, if the group's [roll calls](../telling-histories-apart.md) couldn't tell.
+**How it showed.** A and C save puts, C learns that they are committed, and C crashes. A is put back to a snapshot with its memory, and goes on with B. No [echo](../decisions/dropped-puts.md#the-echo) stops A, and the events finish and leave their retry window. C then gave those puts up, if the group's [roll calls](../decisions/telling-histories-apart.md) couldn't tell.
 
-**Cause and fix.** They couldn't in three cases, and [each is closed](../telling-histories-apart.md#closing-the-gaps):
+**Cause and fix.** They couldn't in three cases, and [each is closed](../decisions/telling-histories-apart.md#closing-the-gaps):
 
 | The gap | Now |
 |---|---|

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** `DroppedPutsIT` and `MainJobIT`, [once each](../frozen-tests.md#no-map).
+**Found by** `DroppedPutsIT` and `MainJobIT`, [once each](../measurements/frozen-tests.md#no-map).
 
 **How it showed.** A command on a crowded machine failed with "no node gave the cluster's map (none answered)", though all nodes were well.
 

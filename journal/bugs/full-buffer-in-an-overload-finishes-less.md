@@ -6,7 +6,7 @@ Harm: stall
 
 Meanwhile: obey the busy signal, or let writers resend, as they do by default.
 
-**Found by** the author of [shedding](../shedding.md), a model, in `OverloadModel`.
+**Found by** the author of [shedding](../decisions/shedding.md), a model, in `OverloadModel`.
 
 **How it shows.** Three modelled nodes with a capacity of 2,600 events/s finished 1,770 at twice that load, and 1,920 at 1.3 times, where 0.16.0 finished 2,100 to 2,400. They saved 2,190 and 2,460 whole. That is one seed, with the rules of `0bcd3a69`.
 

@@ -12,6 +12,6 @@ It is a race, seen in two trials of six. In that one a node had restarted; the o
 The others' refusals are then forgotten until they send again. If later fragments of theirs have overtaken it, the event counts as abandoned meanwhile.
 After the long wait `LateReadouts.blocked` still holds, so it goes at once. The same comes of [slow resends](slow-resends-count-as-abandoned.md).
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Nothing counts as abandoned.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Nothing counts as abandoned.
 
 **Test.** `LateArchiverScenarioTest.soItIsIfAnotherReadoutGetsTheFirstRoom`.

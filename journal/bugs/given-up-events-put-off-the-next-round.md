@@ -11,6 +11,6 @@ So it did in 1 of 4 before that fix, and in neither of two with a retry window o
 **Cause,** from the code and the simulator. The node never takes new events in between, so all that was given up counts as deleted since it filled (`CapacityMonitor.isOverdrawn`).
 If that is more than what happens to be left of the reserves, it is blamed for them, although half-built events took them. The refused readout then counts as held up until those events are forgotten, 5 minutes by default.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). `--full-after` has no rounds.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). `--full-after` has no rounds.
 
 **Test.** `FullAfterScenarioTest.againAndAgainIfAReadoutTakesTheirRoom`.

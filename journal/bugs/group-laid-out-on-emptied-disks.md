@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the simulator, which was then [changed to avoid it](../simulator-blind-spots.md). A review of the changed tests, by a model, noted that the product still did it.
+**Found by** the simulator, which was then [changed to avoid it](../decisions/simulator-blind-spots.md). A review of the changed tests, by a model, noted that the product still did it.
 
 **How it showed.** Two nodes lost their disks within three seconds, and the controller laid a group out on their old identities, by their last reports. The group never had a majority.
 A run that opened in those seconds took it, so that part of its puts failed until a salvage. No data was at stake.

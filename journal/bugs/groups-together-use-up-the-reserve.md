@@ -12,7 +12,7 @@ After 30 s, 1,201 of 4,831 events were marked `SPACE`.
 **Fix.** A full node names the lowest half-built event of each run (`Reserve.next`). Higher ones get nothing of the last reserve if they are too large for their group's share, unless the put completes them.
 The tester's script then gave nothing up, and finished about 9 events a second.
 
-**While that rule lasted,** until 0.10.0 [replaced it](../full-buffer.md): That event may be one that the readouts have skipped, and nothing shows this until a later fragment gets in. So it loses its turn after half of `--full-after` (`NextEvents`), and all groups lend as before.
+**While that rule lasted,** until 0.10.0 [replaced it](../decisions/full-buffer.md): That event may be one that the readouts have skipped, and nothing shows this until a later fragment gets in. So it loses its turn after half of `--full-after` (`NextEvents`), and all groups lend as before.
 The rest was [a bug of its own](event-lacks-more-than-the-reserves.md).
 
 **Cost.** On the last reserve, large events are built one at a time, and a skipped one holds them up for half of `--full-after`. A full node's packets name one more event for each such run.

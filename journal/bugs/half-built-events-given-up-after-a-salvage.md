@@ -10,6 +10,6 @@ Status: fixed
 
 **Why it stayed.** No fix was tried, for lack of time.
 
-**Fix.** [A salvage discards nothing](../salvage.md). What an heir lacks is repair, which leaves the reserves to events that have begun.
+**Fix.** [A salvage discards nothing](../decisions/salvage.md). What an heir lacks is repair, which leaves the reserves to events that have begun.
 
 **Test.** `FullHeirScenarioTest.halfBuiltEventsAreCompletedAfterASalvage`.

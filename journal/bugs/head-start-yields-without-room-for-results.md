@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** An owner guessed from a stage's largest result which verdicts would find no room, and passed the whole run by. That size never fell, so one large result could also make a leave-out or `--full-after` take a working stage for stuck.
 
-**Fix.** Nothing is guessed. Every event is given out in its turn. A verdict that finds no room [gives way](../room-for-results.md#the-rules-in-full) if another run needs the worker, and an event that has come back like that twice is set aside until there is room.
+**Fix.** Nothing is guessed. Every event is given out in its turn. A verdict that finds no room [gives way](../decisions/room-for-results.md#the-rules-in-full) if another run needs the worker, and an event that has come back like that twice is set aside until there is room.
 
 **Cost.** Such an event is filtered up to twice in vain, and again after a change of owner. A worker without a loop must give an event back on `FULL`, or it waits there as it did in 0.13.0.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the author of [the room for keys](../room-for-keys.md), a model.
+**Found by** the author of [the room for keys](../decisions/room-for-keys.md), a model.
 
 **How it shows.** 400 connections each sent the header of a full batch, and no more. Other batches at that gateway waited for about 20 s. Nothing is lost.
 

@@ -16,6 +16,6 @@ and each group overlooks its highest events: an eighth as many as are half built
 
 **Cost.** A late readout that must first end another run [is no longer waited for](late-readout-in-another-run.md). A full node's reports name up to 64 runs.
 
-**While that rule lasted,** until 0.10.0 [replaced it](../full-buffer.md): [Many strays](strays-stop-the-last-resort.md) still did it, and were mended afterwards.
+**While that rule lasted,** until 0.10.0 [replaced it](../decisions/full-buffer.md): [Many strays](strays-stop-the-last-resort.md) still did it, and were mended afterwards.
 
 **Tests.** `SkewedReadoutsScenarioTest.theEventsOfARunThatAllHaveLeftAreGivenUp` and `soAreTheyBesideAnEventWithAWildNumber`.

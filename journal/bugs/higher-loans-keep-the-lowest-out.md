@@ -2,7 +2,7 @@
 
 Status: fixed
 
-The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+The loans and the last resort that this tells of [were replaced](../decisions/full-buffer.md) in 0.10.0, and what it leaves open went with them.
 
 **Found by** a tester of the fixes, a model.
 
@@ -15,6 +15,6 @@ After 47 to 192 of them the lowest couldn't begin, and hundreds were marked `SPA
 
 **Cost.** Readouts that send in falling order can have more than four loans in a group, up to [the node's bound](runs-together-overdraw-the-index.md). A new event in a full index costs a look at the lower ones, until four are counted.
 
-**Later.** [Loans in other groups](loans-in-other-groups-keep-the-lowest-out.md) could do the same. Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md).
+**Later.** [Loans in other groups](loans-in-other-groups-keep-the-lowest-out.md) could do the same. Loans and the last resort are gone since [a full buffer gives nothing up](../decisions/full-buffer.md).
 
 **Test.** Today, `FullIndexScenarioTest.theLowestEventGetsRoom`.

@@ -24,4 +24,4 @@ Counting any silent readout as holding its whole buffer, of 64 MiB, would do the
 
 **What is left to try.** The trigger could say what it has triggered. That needs a new call in all three libraries, and helps no program that doesn't make it.
 
-**Tests.** `SignalsLeadScenarioTest.theSignalAllowsForAReadoutThatIsSecondsBehind`, whose readout is cut off after its first put. It is expected to fail. Silent links that were taken to be left [no longer are](../needless-calls.md).
+**Tests.** `SignalsLeadScenarioTest.theSignalAllowsForAReadoutThatIsSecondsBehind`, whose readout is cut off after its first put. It is expected to fail. Silent links that were taken to be left [no longer are](../decisions/needless-calls.md).

@@ -12,7 +12,7 @@ Meanwhile: obey the busy signal.
 
 **Likely cause.** A group's reserve for a stage holds one such result. The other verdicts get `FULL` until that event has moved on.
 
-**Tried.** A full group now gives results [a part of the room above its last reserve](../room-for-results.md). On three nodes of 128M, 1,810 events of 40 KB then passed three such stages in 37 s.
+**Tried.** A full group now gives results [a part of the room above its last reserve](../decisions/room-for-results.md). On three nodes of 128M, 1,810 events of 40 KB then passed three such stages in 37 s.
 The test still fails. Its buffer is full of another run, so the drain frees no room, and only a few results are under way at a time.
 
 Giving every event its turn, and [setting aside only those that find no room](head-start-yields-without-room-for-results.md), left it at 9 s.

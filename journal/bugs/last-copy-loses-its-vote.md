@@ -14,6 +14,8 @@ The simulator's rule counts only voters, and the scenarios of that fix switch th
 
 **Why it stayed.** The design and the rule disagree. The rule could count a learner's copy, but only if no learner can be dropped with the last one. Scenarios show that for several cases, and nobody has proved it. So the rule was left as strict as it is.
 
-**Fix.** [A salvage discards nothing](../salvage.md). The node still loses its vote. The simulator now counts its copy, but only once faults have left no voter an intact one, and it fails if that learner is then dropped or discards the copy. A planted bug shows that it does. That is a check on each seed, and no proof.
+**Fix.** [A salvage discards nothing](../decisions/salvage.md). The node still loses its vote. The simulator now counts its copy, but only once faults have left no voter an intact one, and it fails if that learner is then dropped or discards the copy. A planted bug shows that it does. That is a check on each seed, and no proof.
 
 **Test.** `LostPayloadScenarioTest.theLastIntactCopyStaysWithAMember`.
+
+The test first left an intact copy in the voters' caches, and relied on their scrubs finding the rot together. Once they were 26 ms apart, one fetched from the other's cache, both were mended, and the silent node was rightly dropped. Larger events now push that copy out of the caches. `theLastIntactDiskIsDroppedOnlyIfACacheHasMendedTheOthers` keeps the first case.

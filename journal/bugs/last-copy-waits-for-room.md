@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** reading what [sparing unfit nodes](../sparing-unfit-nodes.md) had changed in the promises. No release has it.
+**Found by** reading what [sparing unfit nodes](../decisions/sparing-unfit-nodes.md) had changed in the promises. No release has it.
 
 **How it showed.** One of a payload's two holders lost power. If the spare or the other holder was busy, starved or merely distant, the spare fetched nothing.
 That lasted until a repair began, or for 45 s if there was no node to repair onto. A second failure in that time would have lost saved data. Up to 0.10.0, a silent holder made the fetch urgent.

@@ -20,6 +20,6 @@ So a node that ever gives up does so too early for some readout that would have 
 - Lending to any run whose filters keep up, with what that builds no supply for the clogged run, saved a readout that had 48 events to put first, but not one with 200.
   It marked events `SPACE` 0.75 s after their filter had got a whole one. And in three scenarios no event of a run that all had left was given up within 45 s. It was taken back.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Covered events of any run get room.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Covered events of any run get room.
 
 **Test.** `SkewedReadoutsScenarioTest.alsoIfTheyMustFirstPutThoseOfAnotherRun`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+The loans and the last resort that this tells of [were replaced](../decisions/full-buffer.md) in 0.10.0, and what it leaves open went with them.
 
 **Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, as a limit of that fix.
 

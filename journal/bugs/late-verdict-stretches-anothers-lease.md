@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A claim says how long a lease it accepts. A plain claim accepts only the one that it names. A worker loop, whose leases `STALL` already let grow to 2 minutes or its longest hold, accepts that much.
 
-**Not taken.** Without any lengthening, an event that stalls each new worker [never finishes](../loop-promises.md). A cap of 30 s more would keep the bound only while no owner changes.
+**Not taken.** Without any lengthening, an event that stalls each new worker [never finishes](../decisions/loop-promises.md). A cap of 30 s more would keep the bound only while no owner changes.
 
 **Cost.** Four bytes in each claim. A program that claims by itself has to lengthen its own leases.
 

@@ -12,6 +12,6 @@ and none of them is completed before the lowest.
 
 **What failed.** One loan in place of four passed the test, and two runs on real nodes. Eight runs lost events as before. It wasn't kept: by the rules, a single abandoned or kept event would then end a group's loans.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Events that aren't covered get none of the last reserve. A readout that offers one fragment at a time [can still wait](one-by-one-readout-stops-a-full-buffer.md), but loses nothing.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Events that aren't covered get none of the last reserve. A readout that offers one fragment at a time [can still wait](one-by-one-readout-stops-a-full-buffer.md), but loses nothing.
 
 **Test.** `FullIndexScenarioTest.theLowestEventGetsRoom`.

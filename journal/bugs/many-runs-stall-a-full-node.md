@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `SupplyHistory` keeps each answer until the history changes. The time asked about is rounded to the history's step, so that all runs ask the same.
 
-The last resort, and with it this check, [is gone since](../full-buffer.md). The tester also saw slow reads in a buffer that wasn't full, which is [another bug](runs-with-events-slow-every-tick.md).
+The last resort, and with it this check, [is gone since](../decisions/full-buffer.md). The tester also saw slow reads in a buffer that wasn't full, which is [another bug](runs-with-events-slow-every-tick.md).
 
 **Test.** `SupplyHistoryTest` went with the class.

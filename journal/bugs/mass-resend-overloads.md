@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The owner [read its copy](owner-compares-only-hashes.md) to judge each repeat. Past 12 MiB of waiting repeats it sent the others back, and they returned with their payloads.
 
-**Fix.** A repeat is judged by its [fingerprint](../fingerprints.md), with no read. The same resend then took 1.5 and 0.8 s on three cores, and 338 MB at most. Every put was saved, and the other run's slowest took 0.4 s.
+**Fix.** A repeat is judged by its [fingerprint](../decisions/fingerprints.md), with no read. The same resend then took 1.5 and 0.8 s on three cores, and 338 MB at most. Every put was saved, and the other run's slowest took 0.4 s.
 
 **Tests.** `ForgedValueTest.noRepeatWaitsForTheDisk`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A stage's reserve was counted as what the results in the next stage left of it. A quarantine or a kept span moves a result on without a check, and so refilled it.
 
-**Fix.** An event [owes the reserve](../room-for-results.md) wherever it goes, and a stage's backlog counts all later stages. The tester's 40,000 events drain.
+**Fix.** An event [owes the reserve](../decisions/room-for-results.md) wherever it goes, and a stage's backlog counts all later stages. The tester's 40,000 events drain.
 
 **Test.** `StuckRunsScenarioTest.resultsThatSpansSendToAbsentArchiversMakeNoRoomForMore`.

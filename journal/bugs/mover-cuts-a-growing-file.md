@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a [tester of 0.10](../tests-of-0.10.md), a model, before the release.
+**Found by** a [tester of 0.10](../measurements/tests-of-0.10.md), a model, before the release.
 
 **How it showed.** A slow copy into the archive's folder had written 3,000 of 22,140 bytes. The mover copied those, found them equal and removed the file. The rest went to a file without a name, and both commands succeeded.
 

@@ -28,7 +28,7 @@ On a cluster it only moved the loss, in 4 of 4 children each:
 **Why no order serves both.** The first handler must run after the writers, which need the interpreter's lock. The second must run before they can have it. Their actions look alike, so only running them tells them apart,
 and the first doesn't come back. That leaves a sender outside the interpreter or the process, which is a new design for a library in pure Python.
 
-**Fix.** The promise changed: see [writers' endings](../writers-endings.md). The library leaves such a handler alone, so the child still dies at once, and what it had not saved is gone.
+**Fix.** The promise changed: see [writers' endings](../decisions/writers-endings.md). The library leaves such a handler alone, so the child still dies at once, and what it had not saved is gone.
 But the run's summary now names the writer, and its last saved event.
 
 **Test.** `test_unclosed.py` has this ending among eight.

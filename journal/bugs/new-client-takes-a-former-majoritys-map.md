@@ -2,7 +2,7 @@
 
 Status: fixed
 
-The tester of the core, a model, found it in [the new fence](../salvage-fence.md). Two of three nodes missed a salvage, and started while cut off from the heir. Of 14 new gateways with all three as seeds, 11 took the old map, and about 430 of 1,680 saved fragments were in no read.
+The tester of the core, a model, found it in [the new fence](../decisions/salvage-fence.md). Two of three nodes missed a salvage, and started while cut off from the heir. Of 14 new gateways with all three as seeds, 11 took the old map, and about 430 of 1,680 saved fragments were in no read.
 
 A client took its first map once most seeds agreed on the cluster, and ignored the rest. And a node refused a call of a later lineage, but went on serving other clients.
 

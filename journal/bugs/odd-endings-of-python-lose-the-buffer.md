@@ -20,7 +20,7 @@ Meanwhile: call `flush` or `close` before such an ending. None of these fragment
 
 **Cause.** In each, the kernel ends the process at the program's own request, as SIGKILL would, or a handler that isn't the library's decides so. Python offers no hook before `os._exit`, a change of action or another handler, and lets only the main thread set one.
 
-**What failed.** 0.9.1 rewrote parts of the interpreter, and [killed healthy programs](../writers-endings.md).
+**What failed.** 0.9.1 rewrote parts of the interpreter, and [killed healthy programs](../decisions/writers-endings.md).
 
 **What was tried in the same process.** Each hook ran in a small program on Python 3.11 and 3.13, with a stand-in for the close. None serves its ending and also leaves healthy programs alone.
 

@@ -7,7 +7,7 @@ Status: fixed
 **How it shows.** Three worker loops with handlers of up to 0.4 s filter 1,500 events. From one moment on every new handler raises, while those that have begun still finish.
 On real processes, 15, 28 and 42 healthy events were in quarantine within 90 s. A fourth run, on a busy machine, had none when it ended after 40 s. There are none if the older handlers raise too. Archivers get those events whole, but unfiltered.
 
-**Cause.** Any finish after an event's first failure proves its worker, also one of a claim from before the farm broke. [The manual's rule](../../docs/promises.md#events-that-fail) said the same.
+**Cause.** Any finish after an event's first failure proves its worker, also one of a claim from before the farm broke. [The manual's rule](../../docs/workers.md#events-that-fail) said the same.
 
 **What was tried.** Only a claim that was granted after the failure counted. The event noted the group's newest token at its first failure, and a finish needed a greater one.
 

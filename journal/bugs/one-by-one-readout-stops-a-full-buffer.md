@@ -6,7 +6,7 @@ Harm: stall
 
 Meanwhile: Send all of an event's fragments at once.
 
-**Found by** the tester of [offers and grants](../full-buffer.md), a model, and by an older test of the loans.
+**Found by** the tester of [offers and grants](../decisions/full-buffer.md), a model, and by an older test of the loans.
 
 **How it shows.** Half-built events fill the buffer. A late readout serves several subdetectors, and sends each fragment until it is saved before it sends the next.
 The buffer may stop after a few events, until an operator runs the status's command. Nothing is lost. A readout that sends all its fragments of an event at once is not affected.

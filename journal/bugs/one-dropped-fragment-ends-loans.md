@@ -2,7 +2,7 @@
 
 Status: fixed
 
-The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+The loans and the last resort that this tells of [were replaced](../decisions/full-buffer.md) in 0.10.0, and what it leaves open went with them.
 
 **Found by** a tester of the fixes, a model. [The fix for wild numbers](strays-stop-the-last-resort.md) caused it, and no release had it.
 

@@ -13,7 +13,7 @@ Status: fixed
 
 **Fix.** After that second the client pings the node, and claims again only if the ping's answer comes first. A link keeps its order, so a reply that only waits for it can't be overtaken.
 `ClaimPacer` starts with one claim of 12 events. It allows as many claims at once as a reply has shown the link to carry in 2 s, and a late reply lowers that. A lone claim asks for about 1 MiB, so that a page fits beside it.
-The 80 MB now take 81 MB and about a minute. The client's window has since [taken the pacer's place](../less-code.md).
+The 80 MB now take 81 MB and about a minute. The client's window has since [taken the pacer's place](../decisions/less-code.md).
 
 **Not taken.** A claim could count as stuck only while no part of a reply arrives. But on a busy fast link, a claim in a stopped group would then wait for its whole deadline.
 

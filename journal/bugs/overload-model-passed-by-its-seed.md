@@ -17,6 +17,6 @@ The means differ by about one standard error, so nine seeds neither show a loss 
 
 **Wrong guess.** That counting bare entries by their real size had narrowed the followers' window. That commit alone gives 1,991, 1,641 and 1,640 on the first three seeds.
 
-**Fix.** Saturated nodes lent each other groups, and new puts crowded out those under way. [Both have ended](../overload-levels-off.md), and six seeds finish 2,310 to 2,418 events a second.
+**Fix.** Saturated nodes lent each other groups, and new puts crowded out those under way. [Both have ended](../decisions/overload-levels-off.md), and six seeds finish 2,310 to 2,418 events a second.
 
 **Test.** `OverloadModelTest.everySeedFinishesWholeEventsAtNearlyTheCapacity` demands 2,132 of each seed, under a higher load than before.

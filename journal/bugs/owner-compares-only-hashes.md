@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Those now only rule a repeat out. If they agree, the owner reads its copy, and holds the reply until it has compared the bytes. A copy that it lacks, or finds damaged, is fetched from a peer, and the client is asked to send again.
 A repeat that entered the log beside the first is compared in memory as it is applied. Unless the two are equal there, it is sent again too. All four cases now give `CONFLICT`.
-Where one of the values was not at hand, [the hash still decided](forged-values-pass-as-identical.md). Since 0.17.0, [fingerprints](../fingerprints.md) have replaced all this, but for older events.
+Where one of the values was not at hand, [the hash still decided](forged-values-pass-as-identical.md). Since 0.17.0, [fingerprints](../decisions/fingerprints.md) have replaced all this, but for older events.
 
 Verdicts need nothing: a repeat is known by its token. A replay makes ordinary puts.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+The loans and the last resort that this tells of [were replaced](../decisions/full-buffer.md) in 0.10.0, and what it leaves open went with them.
 
 **Found by** the space fixer, a model, in a trial of [the throttled drain](skipped-events-throttle-the-drain.md). 0.9.0 has it.
 
@@ -24,6 +24,6 @@ Who gets a loan is unchanged. In both trials only skipped events were then given
 
 **Cost.** A few look-ups for each fragment that is offered to a full group. The abandoned events are given up `--full-after` after the readout is noticed, which in these trials was about 50 s after the buffer filled.
 
-**Later.** It didn't help if the reserves were [used up altogether](event-lacks-more-than-the-reserves.md). Loans and the last resort are gone since [a full buffer gives nothing up](../full-buffer.md). So no skipped event costs another its fragments.
+**Later.** It didn't help if the reserves were [used up altogether](event-lacks-more-than-the-reserves.md). Loans and the last resort are gone since [a full buffer gives nothing up](../decisions/full-buffer.md). So no skipped event costs another its fragments.
 
 **Test.** Today, `StoppedBufferScenarioTest.orThoseThatLateOnesSkipped`. Drafts of the first test passed without the fix, as they skipped more than a quarter of the events.

@@ -15,6 +15,6 @@ After 30 s, over 2,000 events that nobody had skipped were marked `SPACE`, in 2 
 **Cause.** Saved fragments show a readout's reach to all groups of a node, but refused ones (`Waits`) only to the group that refuses them. An event is abandoned once all the readouts that it lacks have passed it,
 and each of the two groups knows of only one. So no readout counts as held up, and the last resort takes the oldest quarter.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). The buffer stops, and the status names the span that each has skipped.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). The buffer stops, and the status names the span that each has skipped.
 
 **Test.** `StoppedBufferScenarioTest.orThoseThatLateOnesSkipped`.

@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** It didn't. A tester got no `FULL` for 1,279 repeats, in three overloads that refused 367,000 new puts.
 
-**Cause.** The excuse had outlived [the bug](../full-buffer.md#earlier-repairs-and-retries). By the code, a node exempts puts and comparisons from its limit on calls, a client refuses no put as `FULL` until an owner has compared it, and a gateway without memory for a value compares its hash. A refused look-up of the run ends as `NO_MAJORITY`.
+**Cause.** The excuse had outlived [the bug](../decisions/full-buffer.md#earlier-repairs-and-retries). By the code, a node exempts puts and comparisons from its limit on calls, a client refuses no put as `FULL` until an owner has compared it, and a gateway without memory for a value compares its hash. A refused look-up of the run ends as `NO_MAJORITY`.
 
 **Fix.** The benchmark counts such an answer as a violation, as the audit and the simulator do.
 

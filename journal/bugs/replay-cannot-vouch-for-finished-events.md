@@ -21,7 +21,7 @@ every call would have got the same answer. That case is [a loss](replay-repeat-h
 1. *No change to the replay alone is exact.* Let one run finish event 0 incomplete and event 1 whole, and another the reverse. Past the retry window both keep the same: the finished numbers 0 and 1, and one incomplete event.
    A replay of a whole event 1 gets the same answers from both, but must succeed in the first and fail in the second.
 2. *No bounded record in the nodes is exact.* Let a run finish N events, of which any subset was cut short. Replays of one event each would read that subset back. So the run must be in one of 2^N states, which takes N bits,
-   and a run has no greatest length. A group keeps [256 KiB](../finished-spans.md) for a run's finished events, since more made an empty buffer answer `FULL`.
+   and a run has no greatest length. A group keeps [256 KiB](../decisions/finished-spans.md) for a run's finished events, since more made an empty buffer answer `FULL`.
 
 So some replays must end in doubt. These other ways to make them fewer were thought through, not built:
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A run has no identity but its number: not in the map, in a group's state, or in a file.
 
-**Fix.** Each run gets [a random identity](../run-identity.md) as it opens, which its groups, claims, files and manifests carry. A replay refuses a mix, within one command and across several. The manual's reader had the same fault, and dropped one run's event as a repeat of the other's. [Earlier runs](old-runs-have-no-identity.md) have no identity.
+**Fix.** Each run gets [a random identity](../decisions/run-identity.md) as it opens, which its groups, claims, files and manifests carry. A replay refuses a mix, within one command and across several. The manual's reader had the same fault, and dropped one run's event as a repeat of the other's. [Earlier runs](old-runs-have-no-identity.md) have no identity.
 
 **Tests.** `DumpTest.aReplayRefusesTwoRunsOfOneNumber`, `ReplayTest.twoRunsOfOneNumberMixNeitherInOneReplayNorInTwo`, `ManifestTest.eachRunOfOneNumberGetsItsOwn` and `DumpFilesTest.theManualsReaderTakesNoOtherRunsEventForARepeat`.

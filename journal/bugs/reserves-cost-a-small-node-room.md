@@ -8,7 +8,7 @@ Meanwhile: Give it more capacity.
 
 **Found by** `ReturningFullScenarioTest`, whose case of 800 half-built events on disks of 40 segments passed in 0.6.0.
 
-**How it shows.** The puts get `FULL` after about 757 events, before the test's fault begins. With [fingerprints](../fingerprints.md#the-layouts), 613 events take as much index as those 800 did, and about 580 fit. Nothing is lost.
+**How it shows.** The puts get `FULL` after about 757 events, before the test's fault begins. With [fingerprints](../decisions/fingerprints.md#the-layouts), 613 events take as much index as those 800 did, and about 580 fit. Nothing is lost.
 
 **Cause.** It is the price of two fixes, which keep more of a disk in reserve: [bug 44](44-checkpoints-eat-the-reserve.md) and [bug 47](47-completing-fragments-refused.md).
 

@@ -12,6 +12,6 @@ To assume the opposite would [give up completable events](deleted-events-use-up-
 **What failed.** Forgetting deleted events after 15 s while they seem to hold the reserves passed this test. But it cut the default retry window of events that were within their share,
 and the simulator's checker rejected a `FINISHED` in `SkewedReadoutsScenarioTest`. It was taken back.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Nothing is blamed for the reserves.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Nothing is blamed for the reserves.
 
 **Test.** `StoppedBufferScenarioTest.alsoAfterOthersWereDeletedAndANodeRestarts`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-The loans and the last resort that this tells of [were replaced](../full-buffer.md) in 0.10.0, and what it leaves open went with them.
+The loans and the last resort that this tells of [were replaced](../decisions/full-buffer.md) in 0.10.0, and what it leaves open went with them.
 
 **Found by** the checker of the last fixes, a model. It is new with [the turns at the last reserve](groups-together-use-up-the-reserve.md) (2470dc7c).
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** No verdict asked about the share, and it did not count deleted events.
 
-**Fix.** At its share, a run's results [grow only by a bounded backlog](../room-for-results.md). That holds for closed runs too. Deleted events count unless their window is the default, which gives way.
+**Fix.** At its share, a run's results [grow only by a bounded backlog](../decisions/room-for-results.md). That holds for closed runs too. Deleted events count unless their window is the default, which gives way.
 While they fill over half of a used-up share, no resend begins an event. The first case now ends at 31%.
 
 **Cost.** A run with a share and a long window pauses sooner.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** while [forgotten runs](../forgotten-runs.md) were tried on real processes.
+**Found** while [forgotten runs](../decisions/forgotten-runs.md) were tried on real processes.
 
 **How it showed.** The controller is salvaged with `--group`, while every node that knows of a run is down. The run's number is opened anew. Groups that were not salvaged then return with the first run's events.
 No read or ledger has those. Workers are offered them, but can't finish them through a gateway, which sends a verdict to the new run's group.

@@ -13,6 +13,6 @@ Stopping the holder lost 774 fragments, and stopping the heir 40. Each of them h
 
 **Not done at first.** The holder would have to take the heir's state first, and keep its own payloads. Only an owner sends a state, so that needs a new exchange between nodes, which there was no time to verify.
 
-**Fix.** [A salvage discards nothing](../salvage.md). The heir needs no room for the other's payloads: that one stays as a learner, and the heir serves them from it.
+**Fix.** [A salvage discards nothing](../decisions/salvage.md). The heir needs no room for the other's payloads: that one stays as a learner, and the heir serves them from it.
 
 **Test.** `FullHeirScenarioTest.anHeirWithPutsOfItsOwnKeepsThoseAndTheHolders`. The earlier test asked for 32 fragments that neither survivor had, so its small heir now takes those puts itself.

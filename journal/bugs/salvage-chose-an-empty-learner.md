@@ -19,6 +19,6 @@ Status: fixed
 
 **Replaced** by [a rule that loses no put](salvage-picks-a-stale-voter.md).
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `FullHeirScenarioTest.anHeirServesWhatItCannotStore`.

@@ -13,6 +13,6 @@ So every salvage leaves one copy for a time, however many survived.
 **Not done at first.** No fix was tried, as there was no time to verify one. A survivor could keep its payloads until it has the new state, as one that is merely behind does (`EventMachine.received`), but that changes invariant 8 of [rollback.md](../../server/rollback.md#invariants).
 Or the heir could read all its payloads first, which keeps the group stopped for that long.
 
-**Fix.** [A salvage discards nothing](../salvage.md). Survivors keep their payloads, and stay members until the group has all its voters.
+**Fix.** [A salvage discards nothing](../decisions/salvage.md). Survivors keep their payloads, and stay members until the group has all its voters.
 
 **Test.** `SurvivorsScenarioTest.norDoesOneThatRottedUnnoticedAtTheHeir`, and `aSurvivorStaysUntilTheGroupHasAllItsVoters`.

@@ -17,6 +17,6 @@ If the disk never reads again, the operator stops that node for the salvage, whi
 
 **Cost.** Node protocol 9. One rotten last copy makes the operator stop its holder, and run the command again.
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `SurvivorsScenarioTest.aCopyThatItsHolderCannotReadJustNowIsKept`, `anUnappliedEntryThatCannotBeReadJustNowIsKept` and `aDiskThatNeverReadsAgainCostsOnlyWhatItCannotRead`.

@@ -21,6 +21,6 @@ It puts the order off until that is over, and the command repeats it. On real pr
 
 **Missed,** and fixed since: [a holder that the heir can't hear](salvage-misses-a-holder-behind-a-cut.md), and [one that can't read](salvage-drops-copies-behind-a-read-error.md).
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `SurvivorsScenarioTest`.

@@ -9,6 +9,6 @@ After the salvage its groups held events of the run, but reads got "run 7 has no
 
 **Cause.** A node's copy of the map is saved only by its next checkpoint, whereas a group's entries are synced at once. The controller then carried on from a map that was older than the groups.
 
-**Fix.** The controller [restores such runs from the groups](../forgotten-runs.md).
+**Fix.** The controller [restores such runs from the groups](../decisions/forgotten-runs.md).
 
 **Test.** `SalvageScenarioTest.alsoOneThatWasOpenedJustBefore`, and `ForgottenRunScenarioTest`.

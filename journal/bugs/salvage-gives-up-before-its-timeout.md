@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** `RecoveryIT`, twice, on a crowded machine. It came with [the fence](../salvage-fence.md).
+**Found by** `RecoveryIT`, twice, on a crowded machine. It came with [the fence](../decisions/salvage-fence.md).
 
 **How it showed.** `cluster salvage --timeout 20s` said of every group that it may or may not have been salvaged, as the controller had yet to record that.
 

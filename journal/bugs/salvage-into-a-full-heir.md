@@ -19,6 +19,6 @@ A node's capacity can't be changed. Stopping H lost about 320 of 4,500 fragments
 
 **What it couldn't do.** The heir is one replica. If two survivors each hold fragments that the other lacks, and the newer has no room for both, the operator must choose which to give up. That was [a bug of its own](salvage-cannot-join-two-survivors.md).
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `FullHeirScenarioTest`.

@@ -18,6 +18,6 @@ On real processes, the command refuses behind a cut, and all 1,001 fragments are
 
 **Cost.** Client protocol 7. One more method in `Admin`. Without a survey at hand, silent nodes take a part of the call's deadline.
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `SurvivorsScenarioTest.norDoesOneThatOnlyTheOperatorReaches` and `aHolderIsGivenUpByDeclaringItLost`.

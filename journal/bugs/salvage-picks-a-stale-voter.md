@@ -17,6 +17,6 @@ The tester's steps now keep all 4,300 fragments on real processes.
 **Cost.** If a full heir may have a put that the others lack, the group is [refused, and the operator chooses](salvage-into-a-full-heir.md). A replica that has restarted or taken a state assumes a put at that point.
 A report grows by 8 bytes a replica, and applying an entry sets a flag and a counter.
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `LossesTest.aLearnerWithRoomInheritsHoweverLittleItHasFetched` and `aFullNodeKeepsItsNewerLogHoweverMuchItLacks`.

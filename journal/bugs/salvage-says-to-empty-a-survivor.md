@@ -11,6 +11,6 @@ It had just inherited four groups, which emptying it stopped again. They lost no
 
 **Fix.** The warning names the exception.
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `NodeCommandsTest.salvageDoesNotSayToEmptyAnyDisk`.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Why it stayed.** No fix was tried, for lack of time. The command could repeat such an order until its answer is sure, as it does for a fetch.
 
-**Fix.** [A salvage discards nothing](../salvage.md). No order gets `FULL` any more, and there is no second choice.
+**Fix.** [A salvage discards nothing](../decisions/salvage.md). No order gets `FULL` any more, and there is no second choice.
 
 **Test.** `FullHeirScenarioTest.anHeirServesWhatItCannotStore`.

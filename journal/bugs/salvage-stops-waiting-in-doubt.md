@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** It goes on whenever the node's last word was that it is fetching. If the next order is then refused, the group is still reported as in doubt, since the unanswered send may have salvaged it.
 
-**Since then,** [a salvage discards nothing](../salvage.md), which took the place of that fix.
+**Since then,** [a salvage discards nothing](../decisions/salvage.md), which took the place of that fix.
 
 **Tests.** `NodeCommandsTest.salvageKeepsTheDoubtOfAnUnansweredOrder`.

@@ -22,6 +22,6 @@ On real processes 30 of 210 finished events came again before, and none after. W
 **What that left.** If the reserves do run out, the older log carries on and the later verdicts are undone. Keeping them needs [the same new exchange](salvage-cannot-join-two-survivors.md) as keeping later puts.
 Another group's fetch may have taken those reserves, even one that was then refused.
 
-**Fix.** [A salvage discards nothing](../salvage.md). The newest log always carries on, however full its node is.
+**Fix.** [A salvage discards nothing](../decisions/salvage.md). The newest log always carries on, however full its node is.
 
 **Test.** `FullHeirScenarioTest.anHeirKeepsTheVerdictsThatOnlyItKnows`, and `LossesTest.aFullNodeKeepsItsNewerLogHoweverMuchItLacks`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** An open file takes writes and syncs without a name.
 
-**Fix.** Each sync [checks that a restart would find the file](../file-in-place.md), and the node stops if not.
+**Fix.** Each sync [checks that a restart would find the file](../decisions/file-in-place.md), and the node stops if not.
 
 **Tests.** `AnchoredFileTest`, and `NodeTest.aNodeWhoseDataIsDeletedSavesNothingMoreAndKeepsItForARescue`.

@@ -17,6 +17,6 @@ have had nothing for all of `--full-after`. So the only room is what the trickle
 On real nodes the filters then had 2,500 events after 37 s and after 60 s, where they had 68 to 292 after 100 s without it. The test still failed, as its middle readout holds too few that it can complete.
 The draft wasn't kept: it doubles what a group lends, which large fragments can't afford, and it goes through every subdetector for each event.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Skipped events still hold their readouts up, by design. A leave-out of their span ends that, and so do empty fragments.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Skipped events still hold their readouts up, by design. A leave-out of their span ends that, and so do empty fragments.
 
 **Test.** `StoppedBufferScenarioTest.theCommandOrEmptyFragmentsKeepSkippedEventsFromThrottlingAnother`.

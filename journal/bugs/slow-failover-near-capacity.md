@@ -22,7 +22,7 @@ So the model runs so near its capacity that the longest put mostly measures queu
 **Tried.** A follower refuses pre-votes only while it gets heartbeats, which never queue behind data. That is aimed at seeds 37 and 24, and was not run on them. Seed 1 stayed at 625 ms, so it was not kept.
 That seed needs a new owner's first entries to be read ahead of other groups', which was not tried.
 
-**It is rarer now.** No step of an election changed. The queues did: [equally saturated nodes lend nothing](../fitness.md), a handover makes no copy urgent, and admission narrows sooner. Which of these counts most was not measured.
+**It is rarer now.** No step of an election changed. The queues did: [equally saturated nodes lend nothing](../decisions/fitness.md), a handover makes no copy urgent, and admission narrows sooner. Which of these counts most was not measured.
 On `270b6c41` all of 60 seeds meet the limits. The longest put takes 1,083 ms in the mean and 1,662 at most, against 1,392 and 2,139 on 30 seeds just before. The slowest election, of 580 ms, is still near its limit.
 
 **It is not gone.** Those 60 seeds passed by luck. Just before `53f8f063`, and with its change too, seed 42 took 630 ms; the other 53 that were run met the limits. So about one in a hundred misses.

@@ -13,6 +13,6 @@ The overload hides what that costs. A group finished nothing for at most 10 to 5
 
 **Tried.** A node went on reporting a lag of over 1.5 s for 15 s. In five trials no second node resigned, but in three a first one did. It also delays a rightful resignation after another node's lag, so it was left out.
 
-**Fix.** Only an unfit owner resigns. Its uplink [counts as slow](../fitness.md) if its neighbours' have been seen to carry four times as much, and idle ones send probes to show that.
+**Fix.** Only an unfit owner resigns. Its uplink [counts as slow](../decisions/fitness.md) if its neighbours' have been seen to carry four times as much, and idle ones send probes to show that.
 
 **Test.** `SlowUplinkScenarioTest.aGroupThatAloneHasLoadStaysAmongNodesThatAreAllSlow`, which failed before. The trials on real links were not repeated.

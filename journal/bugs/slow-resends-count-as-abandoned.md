@@ -13,6 +13,6 @@ Four Python writers with their default buffers, one 1,100 events late, lost 9, 4
 All that protects those is `Front.lowestRefused`, which forgets a refusal after `Front.RESEND_MS`, 5 s. But the readout counts as held up over gaps as long as `--full-after` (`LateReadouts.lasts`).
 So once a wait for the archiver has lasted that long, any gap of over 5 s at a group gives its overtaken events up. A writer resends its whole buffer in turn, so a large buffer or a slow link makes such gaps.
 
-**Fix.** [A full buffer gives nothing up](../full-buffer.md). Nothing counts as abandoned.
+**Fix.** [A full buffer gives nothing up](../decisions/full-buffer.md). Nothing counts as abandoned.
 
 **Tests.** `LateArchiverScenarioTest.soItIsIfARoundOfResendsIsSlow` and `SkewedReadoutsScenarioTest.theyGetOnHoweverSeldomTheyTry`.

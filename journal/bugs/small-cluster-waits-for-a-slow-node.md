@@ -4,7 +4,7 @@ Status: open
 
 Harm: stall
 
-**Found by** the simulator, when [loans were deleted](../ownership-stays-put.md).
+**Found by** the simulator, when [loans were deleted](../decisions/ownership-stays-put.md).
 
 **How it showed.** One of six nodes had data links of 2.5 MB/s, which was too little for its groups. Seven seconds later puts took 2.0 to 4.0 s, where loans had left 32 ms. On nine nodes with stand-ins they took up to 0.56 s.
 

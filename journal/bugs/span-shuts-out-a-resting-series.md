@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** Event numbers had a trigger type in their high bits. One type rested while the buffer passed 75%. Later 1,984 of its 3,000 new events got `TOO_LATE`, at a fill of 2%.
 
-**Cause.** [A span](../finished-spans.md) covered the gap between the two types, which was all of the first one's future. The merger only preferred narrow stretches, and kept events were live in all of those.
+**Cause.** [A span](../decisions/finished-spans.md) covered the gap between the two types, which was all of the first one's future. The merger only preferred narrow stretches, and kept events were live in all of those.
 
 | Option | What goes wrong |
 |---|---|

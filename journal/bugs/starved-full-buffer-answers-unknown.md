@@ -11,6 +11,6 @@ With six copies of the test on four cores, seven runs of 12 fail. So do six of 1
 
 **Not tried.** A put could name its owner's term, and be turned away in any later one. A later owner's refusal would then be final. A mistake there would turn a true `UNKNOWN` into a false `FULL`, and the caller repeats the put after either.
 
-**Fix.** A readout that has heard that a node is full [names its batches first](../shedding.md), so no payload is under way at a failover. One that was sent before that word, or into room that had come free, can still end in doubt.
+**Fix.** A readout that has heard that a node is full [names its batches first](../decisions/shedding.md), so no payload is under way at a failover. One that was sent before that word, or into room that had come free, can still end in doubt.
 
 **Test.** `FullBufferFailoverScenarioTest.aPutThatMeetsAFailoverIsRefused`. The test on crowded cores was not run again.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** [the full load on 400 nodes](../full-size.md#on-400-nodes).
+**Found by** [the full load on 400 nodes](../measurements/full-size.md#on-400-nodes).
 
 **How it showed.** The host of one machine of the load took three of its eight cores. Its puts then ended `NO_MAJORITY` or `UNKNOWN` for the run's last 100 s, between bursts too.
 Its process took over three cores where the others took 0.8, and it resent 5,000 segments a second. Nothing that was saved was lost.

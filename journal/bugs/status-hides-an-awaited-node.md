@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A replica reports itself as the owner only once it has committed an entry of its term.
 
-**A wrong guess.** Seeds 8042830, 8044057, 8050019 and 8050779 looked the same, but there the status did name the node: a member with the longest log, whose entries reached nobody. The simulator's operator [didn't act on it](../changed-fault-tests.md).
+**A wrong guess.** Seeds 8042830, 8044057, 8050019 and 8050779 looked the same, but there the status did name the node: a member with the longest log, whose entries reached nobody. The simulator's operator [didn't act on it](../measurements/changed-fault-tests.md).
 
 **Cost.** A new owner shows in reports one commit later.
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** All runs' results counted against each reserve. An event whose verdict was refused held its worker, and was then the oldest again.
 
-**Fix.** [Each run has its own backlog](../room-for-results.md), and a verdict without room gives way to other runs.
+**Fix.** [Each run has its own backlog](../decisions/room-for-results.md), and a verdict without room gives way to other runs.
 
 **Tests.** `StuckRunsScenarioTest.aRunDrainsThroughTheWorkersThatItSharesWithStuckOnes`. Seeds missed it since their results had 200 bytes, and their holds lasted 3 s.

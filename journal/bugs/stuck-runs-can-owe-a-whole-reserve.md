@@ -6,7 +6,7 @@ Harm: stall
 
 Meanwhile: start the missing workers, or hold their stage. Deleting or discarding anything ends it too.
 
-**Found by** reasoning, in [the design](../room-for-results.md). It was taken for a limit, until a tester, a model, found the gap in the proof.
+**Found by** reasoning, in [the design](../decisions/room-for-results.md). It was taken for a limit, until a tester, a model, found the gap in the proof.
 
 **How it shows.** Half-built events have taken a node to its last reserve, or whole events have filled its heap. Runs then give results to a stage that is not held, and has no workers. Two such runs, or one that was alone in its group, can borrow all of a stage's reserve. Other runs' results then wait. Nothing is lost.
 
@@ -21,6 +21,8 @@ Meanwhile: start the missing workers, or hold their stage. Deleting or discardin
 
 At `413a240f`, 19 of about 20,000 fresh seeds ended with the same complaint. Those were not traced.
 At `2e935baf`, seed 336 was traced, and is like the eight: its index may take 156 KB, and two stuck runs owe 1,696 of a reserve's 2,048 bytes.
+
+A seed that meets it says "beside Plan[...], with an index of N bytes, a run stays at". It is this bug only with `stuckRuns` of 2 or 3, and an index under about 200 KB. Any other needs tracing.
 
 By arithmetic, a real node with the least default heap and 24 groups gets there with results of 16 KiB and about seven stuck runs, if small events have filled its heap. That was not run.
 

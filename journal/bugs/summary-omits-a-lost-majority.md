@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a [tester of 0.10](../tests-of-0.10.md), a model. 0.9.1 has it too.
+**Found by** a [tester of 0.10](../measurements/tests-of-0.10.md), a model. 0.9.1 has it too.
 
 **How it showed.** Two nodes of three were dead for 17 s, while a writer held its fragments and no trigger followed the signal. The summary had no refusal, and 1.6 s as stopped, from one `evbuf busy`.
 

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The controller had three members until the cluster had seven zones.
 
-**What failed.** Five members were [built and taken out again](../unfinished-0.12.md), because scenarios of salvage failed with them.
+**What failed.** Five members were [built and taken out again](../decisions/unfinished-0.12.md), because scenarios of salvage failed with them.
 A second try only lowered the threshold to five zones. A dead member then had no replacement, so the controller stayed degraded, and in `UnequalNodesTest` the plans no longer came to an end.
 
 **Fix.** It has five voters from five zones up. A dead one that no zone can replace is dropped, down to three, and the controller grows again when zones return.

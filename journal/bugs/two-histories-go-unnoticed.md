@@ -9,7 +9,7 @@ The simulator showed the same after nine elections, and with a machine that resu
 
 **Cause.** Logs were compared by indexes and terms, which a restored machine uses again, and they remembered only eight changes of term.
 
-**Fix.** [Digests and roll calls](../telling-histories-apart.md) replace the list of terms, and the comparison before following a new owner. Two owners of one term now give way to each other, where that stopped the node.
+**Fix.** [Digests and roll calls](../decisions/telling-histories-apart.md) replace the list of terms, and the comparison before following a new owner. Two owners of one term now give way to each other, where that stopped the node.
 
 **Cost.** An entry takes 9 more bytes and one more checksum of its command, and an acknowledgement 8 more bytes. A group writes a small entry when a member comes or goes, and keeps up to 4 KB for each of four absent nodes.
 

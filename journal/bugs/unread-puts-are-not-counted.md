@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None for a put that is read.
 
-**Test.** `OwnTroubleTest.aWaitingBatchThatIsCutOffAndSentAgainCountsOnceInTheRunsSummary`. No put is refused unread any more, since [batches wait for room](../room-for-keys.md), so that count is gone.
+**Test.** `OwnTroubleTest.aWaitingBatchThatIsCutOffAndSentAgainCountsOnceInTheRunsSummary`. No put is refused unread any more, since [batches wait for room](../decisions/room-for-keys.md), so that count is gone.

@@ -4,7 +4,7 @@ Status: open
 
 Harm: stall
 
-Meanwhile: Delete the events that the status names, as "Unreadable fragments" in docs/operations.md says.
+Meanwhile: Delete the events that the status names, as [Recovery](../../docs/recovery.md#unreadable-fragments) says.
 
 **Found by** a model that audited the journal, as the cost of two earlier fixes ([1](passing-read-error-loses-data.md), [2](drain-leaves-unreadable-copies.md)). A fixer, also a model, showed the lost room in the simulator.
 

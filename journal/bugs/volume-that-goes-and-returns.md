@@ -8,8 +8,12 @@ Status: fixed
 
 **Cause.** The archiver looked for the volume before a file and after it, and found it both times.
 
-**Fix.** It also looks between the writing and the rename. A draft that lies beneath is then either refused, or hidden from the rename. To pass, a volume would have to go and return twice within one file, each time between the right two calls.
+**A first fix** added a look between the writing and the rename. A volume that went and returned twice, each time between the right two calls, still passed. No number of looks ends that.
 
-A last look for the file itself was rejected: a mover may rightly have taken it, and its events would be written again.
+**Fix.** The archiver keeps an empty file open beside the draft, from before the first write until after the last look. The kernel says which mount that file is on, and gives that id to no other mount meanwhile. So if the last look finds the same id, the volume was never unmounted. We took that for a proof that the path led to it throughout, [which it isn't](moved-mount-keeps-its-id.md).
 
-**Test.** `VolumesTest.aVolumeThatIsBackByAFilesEndFailsItToo`.
+A last look for the file itself was rejected: a mover may rightly have taken it, and its events would be written again. The draft doesn't serve as the open file, as some file servers won't rename one.
+
+**Cost.** One more file is made and removed for each, and a pass over the process's descriptors. A kernel that names no mount leaves the three looks, and so does [a file server's own volume](file-server-swaps-its-folder.md).
+
+**Tests.** `VolumesTest.aVolumeThatIsBackByAFilesEndFailsItToo`, `soDoesOneThatIsThereForEveryLookAndForNoWrite` and `theKernelNamesAPinsMountAsItsTableDoes`.

@@ -1,0 +1,56 @@
+# An output folder's volume is known by its mount point
+
+**Problem.** An archiver makes its folders again if they are gone, since people move them away. With the volume unmounted it made them on the disk beneath, and [deleted 300 events](../bugs/archive-beneath-a-volume.md) on the strength of that.
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Never make `--out` | Breaks the manual's first command. And `--out` may be the mount point, which is always there |
+| A marker file in the folder | Its absence can't tell an unmounted volume from a new folder, or from one that was renamed away |
+| Pin the device number at the start | Misses a bind mount of the same disk, and every restart. An NFS volume gets a new number with each mount |
+| **Mount points from fstab, and from a list of those that the user has written to** | Covers a running archiver, a restart, and a first start at boot. Another disk may be mounted in the same place |
+
+**Cost.** A few reads of three small tables for each file. A volume that is retired needs its line removed, and the error says where.
+
+## What is mounted there
+
+A bind mount puts something at the mount point whether or not the volume is there, so [300 events were lost again](../bugs/bind-mount-hides-an-absent-volume.md). The other options were only reasoned.
+
+| Option | Verdict |
+|---|---|
+| Compare the device with fstab's | A container's fstab names none, and names of disks change at a reboot |
+| Refuse a mount of the same device as the one beneath | Mends systemd's case alone. A container has its own root |
+| A marker file at the top of each bound folder | Sure, but someone must make it by hand in a new container, and on every volume that is in use or read-only |
+| The inode number of the mount point | Differs from machine to machine, so an image's fstab can't hold it |
+| **The folder of its file system that the mount shows, from `mountinfo`** | What an absent volume leaves is a folder inside another file system, and never a whole one. So a whole one always does, and a folder only if its line names it |
+
+A folder that is bound onto itself brings no volume, and is no longer listed. Before, an archiver that had run as a service could not be started by hand. A subvolume of btrfs counts as a whole file system.
+
+The same table tells under which other paths a folder lies. If one of those passes a listed mount point, the folder is beneath that volume. This catches a bind mount whose source's volume is absent, or came only after it.
+
+At first a bind mount's line in fstab took any folder, and kept its mount point out of the lists. With a source that fstab doesn't mount, such as a pool of ZFS, 300 of 300 events were still lost. Such a mount is now listed like any other.
+
+**Cost.** Older lists and lines name no folder, so whoever binds one is refused once, and told the line to add.
+
+## A marker in place of the path
+
+Two disks can have a folder of one path, and NFS names no folder at all. So [300 of 300 events were lost a third time](../bugs/folder-of-the-same-path-passes.md). Rejecting the marker for its one manual step had been the wrong guess: the rule about paths came to need a manual line in fstab anyway, and a harder one. That rule is in `9e6de39c`. The other options were only reasoned.
+
+| Option | Verdict |
+|---|---|
+| The archiver makes the marker at its first start | A first start without the volume marks the folder beneath, and in a container every start looks like the first |
+| A folder that has an archiver's files counts | Spares the upgrade step, but the folders beneath that 0.16.0 wrote to have such files too |
+| Every `--out` needs a marker, and fstab and the lists go | One rule, and no limit left. But the manual's first command and every plain disk would need the step |
+| Name the network file systems that need one | One that is missing from the list would pass |
+| **An operator marks each mount that isn't a whole file system on a device, in memory or of ZFS** | Plain disks need nothing. fstab and the lists say only that something must be mounted |
+
+The option `x-evbuf.folder`, and the merging of what fstab and the lists said of it, are gone. The search for other paths to a folder stays, as it lets `evbuf mark-volume` refuse on a host what a container can't see.
+
+**Cost.** One command for each bind mount of a folder and each network mount, a home on NFS included.
+
+At first one case was weaker. A bound folder keeps its marker when a whole volume takes its place, and passed again whenever that volume was absent. So a list says where it has seen a whole volume, and no folder does there. Where only fstab names the mount point, as in a container, the old marker must still be removed by hand.
+
+## Limits
+
+**What it can't know** is a volume that no fstab lists, and that this user has never written to: its mount point is then a folder like any other. A container that loses its lists at each restart would be in that position each time, so [its first start is refused](../bugs/container-forgets-its-volumes.md).
